@@ -1,0 +1,32 @@
+package roost.api;
+
+import java.io.IOException;
+
+/** Turns parts of files into records. */
+@FunctionalInterface
+public interface InputFormat<R> {
+  /** Passes on every record that starts within the split, reading past its end where needed. */
+  void read(Split split, Sink<R> records) throws IOException;
+
+  /** If false, each split is a whole file. */
+  default boolean splittable() {
+    return true;
+  }
+
+  /**
+   * Whether to read a file. Others are counted under {@link TaskContext#FILES_SKIPPED}. By default
+   * that is those with a name or a folder that starts with a dot or an underscore.
+   *
+   * @param relativePath the path below the job's input, or the name if the input is one file
+   */
+  default boolean accepts(String relativePath) {
+    String path = "/" + relativePath;
+    return !path.contains("/.") && !path.contains("/_");
+  }
+
+  /** Takes records. A record need only stay valid until the call returns. */
+  @FunctionalInterface
+  interface Sink<R> {
+    void accept(R record) throws IOException;
+  }
+}

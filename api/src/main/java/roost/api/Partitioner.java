@@ -1,0 +1,18 @@
+package roost.api;
+
+import java.util.function.ToIntBiFunction;
+
+/** Chooses each key's reducer. */
+public sealed interface Partitioner<K> {
+  /** By a hash of the encoded key. The default. */
+  record ByHash<K>() implements Partitioner<K> {}
+
+  /**
+   * By ranges of encoded keys, so that the parts in name order are one sorted whole. The ranges
+   * come from first running the mapper on a seeded sample of the input.
+   */
+  record ByRange<K>() implements Partitioner<K> {}
+
+  /** By a function of the key and the number of reducers. */
+  record Custom<K>(ToIntBiFunction<K, Integer> choose) implements Partitioner<K> {}
+}

@@ -1,0 +1,13 @@
+package roost.api;
+
+import java.io.IOException;
+
+/** Turns each key and its values into output, written to {@link TaskContext#output()}. */
+@FunctionalInterface
+public interface Reducer<K, V> {
+  /** The values are streamed: they can be walked once, and need not fit in memory. */
+  void reduce(K key, Iterable<V> values) throws IOException;
+
+  /** Called after the task's last key, also if there was none. */
+  default void finish() throws IOException {}
+}

@@ -1,0 +1,64 @@
+package roost.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What Roost offers a running attempt. */
+public interface TaskContext {
+  /** Counts the files that the input format accepted. */
+  String FILES_READ = "files read";
+
+  /** Counts the files that it did not. */
+  String FILES_SKIPPED = "files skipped";
+
+  /** This task's number among the job's maps or reduces, from 0. */
+  int task();
+
+  /** How many tasks this one's phase has. */
+  int tasks();
+
+  /** The names of the job's references and attached files. */
+  List<String> referenceNames();
+
+  /** A read-only local copy of a reference or an attached file, by its base name. */
+  Path reference(String name);
+
+  /**
+   * Builds a value once per machine and job, such as a parsed reference. Tasks on other threads
+   * share it.
+   */
+  <T> T shared(Class<T> type, Builder<T> builder) throws IOException;
+
+  /** Opens any file in Roost. Unlike a reference, it is not pinned for the job. */
+  InputStream open(String path) throws IOException;
+
+  /** This task's {@code part-*} file, for reducers and map-only tasks. Roost closes it. */
+  OutputStream output() throws IOException;
+
+  /** This task's {@code part-*} file in a folder below the job's output. */
+  OutputStream output(String folder) throws IOException;
+
+  /** An empty local folder, which is removed when the attempt ends. */
+  Path workFolder() throws IOException;
+
+  /** Adds to a counter. Any thread may call it. */
+  void count(String counter, long amount);
+
+  /** Shows in the job's status, and counts as progress. Any thread may call it. */
+  void status(String text);
+
+  /** Adds to the attempt's log, of which the end is kept. Any thread may call it. */
+  void log(String line);
+
+  /** Leaves up to 1 MiB for the job's {@link Finisher}. */
+  void note(byte[] note);
+
+  /** Builds a shared value. */
+  @FunctionalInterface
+  interface Builder<T> {
+    T build() throws IOException;
+  }
+}

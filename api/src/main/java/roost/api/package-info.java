@@ -1,0 +1,5 @@
+/** The API that jobs are written against. */
+@NullMarked
+package roost.api;
+
+import org.jspecify.annotations.NullMarked;

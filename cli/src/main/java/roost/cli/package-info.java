@@ -1,0 +1,5 @@
+/** The roost command. */
+@NullMarked
+package roost.cli;
+
+import org.jspecify.annotations.NullMarked;

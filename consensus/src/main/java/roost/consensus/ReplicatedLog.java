@@ -1,0 +1,35 @@
+package roost.consensus;
+
+import java.util.concurrent.CompletableFuture;
+import roost.wire.RoostException;
+
+/** One member's handle on the replicated state. Thread-safe. */
+public interface ReplicatedLog {
+  /**
+   * Logs and applies a command. Fails with a {@link RoostException}: NOT_LEADER, with a hint, if
+   * the command was certainly not logged, else OUTCOME_UNKNOWN. Commands proposed one after another
+   * by one thread apply in that order, if they apply.
+   */
+  CompletableFuture<byte[]> propose(byte[] command);
+
+  /**
+   * A snapshot with every command that was committed before this call, on any member.
+   *
+   * @throws RoostException with NOT_LEADER if this member can't establish that now
+   */
+  View.Snapshot readLatest() throws RoostException;
+
+  /** A snapshot of what this member has applied, which may be behind. */
+  View.Snapshot readLocal();
+
+  /** The NOT_LEADER error that sends a caller on to the leader, as far as it is known. */
+  RoostException notLeader();
+
+  /** Told of changes of role, in order, on a thread that may block. */
+  interface Leadership {
+    /** This member leads, and has applied every command of earlier terms. */
+    void lead(long term);
+
+    void follow();
+  }
+}

@@ -1,0 +1,11 @@
+package roost.consensus;
+
+/** The changes of one log entry. Its own reads see them; others see all of them or none. */
+public interface Transaction extends View {
+  void put(byte[] key, byte[] value);
+
+  void delete(byte[] key);
+
+  /** Drops every change made so far. */
+  void rollBack();
+}

@@ -1,0 +1,5 @@
+/** Example jobs. */
+@NullMarked
+package roost.examples;
+
+import org.jspecify.annotations.NullMarked;

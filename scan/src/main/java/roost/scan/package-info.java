@@ -1,0 +1,5 @@
+/** The association scan. */
+@NullMarked
+package roost.scan;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,40 @@
+package roost.scheduler;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Reply;
+import roost.wire.proto.TaskResult;
+
+/** What the scheduler needs of the metadata node that hosts it. Thread-safe. */
+public interface JobLedger {
+  /** Read linearizably. Fails with NOT_FOUND for an unknown id. */
+  JobRecord job(long id) throws IOException;
+
+  /** Every running job and the latest ended ones, oldest first, read linearizably. */
+  List<JobRecord> jobs() throws IOException;
+
+  /** The results recorded for a running job, one for each task at most. */
+  List<TaskResult> results(long job) throws IOException;
+
+  /** Walks a running job's input as it was at submission, depth first in bytewise name order. */
+  void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException;
+
+  /** A group's holders now. Does no I/O. */
+  GroupLocation locate(int group);
+
+  /**
+   * Logs a command, giving it an id and a time. One whose epoch is not the term that logs it is
+   * refused as FENCED. A refusal comes in the reply; the future fails if leadership was lost.
+   */
+  CompletableFuture<Reply> propose(Command.Builder command);
+
+  /** The error that sends a caller on to the leader. */
+  RoostException notLeader();
+}

@@ -1,0 +1,5 @@
+/** Jobs made of shell commands. */
+@NullMarked
+package roost.stream;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Budgets for disks and rack uplinks. */
+@NullMarked
+package roost.throttle;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,127 @@
+package roost.wire;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Reply;
+import roost.wire.rpc.Method;
+import roost.wire.rpc.Nonces;
+import roost.wire.rpc.Rpc;
+
+/** Calls the metadata service, following its leader and retrying through failovers. Thread-safe. */
+public final class MetaClient {
+  /** How long one member may stay silent before another is asked. */
+  public static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
+  private static final long LONGEST_PAUSE_MILLIS = 200;
+
+  /** One try against one member. It may be run again, against another. */
+  public interface Attempt<R> {
+    R against(String address) throws IOException;
+  }
+
+  private final Rpc rpc;
+  private final List<String> members;
+  private final Duration patience;
+  private volatile String current;
+
+  public MetaClient(Rpc rpc, List<String> members) {
+    this(rpc, members, DEFAULT_PATIENCE);
+  }
+
+  /** A client that gives up on a call after {@code patience}. */
+  public MetaClient(Rpc rpc, List<String> members, Duration patience) {
+    this.rpc = rpc;
+    this.members = List.copyOf(members);
+    this.patience = patience;
+    this.current = members.getFirst();
+  }
+
+  public Rpc rpc() {
+    return rpc;
+  }
+
+  /** Calls a method that is safe to repeat. Fails with UNAVAILABLE if no member serves it. */
+  public <Q extends Message, R extends Message> R call(Method<Q, R> method, Q request)
+      throws IOException {
+    return retry(address -> rpc.call(address, method, request, MEMBER_TIMEOUT));
+  }
+
+  /**
+   * Applies a command at most once, however often it has to be sent.
+   *
+   * @throws RoostException with the command's own failure; with UNAVAILABLE if no leader took it;
+   *     or with OUTCOME_UNKNOWN
+   */
+  public Reply mutate(Command.Builder command) throws IOException {
+    Command once = command.setId(ByteString.copyFrom(Nonces.next())).build();
+    Reply reply =
+        retry(
+            address -> rpc.call(address, MetaMethods.MUTATE, once, MEMBER_TIMEOUT),
+            ErrorCode.OUTCOME_UNKNOWN);
+    if (reply.hasFailure()) {
+      throw new RoostException(reply.getFailure());
+    }
+    return reply;
+  }
+
+  /** Runs a repeatable conversation, such as a stream, against whichever member serves it. */
+  public <R> R retry(Attempt<R> attempt) throws IOException {
+    return retry(attempt, ErrorCode.UNAVAILABLE);
+  }
+
+  private <R> R retry(Attempt<R> attempt, ErrorCode afterLostReply) throws IOException {
+    long start = System.nanoTime();
+    ErrorCode verdict = ErrorCode.UNAVAILABLE;
+    for (int tries = 0; ; tries++) {
+      String address = current;
+      try {
+        return attempt.against(address);
+      } catch (RoostException e) {
+        switch (e.code()) {
+          case NOT_LEADER, UNREACHABLE -> {}
+          case CONNECTION_LOST, OUTCOME_UNKNOWN -> verdict = afterLostReply;
+          // A refusal now says nothing of an earlier try that may still be in a log.
+          default -> throw verdict == ErrorCode.OUTCOME_UNKNOWN ? gaveUp(verdict, e) : e;
+        }
+        if (System.nanoTime() - start > patience.toNanos()) {
+          throw gaveUp(verdict, e);
+        }
+        moveOn(address, e.failure().getLeader(), tries);
+        pause(tries);
+      }
+    }
+  }
+
+  /** Every so often ignores the hint, which may name a leader that this client can't reach. */
+  private void moveOn(String failed, String hint, int tries) {
+    if (current.equals(failed)) {
+      boolean follow = !hint.isEmpty() && !hint.equals(failed) && tries % 4 != 3;
+      current = follow ? hint : members.get((members.indexOf(failed) + 1) % members.size());
+    }
+  }
+
+  private void pause(int tries) throws InterruptedIOException {
+    try {
+      Thread.sleep(Math.clamp(10L * (tries - members.size()), 0, LONGEST_PAUSE_MILLIS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for the metadata service");
+    }
+  }
+
+  private static RoostException gaveUp(ErrorCode verdict, RoostException last) {
+    String state =
+        verdict == ErrorCode.OUTCOME_UNKNOWN
+            ? "The metadata service did not confirm the change, which may or may not have happened"
+            : "The metadata service is unavailable";
+    return new RoostException(verdict, state + ". Last error: " + last.getMessage(), last);
+  }
+}

@@ -1,0 +1,28 @@
+package roost.wire;
+
+import java.nio.file.Path;
+
+/** Where a worker keeps what. Its runners open block files and the disk budget directly. */
+public record WorkerFolder(Path root) {
+  public Path blocks() {
+    return root.resolve("blocks");
+  }
+
+  public Path group(int group) {
+    return blocks().resolve(Integer.toString(group));
+  }
+
+  /** The block's frames at their own offsets, with holes where space was given back. */
+  public Path block(long block) {
+    return group(Frames.group(block)).resolve(Frames.blockName(block));
+  }
+
+  public Path diskBudget() {
+    return root.resolve("disk.budget");
+  }
+
+  /** Recomputable data, which is cleared at each start. */
+  public Path scratch() {
+    return root.resolve("scratch");
+  }
+}

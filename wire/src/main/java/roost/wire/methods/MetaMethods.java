@@ -1,0 +1,57 @@
+package roost.wire.methods;
+
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.Health;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.ListPage;
+import roost.wire.proto.ListRequest;
+import roost.wire.proto.LocateRequest;
+import roost.wire.proto.Locations;
+import roost.wire.proto.Manifest;
+import roost.wire.proto.ManifestRequest;
+import roost.wire.proto.Reply;
+import roost.wire.proto.StatReply;
+import roost.wire.proto.StatRequest;
+import roost.wire.proto.WorkerList;
+import roost.wire.rpc.Method;
+
+/** What metadata nodes serve about files and blocks. Ids 1 to 19. */
+public final class MetaMethods {
+  /** Leader only. A refusal comes in the reply, so that it is known to be final. */
+  public static final Method<Command, Reply> MUTATE =
+      new Method<>(1, Command::parser, Reply::parser);
+
+  public static final Method<StatRequest, StatReply> STAT =
+      new Method<>(2, StatRequest::parser, StatReply::parser);
+
+  /** A stream. */
+  public static final Method<ListRequest, ListPage> LIST =
+      new Method<>(3, ListRequest::parser, ListPage::parser);
+
+  public static final Method<LocateRequest, Locations> LOCATE =
+      new Method<>(4, LocateRequest::parser, Locations::parser);
+
+  /** Leader only. */
+  public static final Method<Empty, WorkerList> WORKERS =
+      new Method<>(5, Empty::parser, WorkerList::parser);
+
+  /** Leader only. */
+  public static final Method<KeepBlocks, Empty> KEEP_BLOCKS =
+      new Method<>(6, KeepBlocks::parser, Empty::parser);
+
+  /** Leader only. */
+  public static final Method<Heartbeat, HeartbeatReply> HEARTBEAT =
+      new Method<>(7, Heartbeat::parser, HeartbeatReply::parser);
+
+  /** Leader only. */
+  public static final Method<ManifestRequest, Manifest> MANIFEST =
+      new Method<>(8, ManifestRequest::parser, Manifest::parser);
+
+  /** Leader only. */
+  public static final Method<Empty, Health> HEALTH = new Method<>(9, Empty::parser, Health::parser);
+
+  private MetaMethods() {}
+}

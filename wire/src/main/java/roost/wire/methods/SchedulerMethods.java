@@ -1,0 +1,24 @@
+package roost.wire.methods;
+
+import roost.wire.proto.Attach;
+import roost.wire.proto.Empty;
+import roost.wire.proto.JobList;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobStatusRequest;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.rpc.Method;
+
+/** What the metadata leader serves about jobs. Ids 40 to 49. */
+public final class SchedulerMethods {
+  /** A stream. */
+  public static final Method<Attach, SchedulerOrder> ATTACH =
+      new Method<>(40, Attach::parser, SchedulerOrder::parser);
+
+  public static final Method<JobStatusRequest, JobRecord> JOB_STATUS =
+      new Method<>(41, JobStatusRequest::parser, JobRecord::parser);
+
+  public static final Method<Empty, JobList> LIST_JOBS =
+      new Method<>(42, Empty::parser, JobList::parser);
+
+  private SchedulerMethods() {}
+}

@@ -1,0 +1,31 @@
+package roost.wire.methods;
+
+import roost.wire.proto.DamageReport;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ReadChunk;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.WriteAck;
+import roost.wire.proto.WriteRequest;
+import roost.wire.rpc.Method;
+
+/** What a worker serves about blocks. Ids 50 to 69. */
+public final class StoreMethods {
+  /** A stream. */
+  public static final Method<WriteRequest, WriteAck> WRITE =
+      new Method<>(50, WriteRequest::parser, WriteAck::parser);
+
+  /** A stream from the worker's own copy. */
+  public static final Method<ReadRequest, ReadChunk> READ =
+      new Method<>(51, ReadRequest::parser, ReadChunk::parser);
+
+  /**
+   * A stream from the nearest good copy, by way of the rack's cache where that saves the uplink.
+   */
+  public static final Method<ReadRequest, ReadChunk> FETCH =
+      new Method<>(52, ReadRequest::parser, ReadChunk::parser);
+
+  public static final Method<DamageReport, Empty> REPORT_DAMAGE =
+      new Method<>(53, DamageReport::parser, Empty::parser);
+
+  private StoreMethods() {}
+}

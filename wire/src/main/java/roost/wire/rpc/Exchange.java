@@ -1,0 +1,184 @@
+package roost.wire.rpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
+
+/**
+ * One conversation, which has a connection to itself, so that TCP gives it back-pressure and
+ * closing it cancels it. Each message may carry a payload of raw bytes, which has no checksum here:
+ * payloads bring their own.
+ *
+ * <p>Any number of threads may send while one receives. Interrupting any of them ends the exchange.
+ */
+public final class Exchange implements AutoCloseable {
+  /** The most that a message, or a payload, may hold. */
+  public static final int MAX_BYTES = 64 << 20;
+
+  private static final int HEADER_BYTES = 16;
+  private static final int MESSAGE = 0;
+  private static final int FAILURE = -1;
+  private static final ByteBuffer[] NO_PAYLOAD = {};
+
+  private final Link link;
+  private final Consumer<Link> reuse;
+  private final ReentrantLock sending = new ReentrantLock();
+  private final AtomicBoolean over = new AtomicBoolean();
+  private int kind;
+  private byte[] body = {};
+  private int payloadLeft;
+  private boolean peerFailed;
+
+  Exchange(Link link, Consumer<Link> reuse) {
+    this.link = link;
+    this.reuse = reuse;
+  }
+
+  /** Sets how long the peer may stall a later send or receive. */
+  public void timeout(Duration timeout) {
+    link.timeout(timeout);
+  }
+
+  public void send(Message message) throws RoostException {
+    write(MESSAGE, message, NO_PAYLOAD);
+  }
+
+  /** Sends the buffers' remaining bytes as one payload, and leaves their positions alone. */
+  public void send(Message message, ByteBuffer... payload) throws RoostException {
+    write(MESSAGE, message, payload);
+  }
+
+  /**
+   * Waits for the next message. The last one's payload must have been read.
+   *
+   * @throws RoostException with the peer's own failure, or with CONNECTION_LOST
+   */
+  public <M extends Message> M receive(Parser<M> parser) throws RoostException {
+    if (readMessage() == FAILURE) {
+      peerFailed = true;
+      throw new RoostException(parse(Failure.parser()));
+    }
+    return parse(parser);
+  }
+
+  /** The unread bytes of the last message's payload. */
+  public int payloadBytes() {
+    return payloadLeft;
+  }
+
+  /** Reads as much of the payload as the buffer has room for, and advances its position. */
+  public void readPayload(ByteBuffer into) throws RoostException {
+    int length = Math.min(payloadLeft, into.remaining());
+    link.read(into.slice(into.position(), length));
+    into.position(into.position() + length);
+    payloadLeft -= length;
+  }
+
+  /** Reads the rest of the payload into a new array. */
+  public byte[] readPayload() throws RoostException {
+    byte[] payload = new byte[payloadLeft];
+    readPayload(ByteBuffer.wrap(payload));
+    return payload;
+  }
+
+  /** A client's word that both sides have said everything, so the connection can serve again. */
+  public void finish() {
+    if (over.compareAndSet(false, true)) {
+      reuse.accept(link);
+    }
+  }
+
+  /** Breaks the exchange off, unless it has finished. Any thread may call it. */
+  @Override
+  public void close() {
+    if (over.compareAndSet(false, true)) {
+      link.close();
+    }
+  }
+
+  boolean peerFailed() {
+    return peerFailed;
+  }
+
+  void sendRequest(int method, Message request) throws RoostException {
+    write(method, request, NO_PAYLOAD);
+  }
+
+  void sendFailure(Failure failure) throws RoostException {
+    write(FAILURE, failure, NO_PAYLOAD);
+  }
+
+  /** Returns the kind of the next message, which for a request is its method's id. */
+  int readMessage() throws RoostException {
+    if (payloadLeft != 0) {
+      throw new IllegalStateException(payloadLeft + " payload bytes were not read");
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    link.read(header);
+    kind = header.getInt(0);
+    int length = header.getInt(4);
+    payloadLeft = header.getInt(8);
+    if (length < 0 || length > MAX_BYTES || payloadLeft < 0 || payloadLeft > MAX_BYTES) {
+      throw garbled("an oversized message");
+    }
+    body = new byte[length];
+    link.read(ByteBuffer.wrap(body));
+    if (header.getInt(12) != checksum(header, body)) {
+      throw garbled("a message with a bad checksum");
+    }
+    return kind;
+  }
+
+  <M extends Message> M parse(Parser<M> parser) throws RoostException {
+    try {
+      return parser.parseFrom(body);
+    } catch (InvalidProtocolBufferException e) {
+      throw garbled("a malformed message of kind " + kind + " (" + e.getMessage() + ")");
+    }
+  }
+
+  private void write(int kind, Message message, ByteBuffer[] payload) throws RoostException {
+    byte[] bytes = message.toByteArray();
+    ByteBuffer[] buffers = new ByteBuffer[2 + payload.length];
+    long payloadBytes = 0;
+    for (int i = 0; i < payload.length; i++) {
+      buffers[2 + i] = payload[i].duplicate();
+      payloadBytes += payload[i].remaining();
+    }
+    if (Math.max(bytes.length, payloadBytes) > MAX_BYTES) {
+      throw new RoostException(
+          ErrorCode.INVALID, "A message may hold " + MAX_BYTES + " bytes at most");
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(kind).putInt(bytes.length).putInt((int) payloadBytes);
+    buffers[0] = header.putInt(checksum(header, bytes)).flip();
+    buffers[1] = ByteBuffer.wrap(bytes);
+    sending.lock();
+    try {
+      link.write(buffers);
+    } finally {
+      sending.unlock();
+    }
+  }
+
+  private static int checksum(ByteBuffer header, byte[] body) {
+    CRC32C crc = new CRC32C();
+    crc.update(header.slice(0, HEADER_BYTES - 4));
+    crc.update(body);
+    return (int) crc.getValue();
+  }
+
+  private RoostException garbled(String what) {
+    link.close();
+    return new RoostException(ErrorCode.CONNECTION_LOST, link.peer() + " sent " + what);
+  }
+}

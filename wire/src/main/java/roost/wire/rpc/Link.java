@@ -1,0 +1,163 @@
+package roost.wire.rpc;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * A socket on which no read or write blocks for ever: one watchdog thread closes the links that
+ * have stalled. One thread may read while another writes.
+ */
+final class Link implements AutoCloseable {
+  private static final long TICK_NANOS = 100_000_000;
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int BUFFER_BYTES = 8 << 10;
+  private static final Set<Link> OPEN = ConcurrentHashMap.newKeySet();
+
+  /** Counts the watchdog's rounds, so that a pause of this process is not blamed on its peers. */
+  private static volatile long ticks;
+
+  static {
+    Thread.ofPlatform().daemon().name("rpc-watchdog").start(Link::watch);
+  }
+
+  private final SocketChannel socket;
+  private final String peer;
+  private final ByteBuffer buffered = ByteBuffer.allocate(BUFFER_BYTES).flip();
+  private volatile long timeoutTicks;
+  private volatile long readDeadline = NEVER;
+  private volatile long writeDeadline = NEVER;
+  private volatile boolean stalled;
+
+  Link(SocketChannel socket, String peer, Duration timeout) {
+    this.socket = socket;
+    this.peer = peer;
+    timeout(timeout);
+    OPEN.add(this);
+  }
+
+  static Link connect(String address, Duration timeout) throws IOException {
+    Link link = new Link(SocketChannel.open(), address, timeout);
+    link.writeDeadline = ticks + link.timeoutTicks;
+    try {
+      link.socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      link.socket.connect(Addresses.resolve(address));
+    } catch (IOException | IllegalArgumentException e) {
+      throw link.broken(e);
+    }
+    link.writeDeadline = NEVER;
+    return link;
+  }
+
+  String peer() {
+    return peer;
+  }
+
+  void timeout(Duration timeout) {
+    timeoutTicks = Math.ceilDiv(timeout.toNanos(), TICK_NANOS) + 1;
+  }
+
+  /** Fills the buffer's remaining bytes. */
+  void read(ByteBuffer into) throws RoostException {
+    try {
+      while (into.hasRemaining()) {
+        if (buffered.hasRemaining()) {
+          int length = Math.min(buffered.remaining(), into.remaining());
+          into.put(buffered.slice(buffered.position(), length));
+          buffered.position(buffered.position() + length);
+        } else if (into.remaining() >= BUFFER_BYTES) {
+          readSome(into);
+        } else {
+          readSome(buffered.clear());
+          buffered.flip();
+        }
+      }
+    } catch (IOException e) {
+      buffered.limit(0);
+      throw broken(e);
+    } finally {
+      readDeadline = NEVER;
+    }
+  }
+
+  private void readSome(ByteBuffer into) throws IOException {
+    readDeadline = ticks + timeoutTicks;
+    if (socket.read(into) < 0) {
+      throw new EOFException("closed by the peer");
+    }
+  }
+
+  void write(ByteBuffer... buffers) throws RoostException {
+    long left = 0;
+    for (ByteBuffer buffer : buffers) {
+      left += buffer.remaining();
+    }
+    try {
+      while (left > 0) {
+        writeDeadline = ticks + timeoutTicks;
+        left -= socket.write(buffers);
+      }
+    } catch (IOException e) {
+      throw broken(e);
+    } finally {
+      writeDeadline = NEVER;
+    }
+  }
+
+  /** Leaves an unused link to the watchdog, which closes it after {@code lifetime}. */
+  void rest(Duration lifetime) {
+    timeout(lifetime);
+    readDeadline = ticks + timeoutTicks;
+  }
+
+  /** Ends a rest. False if the link has expired or its peer has closed it meanwhile. */
+  boolean wake() {
+    readDeadline = NEVER;
+    try {
+      socket.configureBlocking(false);
+      boolean quiet = !buffered.hasRemaining() && socket.read(ByteBuffer.allocate(1)) == 0;
+      socket.configureBlocking(true);
+      return quiet;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private RoostException broken(Exception cause) {
+    close();
+    String reason = cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    return new RoostException(
+        ErrorCode.CONNECTION_LOST, peer + ": " + (stalled ? "no answer in time" : reason), cause);
+  }
+
+  @Override
+  public void close() {
+    OPEN.remove(this);
+    try {
+      socket.close();
+    } catch (IOException ignored) {
+      // The descriptor is released even so.
+    }
+  }
+
+  private static void watch() {
+    for (long now = 1; ; now++) {
+      LockSupport.parkNanos(TICK_NANOS);
+      ticks = now;
+      for (Link link : OPEN) {
+        if (now >= Math.min(link.readDeadline, link.writeDeadline)) {
+          link.stalled = true;
+          link.close();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package roost.wire.rpc;
+
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * The calling side of RPC, with a bounded pool of idle connections. Thread-safe.
+ *
+ * <p>A timeout bounds each stall, not a whole exchange. A failure is UNREACHABLE if the request was
+ * never sent, and CONNECTION_LOST after that.
+ */
+public final class Rpc implements AutoCloseable {
+  static final Duration IDLE_LIFETIME = Duration.ofSeconds(60);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MOST_IDLE = 192;
+
+  private final Handshake handshake;
+  private final Deque<Link> idle = new ArrayDeque<>();
+  private boolean closed;
+
+  public Rpc(String secret) {
+    handshake = new Handshake(secret);
+  }
+
+  public <Q extends Message, R extends Message> R call(
+      String address, Method<Q, R> method, Q request, Duration timeout) throws RoostException {
+    try (Exchange exchange = open(address, method, request, timeout)) {
+      try {
+        R reply = exchange.receive(method.reply().get());
+        exchange.finish();
+        return reply;
+      } catch (RoostException e) {
+        if (exchange.peerFailed()) {
+          exchange.finish();
+        }
+        throw e;
+      }
+    }
+  }
+
+  /** Starts a stream. Call {@link Exchange#finish} after its last message, and always close it. */
+  public <Q extends Message> Exchange open(
+      String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
+    Exchange exchange = new Exchange(link(address, timeout), this::release);
+    exchange.timeout(timeout);
+    try {
+      exchange.sendRequest(method.id(), request);
+    } catch (RoostException e) {
+      exchange.close();
+      throw e;
+    }
+    return exchange;
+  }
+
+  private Link link(String address, Duration timeout) throws RoostException {
+    for (Link link = takeIdle(address); link != null; link = takeIdle(address)) {
+      if (link.wake()) {
+        return link;
+      }
+      link.close();
+    }
+    Link link = null;
+    try {
+      link =
+          Link.connect(address, timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT);
+      handshake.asClient(link);
+      return link;
+    } catch (IOException e) {
+      if (link != null) {
+        link.close();
+      }
+      throw e instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED
+          ? refusal
+          : new RoostException(ErrorCode.UNREACHABLE, "Cannot reach " + e.getMessage(), e);
+    }
+  }
+
+  private synchronized @Nullable Link takeIdle(String address) {
+    for (Iterator<Link> links = idle.iterator(); links.hasNext(); ) {
+      Link link = links.next();
+      if (link.peer().equals(address)) {
+        links.remove();
+        return link;
+      }
+    }
+    return null;
+  }
+
+  private synchronized void release(Link link) {
+    link.rest(IDLE_LIFETIME);
+    idle.addFirst(link);
+    if (closed || idle.size() > MOST_IDLE) {
+      idle.removeLast().close();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    idle.forEach(Link::close);
+    idle.clear();
+  }
+}
