@@ -1,0 +1,116 @@
+package roost.throttle;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import roost.wire.proto.Traffic;
+
+/**
+ * The timetable of one disk, or of one direction of an uplink, in memory that processes share.
+ *
+ * <p>An access books its time with a compare-and-set and learns when it ends. Nobody holds a lock,
+ * so a killed or paused process blocks nobody. Times are nanoseconds of the machine's monotonic
+ * clock, and are handed in.
+ *
+ * <p>Foreground work queues first come, first served. While it wants the device, repair goes ahead
+ * of that queue, but spaces its accesses out to a fixed share. Otherwise repair queues like it.
+ */
+final class Budget {
+  static final int BYTES = 128;
+  static final double REPAIR_SHARE = 0.15;
+  static final double URGENT_SHARE = 0.5;
+
+  /** The pace of repair beside foreground work, where no limit says how fast the device is. */
+  private static final double ASSUMED_NANOS_PER_BYTE = 1e9 / (200 << 20);
+
+  /** Lets a caller that overslept make the time up. */
+  private static final long SLACK_NANOS = 2_000_000;
+
+  /** Foreground work wants a device of which it takes a quarter or more. */
+  private static final int DEMAND_FACTOR = 4;
+
+  private static final long LONGEST_DEMAND_NANOS = 500_000_000;
+
+  private static final VarHandle SLOT =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final int NANOS_PER_BYTE = 0;
+  private static final int SEEK_NANOS = 8;
+  private static final int LAST_USED = 16;
+  private static final int FREE_AT = 24;
+  private static final int WANTED_UNTIL = 32;
+  private static final int REPAIR_TURN = 40;
+  private static final int URGENT_TURN = 48;
+  private static final int ARM = 56;
+
+  private final ByteBuffer slots;
+
+  Budget(ByteBuffer slots) {
+    this.slots = slots;
+  }
+
+  /** Sets the limits, where 0 is none, and drops bookings from before a restart of the clock. */
+  void configure(double mibPerSecond, double seekMillis, long now) {
+    double nanosPerByte = mibPerSecond == 0 ? 0 : 1e9 / (mibPerSecond * (1 << 20));
+    long lastUsed = get(LAST_USED);
+    if (lastUsed == 0 || lastUsed - now > LONGEST_DEMAND_NANOS) {
+      for (int slot = LAST_USED; slot <= URGENT_TURN; slot += Long.BYTES) {
+        SLOT.setVolatile(slots, slot, now);
+      }
+    }
+    SLOT.setVolatile(slots, NANOS_PER_BYTE, Double.doubleToLongBits(nanosPerByte));
+    SLOT.setVolatile(slots, SEEK_NANOS, (long) (seekMillis * 1e6));
+  }
+
+  /** Books an access to a file, with a seek unless it continues the last one. Returns its end. */
+  long bookAccess(Traffic traffic, long fileId, long offset, long bytes, long now) {
+    long seek = get(SEEK_NANOS);
+    if (seek != 0) {
+      long previous = (long) SLOT.getAndSet(slots, ARM, place(fileId, offset + bytes));
+      seek = previous == place(fileId, offset) ? 0 : seek;
+    }
+    return book(traffic, bytes, seek, now);
+  }
+
+  /** Books a transfer, and returns its end. */
+  long bookTransfer(Traffic traffic, long bytes, long now) {
+    return book(traffic, bytes, 0, now);
+  }
+
+  private long book(Traffic traffic, long bytes, long seekNanos, long now) {
+    double nanosPerByte = Double.longBitsToDouble(get(NANOS_PER_BYTE));
+    long cost = seekNanos + (long) (bytes * nanosPerByte);
+    long load = nanosPerByte == 0 ? cost + (long) (bytes * ASSUMED_NANOS_PER_BYTE) : cost;
+    SLOT.setOpaque(slots, LAST_USED, now);
+    long end = cost == 0 ? now : advance(FREE_AT, now - SLACK_NANOS, cost, Long.MAX_VALUE);
+    if (traffic == Traffic.FOREGROUND) {
+      advance(WANTED_UNTIL, end - cost, DEMAND_FACTOR * load, end + LONGEST_DEMAND_NANOS);
+      return end;
+    }
+    if (get(WANTED_UNTIL) <= now) {
+      return end;
+    }
+    boolean urgent = traffic == Traffic.URGENT_REPAIR;
+    long spacing = (long) (load / (urgent ? URGENT_SHARE : REPAIR_SHARE));
+    long nextTurn = advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
+    return nextTurn - spacing + cost;
+  }
+
+  private long advance(int slot, long notBefore, long nanos, long notAfter) {
+    while (true) {
+      long old = get(slot);
+      long next = Math.max(old, Math.min(Math.max(old, notBefore) + nanos, notAfter));
+      if (SLOT.compareAndSet(slots, slot, old, next)) {
+        return next;
+      }
+    }
+  }
+
+  private long get(int slot) {
+    return (long) SLOT.getVolatile(slots, slot);
+  }
+
+  private static long place(long fileId, long offset) {
+    return (fileId + 1) * 0x9E3779B97F4A7C15L + offset;
+  }
+}
