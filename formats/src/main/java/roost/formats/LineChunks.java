@@ -1,0 +1,164 @@
+package roost.formats;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
+import roost.api.Split;
+
+/**
+ * Reads plain, gzip or BGZF text in chunks of whole lines, for parsers that work in place. However
+ * a file is split, each line is in exactly one split. Every line ends with a newline; carriage
+ * returns are kept, and a byte-order mark is dropped.
+ *
+ * <p>One thread uses an instance for file after file: {@link #open}, then {@link #next} until
+ * false.
+ */
+public final class LineChunks implements AutoCloseable {
+  /** The array has at least this many bytes, of any value, after a chunk. */
+  public static final int PADDING = 256;
+
+  public static final int MAX_LINE_BYTES = 256 << 20;
+
+  /** Small enough that a chunk is still in the core's cache when it is parsed. */
+  private static final int USUAL_CAPACITY = 1 << 18;
+
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  private final SourceOpener opener = new SourceOpener();
+  private byte[] text = new byte[USUAL_CAPACITY + PADDING];
+  private @Nullable TextSource source;
+  private String path = "";
+  private int start;
+  private int end;
+  private int filled;
+  private boolean inForeignLine;
+  private boolean atFileStart;
+  private boolean newlineAdded;
+
+  /** Starts on the split's lines. */
+  public void open(Split split) throws IOException {
+    open(split, split.start(), split.end());
+  }
+
+  /** Starts on all lines of the split's file, say to read its header. */
+  public void openWholeFile(Split split) throws IOException {
+    open(split, 0, split.fileSize());
+  }
+
+  private void open(Split split, long from, long to) throws IOException {
+    path = split.path();
+    start = 0;
+    end = 0;
+    filled = 0;
+    atFileStart = from == 0;
+    inForeignLine = !atFileStart;
+    newlineAdded = false;
+    source = opener.open(split, from, Math.min(to, split.fileSize()), text, USUAL_CAPACITY);
+  }
+
+  /** Moves to the next chunk, which overwrites the last. */
+  public boolean next() throws IOException {
+    start = end;
+    while (source != null && start == end) {
+      readMore(source);
+    }
+    if (atFileStart
+        && end - start > 3
+        && Arrays.equals(text, start, start + 3, BYTE_ORDER_MARK, 0, 3)) {
+      start += 3;
+    }
+    atFileStart = false;
+    return start < end;
+  }
+
+  public byte[] array() {
+    return text;
+  }
+
+  public int start() {
+    return start;
+  }
+
+  /** The index after the chunk's last newline. */
+  public int end() {
+    return end;
+  }
+
+  /** Whether this chunk is the file's last line, and the file has no newline after it. */
+  public boolean newlineAdded() {
+    return newlineAdded;
+  }
+
+  private void readMore(TextSource from) throws IOException {
+    boolean pastSplit = from.pastSplit();
+    if (pastSplit && inForeignLine) {
+      source = null;
+      return;
+    }
+    makeRoom();
+    int fresh = filled;
+    int read = from.read(text, fresh, Math.min(USUAL_CAPACITY, capacity() - fresh));
+    if (read < 0) {
+      source = null;
+      if (filled > start) {
+        text[filled++] = '\n';
+        newlineAdded = true;
+        end = filled;
+      }
+      return;
+    }
+    filled += read;
+    if (pastSplit) {
+      int newline = ByteSearch.first(text, fresh, filled, '\n');
+      if (newline < filled) {
+        end = newline + 1;
+        source = null;
+      }
+      return;
+    }
+    if (inForeignLine) {
+      int newline = ByteSearch.first(text, fresh, filled, '\n');
+      inForeignLine = newline == filled;
+      start = Math.min(newline + 1, filled);
+      end = start;
+    }
+    int newline = ByteSearch.last(text, fresh, filled, '\n');
+    if (newline >= fresh) {
+      end = newline + 1;
+    }
+  }
+
+  /** Moves the unfinished line to the front, and grows the array if that line is long. */
+  private void makeRoom() throws BadInputException {
+    if (start > 0) {
+      filled -= start;
+      System.arraycopy(text, start, text, 0, filled);
+      start = 0;
+      end = 0;
+    }
+    if (filled > MAX_LINE_BYTES) {
+      throw new BadInputException(
+          "Cannot read %s: it has a line of over %d MiB. Check that it is a text file."
+              .formatted(path, MAX_LINE_BYTES >> 20));
+    }
+    if (capacity() - filled < TextSource.MIN_ROOM) {
+      int grown = Math.min(2 * capacity(), MAX_LINE_BYTES + TextSource.MIN_ROOM);
+      text = Arrays.copyOf(text, grown + PADDING);
+    }
+  }
+
+  private int capacity() {
+    return text.length - PADDING;
+  }
+
+  /** Whether a long line has made this instance hold more memory than a new one. */
+  boolean hasGrown() {
+    return capacity() > USUAL_CAPACITY;
+  }
+
+  @Override
+  public void close() {
+    opener.close();
+  }
+}

@@ -1,0 +1,64 @@
+package roost.formats;
+
+import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
+import java.io.IOException;
+import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
+import roost.api.Split;
+
+/** Tells plain text, gzip and BGZF apart by content. Keeps its inflaters from file to file. */
+final class SourceOpener implements AutoCloseable {
+  private static final int SNIFF_BYTES = 64;
+
+  private byte[] window = {};
+  private byte[] scratch = {};
+  private @Nullable Inflater inflater;
+  private @Nullable LibdeflateDecompressor decompressor;
+
+  /**
+   * Opens a range of the file, or returns null if it can own no line.
+   *
+   * @param text where the caller's first read will go, so that a small file is read only once
+   */
+  @Nullable TextSource open(Split split, long start, long end, byte[] text, int room)
+      throws IOException {
+    if (start >= end) {
+      return null;
+    }
+    long wanted = start == 0 ? Math.max(SNIFF_BYTES, Math.min(end, room)) : SNIFF_BYTES;
+    int head = split.read(0, text, 0, (int) Math.min(wanted, split.fileSize()));
+    if (head < 2 || text[0] != 0x1F || text[1] != (byte) 0x8B) {
+      return new PlainSource(split, start, end, start == 0 ? head : 0);
+    }
+    if (window.length == 0) {
+      window = new byte[StoredBytes.CAPACITY];
+      scratch = new byte[BgzfBlocks.MAX_BLOCK];
+    }
+    head = Math.min(head, window.length);
+    System.arraycopy(text, 0, window, 0, head);
+    StoredBytes stored = new StoredBytes(split, window, head);
+    if (BgzfBlocks.sizeAt(stored, 0) > 0) {
+      if (decompressor == null) {
+        decompressor = new LibdeflateDecompressor();
+      }
+      return new BgzfSource(stored, new BgzfBlocks(stored, decompressor), start, end, scratch);
+    }
+    if (start > 0) {
+      return null; // Plain gzip can't be entered midway, so the first split reads it all.
+    }
+    if (inflater == null) {
+      inflater = new Inflater(true);
+    }
+    return new GzipSource(stored, inflater);
+  }
+
+  @Override
+  public void close() {
+    if (inflater != null) {
+      inflater.end();
+    }
+    if (decompressor != null) {
+      decompressor.close();
+    }
+  }
+}

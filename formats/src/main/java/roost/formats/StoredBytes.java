@@ -1,0 +1,70 @@
+package roost.formats;
+
+import java.io.IOException;
+import roost.api.BadInputException;
+import roost.api.Split;
+
+/** A sliding window on the bytes of a compressed file. */
+final class StoredBytes {
+  static final int CAPACITY = 1 << 18;
+
+  private final Split split;
+  private final byte[] window;
+  private long windowStart;
+  private int filled;
+
+  /** The window starts with the file's first {@code filled} bytes in it. */
+  StoredBytes(Split split, byte[] window, int filled) {
+    this.split = split;
+    this.window = window;
+    this.filled = filled;
+  }
+
+  long size() {
+    return split.fileSize();
+  }
+
+  byte[] array() {
+    return window;
+  }
+
+  /** Brings a range into {@link #array} and returns its index there, valid until the next call. */
+  int load(long position, int length) throws IOException {
+    if (position + length > size()) {
+      throw bad("it ends in the middle of compressed data, so it was cut short");
+    }
+    long index = position - windowStart;
+    if (index >= 0 && index + length <= filled) {
+      return (int) index;
+    }
+    int kept = 0;
+    if (index >= 0 && index < filled) {
+      kept = filled - (int) index;
+      System.arraycopy(window, (int) index, window, 0, kept);
+    }
+    int wanted = (int) Math.min(window.length, size() - position) - kept;
+    filled = kept + split.read(position + kept, window, kept, wanted);
+    windowStart = position;
+    return 0;
+  }
+
+  /** How many bytes the window holds from a loaded position on. */
+  int loadedFrom(long position) {
+    return (int) (windowStart + filled - position);
+  }
+
+  /** A little-endian number of up to four bytes. */
+  int number(long position, int bytes) throws IOException {
+    int index = load(position, bytes);
+    int number = 0;
+    for (int i = 0; i < bytes; i++) {
+      number |= (window[index + i] & 0xFF) << (8 * i);
+    }
+    return number;
+  }
+
+  BadInputException bad(String cause) {
+    return new BadInputException(
+        "Cannot read %s: %s. Replace it with a good copy.".formatted(split.path(), cause));
+  }
+}

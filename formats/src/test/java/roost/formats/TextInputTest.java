@@ -1,0 +1,165 @@
+package roost.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.formats.Compress.bgzf;
+import static roost.formats.Compress.block;
+import static roost.formats.Compress.emptyBlock;
+import static roost.formats.Compress.gzip;
+import static roost.formats.Compress.join;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import roost.api.BadInputException;
+
+class TextInputTest {
+  private static final byte[] TEXT = "one\ntwo\nthree\nfour\nfive\nsix\n".getBytes(UTF_8);
+
+  static IntStream seeds() {
+    return IntStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void givesEachLineOnceWhereverAFileIsCut(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < 15; i++) {
+      lines.add(random.nextInt(4) == 0 ? "" : i + "x".repeat(random.nextInt(30)));
+    }
+    lines.add("last");
+    String newline = seed % 2 == 0 ? "\n" : "\r\n";
+    String mark = seed % 5 == 0 ? "\uFEFF" : "";
+    byte[] text =
+        (mark + String.join(newline, lines) + (seed % 3 == 0 ? "" : newline)).getBytes(UTF_8);
+
+    for (byte[] file : List.of(text, gzip(text), bgzf(text, 1 + 3 * seed))) {
+      assertEveryCutGives(file, lines);
+    }
+  }
+
+  @Test
+  void readsOnAfterEmptyBlocksAndMembers() throws IOException {
+    byte[] first = "a\nb".getBytes(UTF_8);
+    byte[] second = "c\nd\n".getBytes(UTF_8);
+    List<String> lines = List.of("a", "bc", "d");
+    assertEveryCutGives(join(emptyBlock(), bgzf(first, 2), emptyBlock(), bgzf(second, 2)), lines);
+    assertEveryCutGives(join(gzip(first), gzip(new byte[0]), gzip(second), new byte[9]), lines);
+  }
+
+  @Test
+  void emptyFilesHaveNoLines() throws IOException {
+    for (byte[] file : List.of(new byte[0], gzip(new byte[0]), emptyBlock())) {
+      assertEveryCutGives(file, List.of());
+    }
+  }
+
+  @Test
+  void blocksInsideABlockFoolNoSplit() throws IOException {
+    byte[] text = join(TEXT, bgzf(TEXT, 9), TEXT);
+    byte[] file = join(block(text, Deflater.NO_COMPRESSION), bgzf(TEXT, 9));
+    assertEveryCutGives(file, read(join(text, TEXT), Integer.MAX_VALUE));
+  }
+
+  @Test
+  void readsLinesOfManyMegabytes() throws IOException {
+    List<String> lines = List.of("a", "0/1\t".repeat(1_500_000), "b", "y".repeat(300_000), "c");
+    byte[] text = String.join("\n", lines).getBytes(UTF_8);
+    for (byte[] file : List.of(text, gzip(text), bgzf(text, 65_280))) {
+      for (int splits : new int[] {1, 2, 7}) {
+        assertThat(read(file, file.length / splits + 1).equals(lines)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void readsFilesLargerThanItsBuffers() throws IOException {
+    List<String> lines = new Random(1).longs(100_000).mapToObj(Long::toString).toList();
+    byte[] text = String.join("\n", lines).getBytes(UTF_8);
+    for (byte[] file : List.of(text, gzip(text), bgzf(text, 65_280))) {
+      for (int splitSize : new int[] {50_001, 300_000, Integer.MAX_VALUE}) {
+        assertThat(read(file, splitSize).equals(lines)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void refusesACompressedFileCutAnywhere() {
+    for (byte[] file : List.of(gzip(TEXT), bgzf(TEXT, 8))) {
+      for (int length = 2; length < file.length; length++) {
+        assertRefusedAtAnySplitSize(Arrays.copyOf(file, length), "cut short");
+      }
+    }
+  }
+
+  @Test
+  void refusesGzipCutInALaterHeader() {
+    assertRefusedAtAnySplitSize(join(gzip(TEXT), Arrays.copyOf(gzip(TEXT), 5)), "cut short");
+  }
+
+  @Test
+  void refusesABadCrc() {
+    byte[] member = gzip(TEXT);
+    member[member.length - 8] ^= 1;
+    assertRefusedAtAnySplitSize(member, "CRC");
+
+    byte[] good = block(TEXT, Deflater.BEST_SPEED);
+    byte[] bad = good.clone();
+    bad[bad.length - 8] ^= 1;
+    assertRefusedAtAnySplitSize(join(good, good, bad, good, emptyBlock()), "CRC");
+  }
+
+  @Test
+  void neverSkipsABlockWithADamagedHeader() {
+    byte[] good = block(TEXT, Deflater.BEST_SPEED);
+    byte[] bad = good.clone();
+    bad[0] = 0;
+    assertRefusedAtAnySplitSize(join(good, good, bad, good, emptyBlock()), "damaged");
+  }
+
+  private static void assertRefusedAtAnySplitSize(byte[] file, String cause) {
+    for (int splitSize : new int[] {1, 7, 40, file.length}) {
+      assertThatThrownBy(() -> read(file, splitSize))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContainingAll("/in/file", cause);
+    }
+  }
+
+  private static void assertEveryCutGives(byte[] file, List<String> expected) throws IOException {
+    for (int cut = 0; cut <= file.length; cut++) {
+      List<String> lines = new ArrayList<>();
+      readSplit(file, 0, cut, lines);
+      readSplit(file, cut, file.length, lines);
+      assertThat(lines).as("cut at %d", cut).isEqualTo(expected);
+    }
+    for (int splitSize : new int[] {1, 2, 3, 17, 64}) {
+      assertThat(read(file, splitSize)).as("splits of %d", splitSize).isEqualTo(expected);
+    }
+  }
+
+  private static List<String> read(byte[] file, int splitSize) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (long start = 0; start < file.length; start += splitSize) {
+      readSplit(file, start, Math.min(file.length, start + splitSize), lines);
+    }
+    return lines;
+  }
+
+  private static void readSplit(byte[] file, long start, long end, List<String> lines)
+      throws IOException {
+    TextInput.lines()
+        .read(
+            new MemorySplit("/in/file", 0, file, start, end),
+            line -> lines.add(new String(line.copy(), ISO_8859_1)));
+  }
+}
