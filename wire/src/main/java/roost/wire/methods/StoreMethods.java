@@ -4,6 +4,7 @@ import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
+import roost.wire.proto.ReplicateRequest;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteRequest;
 import roost.wire.rpc.Method;
@@ -26,6 +27,22 @@ public final class StoreMethods {
 
   public static final Method<DamageReport, Empty> REPORT_DAMAGE =
       new Method<>(53, DamageReport::parser, Empty::parser);
+
+  /** A stream between the members of a pipeline. */
+  public static final Method<ReplicateRequest, WriteAck> REPLICATE =
+      new Method<>(54, ReplicateRequest::parser, WriteAck::parser);
+
+  /** Like READ, but UNAVAILABLE for a range that many have just asked for: use a cache instead. */
+  public static final Method<ReadRequest, ReadChunk> READ_UNLESS_HOT =
+      new Method<>(55, ReadRequest::parser, ReadChunk::parser);
+
+  /** A stream from the worker's cache, for a range within one chunk, which it loads if need be. */
+  public static final Method<ReadRequest, ReadChunk> READ_CACHED =
+      new Method<>(56, ReadRequest::parser, ReadChunk::parser);
+
+  /** Starts loading the chunk at the request's offset, without waiting for it. */
+  public static final Method<ReadRequest, Empty> WARM_CACHE =
+      new Method<>(57, ReadRequest::parser, Empty::parser);
 
   private StoreMethods() {}
 }
