@@ -8,4 +8,12 @@
   </parent>
   <artifactId>roost-cohort</artifactId>
   <description>Made-up cohorts, and an independent check of a scan</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-math3</artifactId>
+      <version>3.6.1</version>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,0 +1,82 @@
+package roost.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
+import roost.wire.proto.Reply;
+import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
+
+class MetaClientTest {
+  private final Rpc rpc = new Rpc("secret");
+  private final List<RpcServer> servers = new ArrayList<>();
+  private final List<ByteString> ids = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stop() throws IOException {
+    rpc.close();
+    for (RpcServer server : servers) {
+      server.close();
+    }
+  }
+
+  @Test
+  void aRetryAfterALostReplyKeepsItsIdAndFollowsTheHint() throws IOException {
+    String leader = member(_ -> Reply.getDefaultInstance());
+    String deposed = failing(ErrorCode.OUTCOME_UNKNOWN, "");
+    String follower = failing(ErrorCode.NOT_LEADER, leader);
+
+    new MetaClient(rpc, List.of(deposed, follower)).mutate(Command.newBuilder());
+
+    assertThat(ids).hasSize(3).containsOnly(ids.getFirst());
+  }
+
+  @Test
+  void nothingChangedIsSaidOnlyWhenNoMemberTookTheCommand() throws IOException {
+    String follower = failing(ErrorCode.NOT_LEADER, "");
+    String deposed = failing(ErrorCode.OUTCOME_UNKNOWN, "");
+    String refusing = failing(ErrorCode.UNAVAILABLE, "");
+
+    assertThat(outcome(follower)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(outcome(deposed, follower)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(outcome(deposed, refusing)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  private ErrorCode outcome(String... members) {
+    MetaClient client = new MetaClient(rpc, List.of(members), Duration.ofMillis(500));
+    return catchThrowableOfType(RoostException.class, () -> client.mutate(Command.newBuilder()))
+        .code();
+  }
+
+  private String failing(ErrorCode code, String hint) throws IOException {
+    return member(
+        _ -> {
+          throw new RoostException(Failure.newBuilder().setCode(code).setLeader(hint).build());
+        });
+  }
+
+  private String member(RpcServer.Handler<Command, Reply> handler) throws IOException {
+    RpcServer server = new RpcServer("127.0.0.1:0", "secret");
+    servers.add(server);
+    server.handle(
+        MetaMethods.MUTATE,
+        command -> {
+          ids.add(command.getId());
+          return handler.handle(command);
+        });
+    server.start();
+    return server.address();
+  }
+}

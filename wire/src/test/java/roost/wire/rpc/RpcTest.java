@@ -1,0 +1,116 @@
+package roost.wire.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import roost.wire.RoostException;
+import roost.wire.proto.Counter;
+import roost.wire.proto.ErrorCode;
+
+class RpcTest {
+  private static final Method<Counter, Counter> INCREMENT = method(1);
+  private static final Method<Counter, Counter> ECHO = method(2);
+  private static final Method<Counter, Counter> REFUSE = method(3);
+  private static final Counter ONE = Counter.newBuilder().setValue(1).build();
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private final Rpc rpc = new Rpc("secret");
+  private final AtomicInteger served = new AtomicInteger();
+  private RpcServer server;
+
+  private static Method<Counter, Counter> method(int id) {
+    return new Method<>(id, Counter::parser, Counter::parser);
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    server = new RpcServer("127.0.0.1:0", "secret");
+    server.handle(
+        INCREMENT,
+        counter -> {
+          served.incrementAndGet();
+          return counter.toBuilder().setValue(counter.getValue() + 1).build();
+        });
+    server.stream(
+        ECHO,
+        (_, exchange) -> {
+          Counter message = exchange.receive(Counter.parser());
+          exchange.send(message, ByteBuffer.wrap(exchange.readPayload()));
+        });
+    server.handle(
+        REFUSE,
+        _ -> {
+          throw new RoostException(ErrorCode.NOT_FOUND, "no such thing");
+        });
+    server.start();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    rpc.close();
+    server.close();
+  }
+
+  @Test
+  void aRefusalKeepsItsCodeAndLaterCallsWork() throws IOException {
+    assertThat(codeOf(() -> call(rpc, REFUSE))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(call(rpc, INCREMENT).getValue()).isEqualTo(2);
+  }
+
+  @Test
+  void aStreamCarriesPayloadsBothWays() throws IOException {
+    byte[] payload = new byte[3_000_001];
+    new Random(1).nextBytes(payload);
+    try (Exchange exchange = rpc.open(server.address(), ECHO, ONE, TIMEOUT)) {
+      exchange.send(
+          ONE, ByteBuffer.wrap(payload, 0, 7), ByteBuffer.wrap(payload, 7, payload.length - 7));
+      assertThat(exchange.receive(Counter.parser())).isEqualTo(ONE);
+      assertThat(exchange.readPayload()).isEqualTo(payload);
+      exchange.finish();
+    }
+    assertThat(call(rpc, INCREMENT).getValue()).isEqualTo(2);
+  }
+
+  @Test
+  void theWrongSecretIsServedNothing() {
+    try (Rpc stranger = new Rpc("guess")) {
+      assertThat(codeOf(() -> call(stranger, INCREMENT))).isEqualTo(ErrorCode.DENIED);
+    }
+    assertThat(served).hasValue(0);
+  }
+
+  @Test
+  void aSilentPeerTimesOut() throws IOException {
+    try (Exchange exchange = rpc.open(server.address(), ECHO, ONE, TIMEOUT)) {
+      exchange.timeout(Duration.ofMillis(100));
+      assertThat(codeOf(() -> exchange.receive(Counter.parser())))
+          .isEqualTo(ErrorCode.CONNECTION_LOST);
+    }
+  }
+
+  @Test
+  void aRequestThatWasNeverSentIsToldApart() throws IOException {
+    try (RpcServer unstarted = new RpcServer("127.0.0.1:0", "secret")) {
+      Duration brief = Duration.ofMillis(100);
+      assertThat(codeOf(() -> rpc.call(unstarted.address(), INCREMENT, ONE, brief)))
+          .isEqualTo(ErrorCode.UNREACHABLE);
+    }
+  }
+
+  private Counter call(Rpc caller, Method<Counter, Counter> method) throws RoostException {
+    return caller.call(server.address(), method, ONE, TIMEOUT);
+  }
+
+  private static ErrorCode codeOf(ThrowingCallable call) {
+    return catchThrowableOfType(RoostException.class, call).code();
+  }
+}
