@@ -1,0 +1,181 @@
+package roost.meta;
+
+import java.util.HexFormat;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.StateMachine;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.blocks.Blocks;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Topology;
+import roost.meta.jobs.JobRecords;
+import roost.meta.jobs.Jobs;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Reaper;
+import roost.meta.namespace.Tree;
+import roost.meta.stored.ClusterRecord;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Reply;
+import roost.wire.proto.Upkeep;
+
+/**
+ * Applies the log's commands, the same way on every member, with no clock, randomness or I/O of its
+ * own. A command applies whole or not at all: a refusal rolls the store back, and memory changes
+ * only in {@link #applied}.
+ */
+public final class MetaState implements StateMachine {
+  static final int FORMAT = 1;
+
+  /** The most that one entry ages the remembered replies, however far a clock has jumped. */
+  private static final long LONGEST_STEP_MILLIS = 1000;
+
+  private final Consumer<JobRecord> jobChanged;
+  private volatile Topology topology = new Topology();
+  private @Nullable Groups changedGroups;
+  private @Nullable JobRecord changedJob;
+
+  /** Tells {@code jobChanged} of each submission and end, once it is visible. */
+  public MetaState(Consumer<JobRecord> jobChanged) {
+    this.jobChanged = jobChanged;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  /** Empty until the first client's command. */
+  public static String clusterId(View view) {
+    return cluster(view).getId();
+  }
+
+  /** Whether an {@link Upkeep} that reaps would free anything. */
+  public static boolean hasGarbage(View view) {
+    JobRecords jobs = new JobRecords(view);
+    return jobs.hasLeftovers() || Reaper.hasWork(view, jobs.oldestPin());
+  }
+
+  @Override
+  public byte[] apply(long term, long index, byte[] bytes, Transaction store) {
+    Command command = Values.parse(Command.parser(), bytes);
+    boolean repeatable = !command.getId().isEmpty();
+    byte[] reply = repeatable ? Replies.find(store, command.getId()) : null;
+    if (reply != null) {
+      return reply;
+    }
+    ClusterRecord cluster = advance(cluster(store), command);
+    try {
+      reply = execute(command, term, index, cluster.getId(), store).toByteArray();
+    } catch (RoostException refusal) {
+      store.rollBack();
+      reply = Reply.newBuilder().setFailure(refusal.failure()).build().toByteArray();
+    }
+    store.put(Table.CLUSTER.key(), cluster.toByteArray());
+    if (repeatable) {
+      Replies.remember(store, command.getId(), reply, cluster.getLogMillis());
+    }
+    return reply;
+  }
+
+  @Override
+  public void applied() {
+    if (changedGroups != null) {
+      changedGroups.publish();
+      changedGroups = null;
+    }
+    if (changedJob != null) {
+      jobChanged.accept(changedJob);
+      changedJob = null;
+    }
+  }
+
+  @Override
+  public void reload(View state) {
+    int format = cluster(state).getFormat();
+    if (format > FORMAT) {
+      throw new IllegalStateException(
+          "The metadata has format %d, and this Roost knows format %d. Run a newer Roost"
+              .formatted(format, FORMAT));
+    }
+    topology = Topology.load(state);
+  }
+
+  private Reply execute(Command command, long term, long index, String clusterId, Transaction store)
+      throws RoostException {
+    Namespace names = new Namespace(store, index, Tree.ROOT);
+    Groups groups = new Groups(topology, index);
+    Blocks blocks = new Blocks(store, groups);
+    Jobs jobs = new Jobs(store, term, index, blocks);
+    Reply.Builder reply = Reply.newBuilder();
+    switch (command.getKindCase()) {
+      case CREATE_FILES -> create(command.getCreateFiles(), names, blocks);
+      case REMOVE ->
+          names.remove(
+              FilePath.parse(command.getRemove().getPath()), command.getRemove().getRecursive());
+      case MOVE ->
+          names.move(
+              FilePath.parse(command.getMove().getFrom()),
+              FilePath.parse(command.getMove().getTo()));
+      case OPEN_BLOCK -> reply.setOpenedBlock(groups.openBlock(command.getOpenBlock()));
+      case REGISTER_WORKER ->
+          reply.setRegistration(groups.register(command.getRegisterWorker(), clusterId));
+      case SUBMIT_JOB -> reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
+      case SET_BOUNDARIES -> reply.setJob(jobs.setBoundaries(command.getSetBoundaries()));
+      case RECORD_RESULTS -> jobs.recordResults(command.getRecordResults());
+      case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
+      case UPKEEP -> {
+        Upkeep upkeep = command.getUpkeep();
+        upkeep.getSealList().forEach(groups::seal);
+        upkeep.getReleaseList().forEach(groups::release);
+        upkeep.getStepsList().forEach(groups::step);
+        new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).oldestPin());
+        jobs.sweep(upkeep.getReap());
+      }
+      case KIND_NOT_SET ->
+          throw new IllegalStateException(
+              "Log entry " + index + " is of a kind that this Roost lacks. Run a newer Roost");
+    }
+    blocks.save();
+    groups.save(store);
+    changedGroups = groups;
+    changedJob = command.hasSubmitJob() || command.hasEndJob() ? reply.getJob() : null;
+    return reply.build();
+  }
+
+  private static void create(CreateFiles request, Namespace names, Blocks blocks)
+      throws RoostException {
+    for (String folder : request.getFoldersList()) {
+      names.makeFolder(FilePath.parse(folder));
+    }
+    for (NamedFile file : request.getFilesList()) {
+      names.createFile(FilePath.parse(file.getPath()), file.getData());
+    }
+    blocks.commit(request.getFilesList());
+  }
+
+  private static ClusterRecord cluster(View view) {
+    return Values.orEmpty(view, Table.CLUSTER.key(), ClusterRecord.parser());
+  }
+
+  /** The first command's random id names the cluster. */
+  private static ClusterRecord advance(ClusterRecord cluster, Command command) {
+    long step =
+        Math.clamp(command.getTimeMillis() - cluster.getStampMillis(), 0, LONGEST_STEP_MILLIS);
+    ClusterRecord.Builder next =
+        cluster.toBuilder()
+            .setFormat(FORMAT)
+            .setStampMillis(command.getTimeMillis())
+            .setLogMillis(cluster.getLogMillis() + step);
+    if (cluster.getId().isEmpty()) {
+      next.setId(HexFormat.of().formatHex(command.getId().toByteArray()));
+    }
+    return next.build();
+  }
+}

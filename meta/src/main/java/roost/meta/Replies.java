@@ -1,0 +1,44 @@
+package roost.meta;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.stored.ReplyAge;
+import roost.meta.tables.Fifo;
+import roost.meta.tables.Table;
+
+/** The replies to recent commands, refusals included, so that a repeat changes nothing. */
+final class Replies {
+  /** Sixty times a client's patience. */
+  static final Duration RETENTION = Duration.ofMinutes(30);
+
+  /** More than a command adds, so that a backlog shrinks. */
+  private static final int EXPIRED_PER_COMMAND = 4;
+
+  private static final Fifo<ReplyAge> AGES = new Fifo<>(Table.REPLY_AGES, ReplyAge.parser());
+
+  private Replies() {}
+
+  static byte @Nullable [] find(View view, ByteString command) {
+    return view.get(key(command));
+  }
+
+  static void remember(Transaction store, ByteString command, byte[] reply, long logMillis) {
+    store.put(key(command), reply);
+    AGES.add(store, ReplyAge.newBuilder().setCommand(command).setLogMillis(logMillis).build());
+    for (int i = 0; i < EXPIRED_PER_COMMAND; i++) {
+      ReplyAge oldest = AGES.first(store);
+      if (oldest == null || logMillis - oldest.getLogMillis() <= RETENTION.toMillis()) {
+        return;
+      }
+      store.delete(key(oldest.getCommand()));
+      AGES.removeFirst(store);
+    }
+  }
+
+  private static byte[] key(ByteString command) {
+    return Table.REPLIES.key(command.toByteArray());
+  }
+}

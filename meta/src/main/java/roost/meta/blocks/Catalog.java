@@ -1,0 +1,88 @@
+package roost.meta.blocks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import roost.consensus.View;
+import roost.meta.stored.BlockRecord;
+import roost.meta.stored.GroupRecord;
+import roost.meta.stored.WorkerRecord;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.BlockState;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Manifest;
+import roost.wire.proto.WorkerInfo;
+
+/** Reads groups and blocks from one snapshot. */
+public final class Catalog {
+  private final View view;
+
+  public Catalog(View view) {
+    this.view = view;
+  }
+
+  public GroupLocation locate(int group) throws RoostException {
+    return location(group(group), this::worker);
+  }
+
+  public static GroupLocation location(GroupRecord group, Function<String, WorkerInfo> workers) {
+    return GroupLocation.newBuilder()
+        .setGroup(group.getId())
+        .addAllHolders(group.getHoldersList().stream().map(workers).toList())
+        .build();
+  }
+
+  public boolean hasLiveBytes(long block) {
+    return view.get(Table.BLOCKS.key(block)) != null;
+  }
+
+  /** A settled block without live bytes has no record, so it is left out: it is garbage. */
+  public Manifest.Builder manifest(int id) throws RoostException {
+    GroupRecord group = group(id);
+    Map<Long, BlockState.Builder> blocks = new TreeMap<>();
+    try (View.Cursor cursor =
+        view.scan(
+            Table.BLOCKS.key(Frames.blockId(id, 0)), Table.BLOCKS.key(Frames.blockId(id + 1, 0)))) {
+      while (cursor.next()) {
+        LiveRanges live = new LiveRanges(Values.parse(BlockRecord.parser(), cursor.value()));
+        state(blocks, Table.number(cursor.key())).addAllLive(live.bounds());
+      }
+    }
+    group.getOpenList().forEach(block -> state(blocks, block).clearSealed().clearCollectable());
+    group.getHeldList().forEach(block -> state(blocks, block).clearCollectable());
+    Manifest.Builder manifest =
+        Manifest.newBuilder()
+            .setEpoch(group.getEpoch())
+            .setRevision(group.getRevision())
+            .setLocation(location(group, this::worker))
+            .setJoining(group.getJoining())
+            .setNextBlock(Frames.blockId(id, group.getNextBlock()));
+    blocks.values().forEach(manifest::addBlocks);
+    return manifest;
+  }
+
+  private static BlockState.Builder state(Map<Long, BlockState.Builder> blocks, long block) {
+    return blocks.computeIfAbsent(
+        block, _ -> BlockState.newBuilder().setBlock(block).setSealed(true).setCollectable(true));
+  }
+
+  private GroupRecord group(int id) throws RoostException {
+    GroupRecord group = Values.find(view, Table.GROUPS.key(id), GroupRecord.parser());
+    if (group == null) {
+      throw new RoostException(ErrorCode.NOT_FOUND, "There is no placement group " + id);
+    }
+    return group;
+  }
+
+  private WorkerInfo worker(String name) {
+    byte[] key = Table.WORKERS.key(name.getBytes(UTF_8));
+    return Objects.requireNonNull(Values.find(view, key, WorkerRecord.parser()), name).getInfo();
+  }
+}

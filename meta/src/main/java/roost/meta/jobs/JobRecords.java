@@ -1,0 +1,115 @@
+package roost.meta.jobs;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.View;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Tree;
+import roost.meta.stored.JobIndex;
+import roost.meta.stored.RunningJob;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.TaskResult;
+
+/** Reads jobs from one view of the store. */
+public final class JobRecords {
+  private static final int LISTED_ENDED = 100;
+
+  private final View view;
+
+  public JobRecords(View view) {
+    this.view = view;
+  }
+
+  public JobRecord get(long id) throws RoostException {
+    JobRecord job = Values.find(view, Table.JOBS.key(id), JobRecord.parser());
+    if (job == null) {
+      throw new RoostException(
+          ErrorCode.NOT_FOUND,
+          "There is no job %d. Only the last %d ended jobs are kept"
+              .formatted(id, Jobs.KEPT_ENDED));
+    }
+    return job;
+  }
+
+  /** Every running job and the latest ended ones, oldest first. */
+  public List<JobRecord> list() throws RoostException {
+    JobIndex index = index();
+    TreeSet<Long> ids = new TreeSet<>();
+    index.getEndedList().reversed().stream().limit(LISTED_ENDED).forEach(ids::add);
+    index.getRunningList().forEach(job -> ids.add(job.getId()));
+    List<JobRecord> jobs = new ArrayList<>();
+    for (long id : ids) {
+      jobs.add(get(id));
+    }
+    return jobs;
+  }
+
+  /** In the order of phase and task. */
+  public List<TaskResult> results(long job) {
+    List<TaskResult> results = new ArrayList<>();
+    try (View.Cursor cursor = Table.RESULTS.scan(view, job, new byte[0])) {
+      while (cursor.next()) {
+        results.add(Values.parse(TaskResult.parser(), cursor.value()));
+      }
+    }
+    return results;
+  }
+
+  /** Walks a running job's input as it was at submission. */
+  public void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException {
+    requireRunning(job.getId());
+    if (job.getSpec().getInput().isEmpty()) {
+      return;
+    }
+    Tree.pinned(view, job.getId())
+        .walk(
+            FilePath.parse(job.getSpec().getInput()),
+            true,
+            (path, link) -> {
+              if (link.hasFile()) {
+                files.accept(NamedFile.newBuilder().setPath(path).setData(link.getFile()).build());
+              }
+            });
+  }
+
+  /** The earliest log index whose files a running job may read, or the largest number if none. */
+  public long oldestPin() {
+    return index().getRunningList().stream()
+        .filter(RunningJob::getPins)
+        .mapToLong(RunningJob::getId)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  public boolean hasLeftovers() {
+    return Results.LEFTOVERS.first(view) != null;
+  }
+
+  JobIndex index() {
+    return Values.orEmpty(view, Table.JOB_INDEX.key(), JobIndex.parser());
+  }
+
+  @Nullable RunningJob findRunning(long id) {
+    return index().getRunningList().stream()
+        .filter(job -> job.getId() == id)
+        .findAny()
+        .orElse(null);
+  }
+
+  RunningJob requireRunning(long id) throws RoostException {
+    RunningJob job = findRunning(id);
+    if (job == null) {
+      throw new RoostException(ErrorCode.FENCED, "Job " + id + " is not running");
+    }
+    return job;
+  }
+}

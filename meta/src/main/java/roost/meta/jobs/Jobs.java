@@ -1,0 +1,207 @@
+package roost.meta.jobs;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import roost.consensus.Transaction;
+import roost.meta.blocks.Blocks;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Namespace;
+import roost.meta.namespace.Tree;
+import roost.meta.stored.JobIndex;
+import roost.meta.stored.Leftovers;
+import roost.meta.stored.Link;
+import roost.meta.stored.RunningJob;
+import roost.meta.tables.Table;
+import roost.wire.RoostException;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.RecordResults;
+import roost.wire.proto.SetBoundaries;
+import roost.wire.proto.SubmitJob;
+
+/** One log entry's changes to jobs. A scheduler's command counts only in its own term. */
+public final class Jobs {
+  public static final int MOST_RUNNING = 1000;
+  public static final int KEPT_ENDED = 1000;
+
+  private final Transaction store;
+  private final long term;
+  private final long index;
+  private final Blocks blocks;
+  private final Namespace names;
+  private final JobRecords records;
+
+  public Jobs(Transaction store, long term, long index, Blocks blocks) {
+    this.store = store;
+    this.term = term;
+    this.index = index;
+    this.blocks = blocks;
+    this.names = new Namespace(store, index, Tree.ROOT);
+    this.records = new JobRecords(store);
+  }
+
+  public JobRecord submit(SubmitJob request, long timeMillis) throws RoostException {
+    JobSpec spec = request.getSpec();
+    JobIndex jobs = records.index();
+    if (jobs.getRunningCount() >= MOST_RUNNING) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          MOST_RUNNING + " jobs are running, which is the limit. Submit this one when one ends");
+    }
+    if (!spec.getInput().isEmpty()) {
+      names.get(FilePath.parse(spec.getInput()));
+    }
+    List<NamedFile> staged = stage(request);
+    names.requireFree(FilePath.parse(spec.getOutput()));
+    blocks.commit(request.getAttachmentsList());
+    save(
+        jobs.toBuilder()
+            .addRunning(
+                RunningJob.newBuilder()
+                    .setId(index)
+                    .setFolder(names.newHiddenFolder())
+                    .setPins(!spec.getInput().isEmpty() || spec.getReferencesCount() > 0)));
+    return save(
+        JobRecord.newBuilder()
+            .setId(index)
+            .setSpec(spec)
+            .addAllStaged(staged)
+            .setSubmittedMillis(timeMillis));
+  }
+
+  /** The references, then the attachments, under their base names. */
+  private List<NamedFile> stage(SubmitJob request) throws RoostException {
+    List<NamedFile> staged = new ArrayList<>();
+    for (String reference : request.getSpec().getReferencesList()) {
+      FilePath path = FilePath.parse(reference);
+      Link link = names.get(path);
+      if (!link.hasFile()) {
+        throw invalid("The reference " + path + " is a folder. Name its files one by one");
+      }
+      staged.add(NamedFile.newBuilder().setPath(path.name()).setData(link.getFile()).build());
+    }
+    for (NamedFile attachment : request.getAttachmentsList()) {
+      FilePath path = FilePath.parseRelative(attachment.getPath());
+      if (path.isRoot()) {
+        throw invalid("An attachment has no name");
+      }
+      staged.add(attachment.toBuilder().setPath(path.name()).build());
+    }
+    Set<String> seen = new HashSet<>();
+    for (NamedFile file : staged) {
+      if (!seen.add(file.getPath())) {
+        throw invalid(
+            "Two of the job's references and attached files are named %s. Rename one"
+                .formatted(file.getPath()));
+      }
+    }
+    String jar = request.getSpec().getJar();
+    if (!jar.isEmpty() && !seen.contains(jar)) {
+      throw invalid("The job's jar " + jar + " is not among its attached files");
+    }
+    return staged;
+  }
+
+  public JobRecord setBoundaries(SetBoundaries request) throws RoostException {
+    requireEpoch(request.getEpoch());
+    JobRecord job = records.get(request.getJob());
+    return job.hasBoundaries() || job.getState() != JobState.RUNNING
+        ? job
+        : save(job.toBuilder().setBoundaries(request.getBoundaries()));
+  }
+
+  public void recordResults(RecordResults request) throws RoostException {
+    requireEpoch(request.getEpoch());
+    new Results(store, index, records.requireRunning(request.getJob()))
+        .record(request.getResultsList(), blocks);
+  }
+
+  public JobRecord end(EndJob request, long timeMillis) throws RoostException {
+    switch (request.getState()) {
+      case SUCCEEDED, FAILED -> requireEpoch(request.getEpoch());
+      case CANCELLED -> {}
+      case RUNNING, UNRECOGNIZED -> throw invalid("A job cannot end as " + request.getState());
+    }
+    JobRecord job = records.get(request.getJob());
+    RunningJob running = records.findRunning(job.getId());
+    if (running == null) {
+      return job;
+    }
+    JobRecord.Builder ended =
+        job.toBuilder()
+            .setState(request.getState())
+            .setReport(request.getReport())
+            .setEndedMillis(Math.max(timeMillis, job.getSubmittedMillis()))
+            .clearBoundaries()
+            .clearStaged();
+    if (request.getState() == JobState.SUCCEEDED) {
+      new Results(store, index, running).requireWhole(job.getSpec(), request.getReport());
+      publish(running, ended);
+    }
+    if (ended.getState() != JobState.SUCCEEDED) {
+      names.discard(running.getFolder());
+    }
+    job.getStagedList().stream()
+        .skip(job.getSpec().getReferencesCount())
+        .forEach(attachment -> blocks.free(attachment.getData()));
+    retire(running);
+    return save(ended);
+  }
+
+  /** Deletes up to {@code budget} task results of ended jobs. */
+  public void sweep(int budget) {
+    Results.sweep(store, budget);
+  }
+
+  private void publish(RunningJob running, JobRecord.Builder job) throws RoostException {
+    FilePath output = FilePath.parse(job.getSpec().getOutput());
+    try {
+      names.requireFree(output);
+    } catch (RoostException taken) {
+      job.setState(JobState.FAILED)
+          .getReportBuilder()
+          .setErrorCode(taken.code())
+          .setError("The job's output path was taken while it ran: " + taken.getMessage());
+      return;
+    }
+    names.publish(running.getFolder(), output);
+  }
+
+  private void retire(RunningJob running) {
+    JobIndex jobs = records.index();
+    JobIndex.Builder next = jobs.toBuilder().removeRunning(jobs.getRunningList().indexOf(running));
+    if (jobs.getEndedCount() == KEPT_ENDED) {
+      store.delete(Table.JOBS.key(jobs.getEnded(0)));
+      next.clearEnded().addAllEnded(jobs.getEndedList().subList(1, KEPT_ENDED));
+    }
+    save(next.addEnded(running.getId()));
+    Results.LEFTOVERS.add(store, Leftovers.newBuilder().setJob(running.getId()).build());
+  }
+
+  private void requireEpoch(long epoch) throws RoostException {
+    if (epoch != term) {
+      throw new RoostException(
+          ErrorCode.FENCED, "The scheduler of epoch " + epoch + " was replaced in epoch " + term);
+    }
+  }
+
+  private void save(JobIndex.Builder jobs) {
+    store.put(Table.JOB_INDEX.key(), jobs.build().toByteArray());
+  }
+
+  private JobRecord save(JobRecord.Builder builder) {
+    JobRecord job = builder.build();
+    store.put(Table.JOBS.key(job.getId()), job.toByteArray());
+    return job;
+  }
+
+  private static RoostException invalid(String message) {
+    return new RoostException(ErrorCode.INVALID, message);
+  }
+}

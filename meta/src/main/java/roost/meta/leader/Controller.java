@@ -1,0 +1,173 @@
+package roost.meta.leader;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Topology;
+import roost.meta.liveness.Copies;
+import roost.meta.liveness.Leases;
+import roost.meta.liveness.Roster;
+import roost.meta.liveness.Roster.Status;
+import roost.meta.placement.Placement;
+import roost.meta.repair.Repair;
+import roost.meta.stored.GroupRecord;
+import roost.wire.RoostException;
+import roost.wire.proto.Assignment;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Health;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.OpenBlock;
+import roost.wire.proto.Upkeep;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerList;
+import roost.wire.proto.WorkerState;
+
+/**
+ * Everything that a leader decides about storage, for one term. It does no I/O: the caller logs
+ * what it returns, and calls {@link #upkeep} every {@link #TICK}. Not thread-safe.
+ */
+public final class Controller {
+  public static final Duration TICK = Duration.ofMillis(250);
+
+  /** A heartbeat's period and some slack. After it, placement makes do with those who reported. */
+  private static final long GATHER_MILLIS = 1500;
+
+  /** The leader's part of a node's settings. */
+  public record Settings(long blockSize, Duration repairDelay, Duration deleteDelay) {}
+
+  private final Topology topology;
+  private final Settings settings;
+  private final LongSupplier monotonicMillis;
+  private final RandomGenerator random;
+  private final Roster roster;
+  private final Copies copies;
+  private final Leases leases;
+  private final Placement placement;
+
+  public Controller(
+      Topology topology, Settings settings, LongSupplier monotonicMillis, RandomGenerator random) {
+    this.topology = topology;
+    this.settings = settings;
+    this.monotonicMillis = monotonicMillis;
+    this.random = random;
+    roster = new Roster(topology, 2 * settings.blockSize, monotonicMillis.getAsLong());
+    copies = new Copies(topology, roster);
+    leases = new Leases(topology, settings.deleteDelay);
+    placement = new Placement(topology, roster, random);
+  }
+
+  /** Fails with FENCED unless the sender is the worker's latest incarnation. */
+  public HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {
+    Groups.requireCurrent(topology, beat.getWorker(), beat.getIncarnation());
+    keep(beat.getOpenBlocksList());
+    roster.hear(beat);
+    HeartbeatReply.Builder reply = HeartbeatReply.newBuilder();
+    for (GroupRecord group : topology.groupsOf(beat.getWorker())) {
+      reply.addAssignments(
+          Assignment.newBuilder()
+              .setGroup(group.getId())
+              .setEpoch(group.getEpoch())
+              .setRevision(group.getRevision())
+              .setUrgent(copies.isUrgent(group)));
+    }
+    return reply.build();
+  }
+
+  public void keep(List<Long> blocks) {
+    readClock();
+    leases.renew(blocks, roster.nowMillis());
+  }
+
+  /**
+   * Completes a request for a block, ready to be logged.
+   *
+   * @param eager whether to make do with the workers that have reported, if they are enough
+   * @return empty if the caller should ask again after more heartbeats
+   */
+  public Optional<OpenBlock> place(OpenBlock request, boolean eager) throws RoostException {
+    readClock();
+    Groups.requireCurrent(topology, request.getHead(), request.getIncarnation());
+    if (!eager && roster.awaitsAny(GATHER_MILLIS)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(placement.choose(request).setCapacity(settings.blockSize).build());
+    } catch (RoostException refusal) {
+      if (roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
+        return Optional.empty();
+      }
+      throw refusal;
+    }
+  }
+
+  /** The seals and moves that are due, if any. */
+  public Optional<Upkeep> upkeep() {
+    readClock();
+    Upkeep.Builder upkeep = Upkeep.newBuilder();
+    leases.expire(roster.nowMillis(), upkeep);
+    upkeep.addAllSteps(Repair.plan(topology, roster, settings.repairDelay, random));
+    return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
+  }
+
+  /** Empty while bad news may only mean that this leader is new. */
+  public Optional<Health> health(LongPredicate hasLiveBytes) {
+    readClock();
+    Health health = copies.health(hasLiveBytes);
+    boolean good = health.getUnderReplicated() + health.getMissing() == 0;
+    return good || roster.nowMillis() >= Roster.FIRST_CONTACT_MILLIS
+        ? Optional.of(health)
+        : Optional.empty();
+  }
+
+  public WorkerList workers() {
+    readClock();
+    WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(settings.blockSize);
+    for (WorkerInfo worker : roster.workers()) {
+      String name = worker.getName();
+      list.addWorkers(
+          WorkerState.newBuilder()
+              .setWorker(withHint(worker))
+              .setCaughtUp(isCaughtUp(name))
+              .setUsedBytes(roster.usedBytes(name))
+              .setFreeBytes(roster.freeBytes(name)));
+    }
+    return list.build();
+  }
+
+  /** Marks the holders that readers should try last. */
+  public GroupLocation withHints(GroupLocation location) {
+    GroupRecord group = topology.findGroup(location.getGroup());
+    if (group == null) {
+      return location;
+    }
+    GroupLocation.Builder hinted = location.toBuilder().clearHolders();
+    for (WorkerInfo holder : location.getHoldersList()) {
+      String name = holder.getName();
+      hinted.addHolders(withHint(holder));
+      if (roster.isLive(name) && !copies.isWhole(name, group)) {
+        hinted.addIncomplete(name);
+      }
+    }
+    return hinted.build();
+  }
+
+  private WorkerInfo withHint(WorkerInfo worker) {
+    return worker.toBuilder().setSilent(roster.status(worker.getName()) == Status.SILENT).build();
+  }
+
+  private boolean isCaughtUp(String worker) {
+    return roster.isLive(worker)
+        && topology.groupsOf(worker).stream()
+            .filter(group -> group.getLiveBlocks() > 0 && group.getHoldersList().contains(worker))
+            .allMatch(group -> copies.isWhole(worker, group));
+  }
+
+  private void readClock() {
+    roster.advance(monotonicMillis.getAsLong());
+  }
+}

@@ -1,0 +1,88 @@
+package roost.meta.liveness;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Topology;
+import roost.meta.stored.GroupRecord;
+import roost.wire.proto.Health;
+
+/** Counts good copies: those on distinct live machines that are known to hold the bytes. */
+public final class Copies {
+  private final Topology topology;
+  private final Roster roster;
+
+  public Copies(Topology topology, Roster roster) {
+    this.topology = topology;
+    this.roster = roster;
+  }
+
+  /** Whether the holder has a good copy of every block of the group. */
+  public boolean isWhole(String holder, GroupRecord group) {
+    return serves(holder, group) && roster.damagedBlocks(holder, group).isEmpty();
+  }
+
+  /** Whether some block of the group has one good copy at most. */
+  public boolean isUrgent(GroupRecord group) {
+    List<String> holders = serving(group);
+    return group.getLiveBlocks() > 0
+        && (machines(holders) <= 1
+            || damaged(holders, group).stream().anyMatch(block -> of(block, holders, group) <= 1));
+  }
+
+  public Health health(LongPredicate hasLiveBytes) {
+    Health.Builder health = Health.newBuilder();
+    for (GroupRecord group : topology.groups()) {
+      List<String> holders = serving(group);
+      long others = group.getLiveBlocks();
+      for (long block : damaged(holders, group)) {
+        if (others > 0 && hasLiveBytes.test(block)) {
+          count(health, 1, of(block, holders, group));
+          others--;
+        }
+      }
+      count(health, others, machines(holders));
+    }
+    return health.build();
+  }
+
+  public long machines(List<String> workers) {
+    return workers.stream().map(name -> topology.info(name).getMachine()).distinct().count();
+  }
+
+  public long racks(List<String> workers) {
+    return workers.stream().map(name -> topology.info(name).getRack()).distinct().count();
+  }
+
+  private static void count(Health.Builder health, long blocks, long copies) {
+    health.setBlocks(health.getBlocks() + blocks);
+    if (copies == 0) {
+      health.setMissing(health.getMissing() + blocks);
+    } else if (copies < Groups.COPIES) {
+      health.setUnderReplicated(health.getUnderReplicated() + blocks);
+    }
+  }
+
+  private boolean serves(String holder, GroupRecord group) {
+    return roster.isLive(holder) && roster.isComplete(holder, group);
+  }
+
+  private List<String> serving(GroupRecord group) {
+    return group.getHoldersList().stream().filter(holder -> serves(holder, group)).toList();
+  }
+
+  private Set<Long> damaged(List<String> holders, GroupRecord group) {
+    Set<Long> blocks = new TreeSet<>();
+    holders.forEach(holder -> blocks.addAll(roster.damagedBlocks(holder, group)));
+    return blocks;
+  }
+
+  private long of(long block, List<String> holders, GroupRecord group) {
+    return machines(
+        holders.stream()
+            .filter(holder -> !roster.damagedBlocks(holder, group).contains(block))
+            .toList());
+  }
+}

@@ -1,0 +1,59 @@
+package roost.meta.liveness;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import roost.meta.blocks.Topology;
+import roost.meta.stored.GroupRecord;
+import roost.wire.proto.Upkeep;
+
+/**
+ * Finds blocks that no head or writer keeps any more. After one lease such a block is sealed, and
+ * after two its uncommitted bytes are garbage. A block that this leader has not seen before gets a
+ * full lease. Not thread-safe.
+ */
+public final class Leases {
+  /** Five of a writer's renewals. */
+  private static final long SHORTEST_MILLIS = 10_000;
+
+  private static final int MOST_PER_ENTRY = 2000;
+
+  private final Topology topology;
+  private final long leaseMillis;
+  private Map<Long, Long> keptMillis = new HashMap<>();
+
+  public Leases(Topology topology, Duration deleteDelay) {
+    this.topology = topology;
+    this.leaseMillis = Math.max(SHORTEST_MILLIS, deleteDelay.toMillis());
+  }
+
+  public void renew(List<Long> blocks, long nowMillis) {
+    blocks.forEach(block -> keptMillis.replace(block, nowMillis));
+  }
+
+  public void expire(long nowMillis, Upkeep.Builder upkeep) {
+    Map<Long, Long> unsettled = HashMap.newHashMap(keptMillis.size());
+    for (GroupRecord group : topology.groups()) {
+      for (long block : group.getOpenList()) {
+        if (idleMillis(block, nowMillis, unsettled) >= leaseMillis
+            && upkeep.getSealCount() < MOST_PER_ENTRY) {
+          upkeep.addSeal(block);
+        }
+      }
+      for (long block : group.getHeldList()) {
+        if (idleMillis(block, nowMillis, unsettled) >= 2 * leaseMillis
+            && upkeep.getReleaseCount() < MOST_PER_ENTRY) {
+          upkeep.addRelease(block);
+        }
+      }
+    }
+    keptMillis = unsettled;
+  }
+
+  private long idleMillis(long block, long nowMillis, Map<Long, Long> unsettled) {
+    long kept = keptMillis.getOrDefault(block, nowMillis);
+    unsettled.put(block, kept);
+    return nowMillis - kept;
+  }
+}

@@ -1,0 +1,187 @@
+package roost.meta.liveness;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import roost.meta.blocks.Topology;
+import roost.meta.stored.GroupRecord;
+import roost.meta.stored.WorkerRecord;
+import roost.wire.Frames;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * What one leader has heard from each worker's current incarnation, and when. It keeps the leader's
+ * clock, which counts from the election and skips the leader's own pauses. Not thread-safe.
+ */
+public final class Roster {
+  public static final long SILENT_AFTER_MILLIS = 3000;
+
+  /** A worker may spend a call's timeout on the old leader before it finds the new one. */
+  public static final long FIRST_CONTACT_MILLIS = 5000;
+
+  /** The leader looks at the time several times a second, so a longer gap was a pause. */
+  private static final long LONGEST_GAP_MILLIS = 500;
+
+  /** How a worker stands with this leader. */
+  public enum Status {
+    /** It has not reported yet, and has had little time to. */
+    AWAITED,
+    LIVE,
+    SILENT
+  }
+
+  private static final class Contact {
+    final long incarnation;
+    final Set<Integer> everComplete = new HashSet<>();
+    boolean reported;
+    long lastMillis;
+    long usedBytes;
+    long freeBytes;
+    Map<Integer, Long> completeEpochs = Map.of();
+    Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
+
+    Contact(long incarnation, long nowMillis) {
+      this.incarnation = incarnation;
+      this.lastMillis = nowMillis;
+    }
+  }
+
+  private final Topology topology;
+  private final long reserveBytes;
+  private final int lastInheritedGroup;
+  private final Map<String, Contact> contacts = new HashMap<>();
+  private long lastReadingMillis;
+  private long nowMillis;
+
+  /** A worker with less than {@code reserveBytes} free is given no more data. */
+  public Roster(Topology topology, long reserveBytes, long monotonicMillis) {
+    this.topology = topology;
+    this.reserveBytes = reserveBytes;
+    this.lastInheritedGroup = topology.lastGroupId();
+    this.lastReadingMillis = monotonicMillis;
+    topology.workers().forEach(worker -> contact(worker.getInfo().getName()));
+  }
+
+  public void advance(long monotonicMillis) {
+    nowMillis += Math.clamp(monotonicMillis - lastReadingMillis, 0, LONGEST_GAP_MILLIS);
+    lastReadingMillis = Math.max(lastReadingMillis, monotonicMillis);
+  }
+
+  /** How long this leader has been awake. */
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  /** Takes a registered worker's report, unless it is from an earlier incarnation. */
+  public void hear(Heartbeat beat) {
+    Contact contact = contact(beat.getWorker());
+    if (contact.incarnation != beat.getIncarnation()) {
+      return;
+    }
+    contact.reported = true;
+    contact.lastMillis = nowMillis;
+    contact.usedBytes = beat.getUsedBytes();
+    contact.freeBytes = beat.getFreeBytes();
+    Map<Integer, Long> epochs = HashMap.newHashMap(beat.getCompleteCount());
+    beat.getCompleteList().forEach(copy -> epochs.put(copy.getGroup(), copy.getEpoch()));
+    contact.completeEpochs = epochs;
+    contact.everComplete.addAll(epochs.keySet());
+    contact.damagedByGroup =
+        beat.getDamagedBlocksList().stream()
+            .collect(Collectors.groupingBy(Frames::group, Collectors.toCollection(TreeSet::new)));
+  }
+
+  public Status status(String worker) {
+    Contact contact = contact(worker);
+    long quiet = nowMillis - contact.lastMillis;
+    if (contact.reported) {
+      return quiet < SILENT_AFTER_MILLIS ? Status.LIVE : Status.SILENT;
+    }
+    return quiet < FIRST_CONTACT_MILLIS ? Status.AWAITED : Status.SILENT;
+  }
+
+  public boolean isLive(String worker) {
+    return status(worker) == Status.LIVE;
+  }
+
+  /** The time since the worker's last report, or since this leader began to expect one. */
+  public long quietMillis(String worker) {
+    return nowMillis - contact(worker).lastMillis;
+  }
+
+  /** Whether some worker has yet to report, and has been expected for less than this long. */
+  public boolean awaitsAny(long withinMillis) {
+    return workers().stream()
+        .map(WorkerInfo::getName)
+        .anyMatch(name -> status(name) == Status.AWAITED && quietMillis(name) < withinMillis);
+  }
+
+  public boolean takesData(String worker) {
+    return isLive(worker) && freeBytes(worker) >= reserveBytes;
+  }
+
+  /** Every registered worker, in name order. */
+  public List<WorkerInfo> workers() {
+    return topology.workers().stream().map(WorkerRecord::getInfo).toList();
+  }
+
+  public List<WorkerInfo> workersTakingData() {
+    return workers().stream().filter(worker -> takesData(worker.getName())).toList();
+  }
+
+  public long reserveBytes() {
+    return reserveBytes;
+  }
+
+  public long usedBytes(String worker) {
+    return contact(worker).usedBytes;
+  }
+
+  public long freeBytes(String worker) {
+    return contact(worker).freeBytes;
+  }
+
+  /** Whether a holder had all the group's bytes, outside its damaged blocks, when last heard. */
+  public boolean isComplete(String holder, GroupRecord group) {
+    Contact contact = contact(holder);
+    if (contact.completeEpochs.containsKey(group.getId())) {
+      return true;
+    }
+    // Too new to be in a report. This very process synced each byte that was committed to it.
+    return group.getId() > lastInheritedGroup
+        && group.getEpoch() == 1
+        && contact.incarnation < group.getFormed()
+        && !contact.everComplete.contains(group.getId());
+  }
+
+  /** Whether the joiner has copied all that it could get since the group's last step. */
+  public boolean hasJoined(GroupRecord group) {
+    Long epoch = contact(group.getJoining()).completeEpochs.get(group.getId());
+    return epoch != null && epoch == group.getEpoch();
+  }
+
+  public Set<Long> damagedBlocks(String worker, GroupRecord group) {
+    Set<Long> blocks = contact(worker).damagedByGroup.get(group.getId());
+    return blocks == null ? Set.of() : blocks;
+  }
+
+  /** The incarnation that this roster's knowledge of the worker is about. */
+  public long incarnation(String worker) {
+    return contact(worker).incarnation;
+  }
+
+  private Contact contact(String worker) {
+    long incarnation = topology.worker(worker).getIncarnation();
+    Contact contact = contacts.get(worker);
+    if (contact == null || contact.incarnation != incarnation) {
+      contact = new Contact(incarnation, nowMillis);
+      contacts.put(worker, contact);
+    }
+    return contact;
+  }
+}

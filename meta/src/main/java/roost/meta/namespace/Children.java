@@ -1,0 +1,97 @@
+package roost.meta.namespace;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.View;
+import roost.meta.stored.Link;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+
+/** The links that one folder had at a log index, in name order: live ones merged with history. */
+final class Children implements AutoCloseable {
+  private static final int HISTORY_SUFFIX_BYTES = 1 + Long.BYTES;
+
+  /** A link and its name. */
+  static final class Child {
+    final byte[] name;
+    final Link link;
+
+    private Child(byte[] name, Link link) {
+      this.name = name;
+      this.link = link;
+    }
+  }
+
+  private final long index;
+  private final View.Cursor live;
+  private final View.@Nullable Cursor history;
+  private @Nullable Child nextLive;
+  private @Nullable Child nextPast;
+
+  /** Starts at the name {@code from}, or at the first one after it. */
+  Children(View view, long folder, byte[] from, long index, boolean withHistory) {
+    this.index = index;
+    live = Table.LINKS.scan(view, folder, from);
+    history = withHistory ? Table.HISTORY.scan(view, folder, from) : null;
+    nextLive = readLive();
+    nextPast = readPast();
+  }
+
+  /** The zero byte, which no name holds, keeps history in the order of its names. */
+  static byte[] historyKey(long folder, byte[] name, long gone) {
+    ByteBuffer suffix = ByteBuffer.allocate(name.length + HISTORY_SUFFIX_BYTES);
+    return Table.HISTORY.key(folder, suffix.put(name).put((byte) 0).putLong(gone).array());
+  }
+
+  /** The start for a listing that skips this name, its history included. */
+  static byte[] after(byte[] name) {
+    byte[] from = Arrays.copyOf(name, name.length + 1);
+    from[name.length] = 1;
+    return from;
+  }
+
+  @Nullable Child next() {
+    Child child = nextLive;
+    if (nextPast != null
+        && (child == null || Arrays.compareUnsigned(nextPast.name, child.name) < 0)) {
+      child = nextPast;
+      nextPast = readPast();
+    } else if (child != null) {
+      nextLive = readLive();
+    }
+    return child;
+  }
+
+  private @Nullable Child readLive() {
+    while (live.next()) {
+      Link link = Values.parse(Link.parser(), live.value());
+      if (link.getBorn() <= index) {
+        byte[] key = live.key();
+        return new Child(Arrays.copyOfRange(key, Table.SUFFIX_AT, key.length), link);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Child readPast() {
+    while (history != null && history.next()) {
+      byte[] key = history.key();
+      long gone = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+      Link link = Values.parse(Link.parser(), history.value());
+      if (link.getBorn() <= index && index < gone) {
+        int nameEnd = key.length - HISTORY_SUFFIX_BYTES;
+        return new Child(Arrays.copyOfRange(key, Table.SUFFIX_AT, nameEnd), link);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    live.close();
+    if (history != null) {
+      history.close();
+    }
+  }
+}

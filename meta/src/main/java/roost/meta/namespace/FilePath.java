@@ -1,0 +1,87 @@
+package roost.meta.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/** A checked path: the names that lead from a root to an entry. */
+public record FilePath(List<String> names) {
+  public static final int MOST_NAME_BYTES = 1024;
+  public static final int MOST_PATH_BYTES = 16 << 10;
+  private static final int SHOWN_CHARS = 200;
+
+  /** Parses an absolute path. Doubled and trailing slashes mean nothing. */
+  public static FilePath parse(String text) throws RoostException {
+    if (!text.startsWith("/")) {
+      throw invalid(text, "it is not absolute. Start it with /");
+    }
+    if (exceeds(text, MOST_PATH_BYTES)) {
+      throw invalid(text, "a path may have " + MOST_PATH_BYTES + " bytes at most. Shorten it");
+    }
+    if (text.indexOf(0) >= 0) {
+      throw invalid(text, "it holds a NUL character. Remove that");
+    }
+    List<String> names = new ArrayList<>();
+    for (int start = 1, end; start < text.length(); start = end + 1) {
+      int slash = text.indexOf('/', start);
+      end = slash < 0 ? text.length() : slash;
+      String name = text.substring(start, end);
+      if (name.equals(".") || name.equals("..")) {
+        throw invalid(text, "'" + name + "' cannot be a name. Spell the path out");
+      }
+      if (exceeds(name, MOST_NAME_BYTES)) {
+        throw invalid(text, "a name may have " + MOST_NAME_BYTES + " bytes at most. Shorten it");
+      }
+      if (!name.isEmpty()) {
+        names.add(name);
+      }
+    }
+    return new FilePath(names);
+  }
+
+  /** Parses a path that starts at some folder other than the root. */
+  public static FilePath parseRelative(String text) throws RoostException {
+    return parse("/" + text);
+  }
+
+  public boolean isRoot() {
+    return names.isEmpty();
+  }
+
+  public String name() {
+    return names.getLast();
+  }
+
+  public FilePath parent() {
+    return prefix(names.size() - 1);
+  }
+
+  FilePath prefix(int length) {
+    return new FilePath(names.subList(0, length));
+  }
+
+  boolean isBelow(FilePath other) {
+    return names.size() > other.names.size() && prefix(other.names.size()).equals(other);
+  }
+
+  @Override
+  public String toString() {
+    return "/" + String.join("/", names);
+  }
+
+  private static boolean exceeds(String text, int bytes) {
+    return text.length() > bytes / 3 && text.getBytes(UTF_8).length > bytes;
+  }
+
+  private static RoostException invalid(String text, String reason) {
+    String shown =
+        text.codePointCount(0, text.length()) > SHOWN_CHARS
+            ? text.substring(0, text.offsetByCodePoints(0, SHOWN_CHARS)) + "..."
+            : text;
+    return new RoostException(
+        ErrorCode.INVALID, "Cannot use the path '" + shown.replace("\0", "\\0") + "': " + reason);
+  }
+}

@@ -1,0 +1,115 @@
+package roost.meta.namespace;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.namespace.Children.Child;
+import roost.meta.stored.Departure;
+import roost.meta.stored.Link;
+import roost.meta.stored.Orphan;
+import roost.meta.tables.Fifo;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.proto.FileData;
+
+/**
+ * Frees what has been removed, a bounded amount in each log entry.
+ *
+ * <p>A link stays in history while any job that is older than its departure runs. The link's own
+ * age is no guide: an old file may have been moved into a new folder that was then removed.
+ */
+public final class Reaper {
+  static final Fifo<Departure> DEPARTURES = new Fifo<>(Table.DEPARTURES, Departure.parser());
+  static final Fifo<Orphan> ORPHANS = new Fifo<>(Table.ORPHANS, Orphan.parser());
+
+  /** What taking or adding one queue item costs, beside freeing one extent. */
+  private static final int QUEUE_COST = 4;
+
+  private final Transaction store;
+  private final Consumer<FileData> free;
+  private int budget;
+
+  /** A reaper that does about {@code budget} units of work, and hands files to {@code free}. */
+  public Reaper(Transaction store, Consumer<FileData> free, int budget) {
+    this.store = store;
+    this.free = free;
+    this.budget = budget;
+  }
+
+  public static boolean hasWork(View view, long oldestPin) {
+    return ORPHANS.first(view) != null || firstUnpinned(view, oldestPin) != null;
+  }
+
+  public void reap(long oldestPin) {
+    while (budget > 0) {
+      Departure departure = firstUnpinned(store, oldestPin);
+      if (departure == null) {
+        break;
+      }
+      forget(departure);
+    }
+    while (budget > 0) {
+      Orphan orphan = ORPHANS.first(store);
+      if (orphan == null) {
+        break;
+      }
+      drain(orphan);
+    }
+  }
+
+  private static @Nullable Departure firstUnpinned(View view, long oldestPin) {
+    Departure first = DEPARTURES.first(view);
+    return first != null && first.getGone() <= oldestPin ? first : null;
+  }
+
+  private void forget(Departure departure) {
+    byte[] key = departure.getHistoryKey().toByteArray();
+    Link link = Objects.requireNonNull(Values.find(store, key, Link.parser()), "history");
+    if (departure.getRemoved()) {
+      release(link);
+    }
+    store.delete(key);
+    DEPARTURES.removeFirst(store);
+    budget -= QUEUE_COST + cost(link);
+  }
+
+  private void drain(Orphan orphan) {
+    List<Child> batch = new ArrayList<>();
+    Child rest;
+    try (Children children =
+        Tree.current(store).children(orphan.getFolder(), orphan.getResume().toByteArray())) {
+      for (rest = children.next(); rest != null && budget > 0; rest = children.next()) {
+        batch.add(rest);
+        budget -= cost(rest.link);
+      }
+    }
+    for (Child child : batch) {
+      store.delete(Table.LINKS.key(orphan.getFolder(), child.name));
+      release(child.link);
+    }
+    if (rest == null) {
+      ORPHANS.removeFirst(store);
+    } else {
+      ORPHANS.replaceFirst(
+          store, orphan.toBuilder().setResume(ByteString.copyFrom(rest.name)).build());
+    }
+    budget -= QUEUE_COST;
+  }
+
+  private void release(Link link) {
+    if (link.hasFile()) {
+      free.accept(link.getFile());
+    } else {
+      ORPHANS.add(store, Orphan.newBuilder().setFolder(link.getFolder()).build());
+    }
+  }
+
+  private static int cost(Link link) {
+    return link.hasFile() ? Math.max(1, link.getFile().getExtentsCount()) : QUEUE_COST;
+  }
+}

@@ -1,0 +1,145 @@
+package roost.meta.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.View;
+import roost.meta.namespace.Children.Child;
+import roost.meta.stored.Departure;
+import roost.meta.stored.Link;
+import roost.meta.tables.Table;
+import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/** Reads the namespace as it is, or as it was at a log index that a running job pins. */
+public final class Tree {
+  public static final long ROOT = 0;
+  static final byte[] FIRST_NAME = {};
+  private static final long NOW = Long.MAX_VALUE;
+
+  /** Receives the entries of a walk. */
+  public interface Visitor {
+    void visit(String path, Link link) throws IOException;
+  }
+
+  /** A folder that a walk is inside of. It holds no cursor, so depth costs little. */
+  private static final class Level {
+    final long folder;
+    final int pathLength;
+    byte[] from = FIRST_NAME;
+
+    Level(long folder, int pathLength) {
+      this.folder = folder;
+      this.pathLength = pathLength;
+    }
+  }
+
+  private final View view;
+  private final long root;
+  private final long index;
+  private final boolean withHistory;
+
+  private Tree(View view, long root, long index, boolean withHistory) {
+    this.root = root;
+    this.view = view;
+    this.index = index;
+    this.withHistory = withHistory;
+  }
+
+  public static Tree current(View view) {
+    return current(view, ROOT);
+  }
+
+  static Tree current(View view, long root) {
+    return new Tree(view, root, NOW, false);
+  }
+
+  public static Tree pinned(View view, long index) {
+    Departure latest = Reaper.DEPARTURES.last(view);
+    return new Tree(view, ROOT, index, latest != null && latest.getGone() > index);
+  }
+
+  /** Fails with NOT_FOUND if nothing has this path. */
+  public Link get(FilePath path) throws RoostException {
+    Link link = Link.newBuilder().setFolder(root).build();
+    for (int depth = 0; depth < path.names().size(); depth++) {
+      if (link.hasFile()) {
+        throw new RoostException(
+            ErrorCode.NOT_FOUND, path + " does not exist: " + path.prefix(depth) + " is a file");
+      }
+      link = child(link.getFolder(), path.names().get(depth));
+      if (link == null) {
+        throw new RoostException(ErrorCode.NOT_FOUND, path + " does not exist");
+      }
+    }
+    return link;
+  }
+
+  /** Visits a folder's content depth first, in bytewise name order. A file visits itself. */
+  public void walk(FilePath start, boolean recursive, Visitor visitor) throws IOException {
+    Link top = get(start);
+    if (top.hasFile()) {
+      visitor.visit(start.toString(), top);
+      return;
+    }
+    StringBuilder path = new StringBuilder(start.isRoot() ? "" : start.toString());
+    Deque<Level> levels = new ArrayDeque<>();
+    levels.push(new Level(top.getFolder(), path.length()));
+    while (!levels.isEmpty()) {
+      Level level = levels.element();
+      path.setLength(level.pathLength);
+      Child folder = visitUpToFolder(level, path.append('/').toString(), recursive, visitor);
+      if (folder == null) {
+        levels.pop();
+      } else {
+        level.from = Children.after(folder.name);
+        path.append(new String(folder.name, UTF_8));
+        levels.push(new Level(folder.link.getFolder(), path.length()));
+      }
+    }
+  }
+
+  /** Returns the folder to descend into, or null at the end of the level. */
+  private @Nullable Child visitUpToFolder(
+      Level level, String prefix, boolean recursive, Visitor visitor) throws IOException {
+    try (Children children = children(level.folder, level.from)) {
+      for (Child child = children.next(); child != null; child = children.next()) {
+        visitor.visit(prefix + new String(child.name, UTF_8), child.link);
+        if (recursive && child.link.hasFolder()) {
+          return child;
+        }
+      }
+      return null;
+    }
+  }
+
+  @Nullable Link child(long folder, String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    Link live = Values.find(view, Table.LINKS.key(folder, bytes), Link.parser());
+    if (live != null && live.getBorn() <= index) {
+      return live;
+    }
+    if (!withHistory) {
+      return null;
+    }
+    try (Children children = children(folder, bytes)) {
+      Child first = children.next();
+      return first != null && Arrays.equals(first.name, bytes) ? first.link : null;
+    }
+  }
+
+  boolean isEmpty(long folder) {
+    try (Children children = children(folder, FIRST_NAME)) {
+      return children.next() == null;
+    }
+  }
+
+  Children children(long folder, byte[] from) {
+    return new Children(view, folder, from, index, withHistory);
+  }
+}

@@ -1,0 +1,74 @@
+package roost.meta.node;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import roost.consensus.View;
+import roost.meta.MetaState;
+import roost.meta.blocks.Catalog;
+import roost.meta.blocks.Topology;
+import roost.meta.jobs.JobRecords;
+import roost.meta.stored.GroupRecord;
+import roost.scheduler.JobLedger;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Reply;
+import roost.wire.proto.TaskResult;
+
+/** The scheduler's view of the node that hosts it. */
+record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> hints)
+    implements JobLedger {
+  @Override
+  public JobRecord job(long id) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLatest()) {
+      return new JobRecords(snapshot).get(id);
+    }
+  }
+
+  @Override
+  public List<JobRecord> jobs() throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLatest()) {
+      return new JobRecords(snapshot).list();
+    }
+  }
+
+  /** A leader has applied all that earlier schedulers logged, and only it logs more. */
+  @Override
+  public List<TaskResult> results(long job) {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      return new JobRecords(snapshot).results(job);
+    }
+  }
+
+  /** Any snapshot in which the job runs shows the same pinned input. */
+  @Override
+  public void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      new JobRecords(snapshot).walkInput(job, files);
+    }
+  }
+
+  @Override
+  public GroupLocation locate(int id) {
+    Topology topology = state.topology();
+    GroupRecord group = Objects.requireNonNull(topology.findGroup(id), "group");
+    return hints.apply(Catalog.location(group, topology::info));
+  }
+
+  /** The command gets no id: nothing sends it twice, so its reply need not be remembered. */
+  @Override
+  public CompletableFuture<Reply> propose(Command.Builder command) {
+    return proposer.propose(command);
+  }
+
+  @Override
+  public RoostException notLeader() {
+    return proposer.log().notLeader();
+  }
+}

@@ -1,0 +1,129 @@
+package roost.meta.node;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import roost.consensus.ReplicatedLog;
+import roost.consensus.View;
+import roost.meta.blocks.Catalog;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Tree;
+import roost.meta.stored.Link;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Entry;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.ListPage;
+import roost.wire.proto.ListRequest;
+import roost.wire.proto.LocateRequest;
+import roost.wire.proto.Locations;
+import roost.wire.proto.StatReply;
+import roost.wire.proto.StatRequest;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.RpcServer;
+
+/** The linearizable reads that any member serves, each from one snapshot. */
+final class ReadService {
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private final ReplicatedLog log;
+  private final UnaryOperator<GroupLocation> hints;
+
+  ReadService(ReplicatedLog log, UnaryOperator<GroupLocation> hints) {
+    this.log = log;
+    this.hints = hints;
+  }
+
+  void serveOn(RpcServer server) {
+    server.handle(MetaMethods.STAT, this::stat);
+    server.stream(MetaMethods.LIST, this::list);
+    server.handle(MetaMethods.LOCATE, this::locate);
+  }
+
+  private StatReply stat(StatRequest request) throws RoostException {
+    FilePath path = FilePath.parse(request.getPath());
+    try (View.Snapshot snapshot = log.readLatest()) {
+      Entry entry = entry(path.toString(), Tree.current(snapshot).get(path), true);
+      return StatReply.newBuilder()
+          .setEntry(entry)
+          .addAllLocations(locateNew(snapshot, entry, new HashSet<>()))
+          .build();
+    }
+  }
+
+  private void list(ListRequest request, Exchange exchange) throws IOException {
+    FilePath path = FilePath.parse(request.getPath());
+    try (View.Snapshot snapshot = log.readLatest()) {
+      Pager pager = new Pager(snapshot, request.getWithExtents(), exchange);
+      Tree.current(snapshot).walk(path, request.getRecursive(), pager);
+      exchange.send(pager.page.setLast(true).build());
+    }
+  }
+
+  private Locations locate(LocateRequest request) throws RoostException {
+    try (View.Snapshot snapshot = log.readLatest()) {
+      Locations.Builder reply = Locations.newBuilder();
+      for (int group : request.getGroupsList()) {
+        reply.addLocations(locate(snapshot, group));
+      }
+      return reply.build();
+    }
+  }
+
+  private GroupLocation locate(View view, int group) throws RoostException {
+    return hints.apply(new Catalog(view).locate(group));
+  }
+
+  private List<GroupLocation> locateNew(View view, Entry entry, Set<Integer> known)
+      throws RoostException {
+    List<GroupLocation> locations = new ArrayList<>();
+    for (Extent extent : entry.getData().getExtentsList()) {
+      if (known.add(Frames.group(extent.getBlock()))) {
+        locations.add(locate(view, Frames.group(extent.getBlock())));
+      }
+    }
+    return locations;
+  }
+
+  private static Entry entry(String path, Link link, boolean withExtents) {
+    Entry.Builder entry = Entry.newBuilder().setPath(path).setFolder(link.hasFolder());
+    if (link.hasFile()) {
+      FileData file = link.getFile();
+      entry.setData(withExtents ? file : FileData.newBuilder().setSize(file.getSize()).build());
+    }
+    return entry.build();
+  }
+
+  private final class Pager implements Tree.Visitor {
+    private final View view;
+    private final boolean withExtents;
+    private final Exchange exchange;
+    private final Set<Integer> located = new HashSet<>();
+    private final ListPage.Builder page = ListPage.newBuilder();
+    private long pageBytes;
+
+    Pager(View view, boolean withExtents, Exchange exchange) {
+      this.view = view;
+      this.withExtents = withExtents;
+      this.exchange = exchange;
+    }
+
+    @Override
+    public void visit(String path, Link link) throws RoostException {
+      Entry entry = entry(path, link, withExtents);
+      page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
+      pageBytes += entry.getSerializedSize();
+      if (pageBytes >= PAGE_BYTES) {
+        exchange.send(page.build());
+        page.clear();
+        pageBytes = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package roost.meta.node;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.View;
+import roost.meta.MetaState;
+import roost.meta.leader.Controller;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.GroupStep;
+import roost.wire.proto.Upkeep;
+
+/** One spell as leader: the lock around its controller, and its two background threads. */
+final class Term implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+
+  /** Small enough that a client's command waits only milliseconds behind one entry. */
+  private static final int REAPED_PER_ENTRY = 2000;
+
+  /** How often a request that waits for heartbeats looks again. Each look costs O(workers). */
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
+
+  /** A call into the controller. */
+  interface Call<R, E extends Exception> {
+    R on(Controller controller) throws E;
+  }
+
+  private interface Chore {
+    /** Returns whether there is more to do at once. */
+    boolean run() throws RoostException, InterruptedException;
+  }
+
+  private final Controller controller;
+  private final Proposer proposer;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final CountDownLatch over = new CountDownLatch(1);
+
+  Term(Controller controller, Proposer proposer) {
+    this.controller = controller;
+    this.proposer = proposer;
+  }
+
+  void start() {
+    Thread.ofPlatform().daemon().name("meta-upkeep").start(() -> repeat(this::upkeep));
+    Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
+  }
+
+  <R, E extends Exception> R call(Call<R, E> call) throws E {
+    lock.lock();
+    try {
+      return call.on(controller);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Repeats a call until it gives an answer, the time is up, or the term is over. */
+  <R> Optional<R> await(Duration patience, Call<Optional<R>, RoostException> call)
+      throws RoostException, InterruptedException {
+    long start = System.nanoTime();
+    Optional<R> answer = call(call);
+    while (answer.isEmpty() && System.nanoTime() - start < patience.toNanos() && rest(LOOK_AGAIN)) {
+      answer = call(call);
+    }
+    return answer;
+  }
+
+  private boolean upkeep() throws RoostException, InterruptedException {
+    Optional<Upkeep> work = call(Controller::upkeep);
+    if (work.isPresent()) {
+      work.get().getStepsList().forEach(Term::log);
+      proposer.await(Command.newBuilder().setUpkeep(work.get()));
+    }
+    return false;
+  }
+
+  private boolean reap() throws RoostException, InterruptedException {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      if (!MetaState.hasGarbage(snapshot)) {
+        return false;
+      }
+    }
+    proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setReap(REAPED_PER_ENTRY)));
+    return true;
+  }
+
+  private void repeat(Chore chore) {
+    try {
+      boolean more = false;
+      while (rest(more ? Duration.ZERO : Controller.TICK)) {
+        more = false;
+        try {
+          more = chore.run();
+        } catch (RoostException e) {
+          LOG.debug("Background work was not logged: {}", e.getMessage());
+        } catch (RuntimeException e) {
+          LOG.error("Background work failed, and will be tried again", e);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false if the term is over. */
+  private boolean rest(Duration time) throws InterruptedException {
+    return !over.await(time.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private static void log(GroupStep step) {
+    if (!step.getLeaving().isEmpty()) {
+      LOG.info("Group {}: {} replaces {}", step.getGroup(), step.getJoining(), step.getLeaving());
+    } else if (step.getJoining().isEmpty()) {
+      LOG.info("Group {}: the move is cancelled", step.getGroup());
+    } else {
+      LOG.info("Group {}: {} starts to copy it", step.getGroup(), step.getJoining());
+    }
+  }
+
+  @Override
+  public void close() {
+    over.countDown();
+  }
+}

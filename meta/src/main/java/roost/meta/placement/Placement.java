@@ -1,0 +1,225 @@
+package roost.meta.placement;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+import static roost.meta.placement.Candidates.inRackOf;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Topology;
+import roost.meta.liveness.Copies;
+import roost.meta.liveness.Roster;
+import roost.meta.stored.GroupRecord;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.OpenBlock;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * Chooses the machines of new blocks. Each head takes turns among a few trios, and the state
+ * machine finds or makes the group of a trio. Not thread-safe.
+ *
+ * <p>The goals, in order: three machines; two racks if two are live; one crossing between racks;
+ * many partners for each head; equally many trios for each worker. The turns are counted here and
+ * not in the log, so that heads that ask at the same moment see each other's choices.
+ */
+public final class Placement {
+  public static final int TRIOS_PER_HEAD = 8;
+
+  /** A trio gives way once this many percent more workers take data than it was chosen among. */
+  private static final int OUTGROWN_PERCENT = 5;
+
+  /** Three workers in pipeline order. */
+  private record Trio(List<String> members, int chosenAmong) {}
+
+  /** What there is to choose from at one moment. */
+  private record Pool(Candidates candidates, boolean spanRacks) {
+    int size() {
+      return candidates.workers().size();
+    }
+  }
+
+  private final Topology topology;
+  private final Roster roster;
+  private final Copies copies;
+  private final RandomGenerator random;
+
+  /** Each head's trios, the one whose turn is next first. */
+  private final Map<String, List<Trio>> turns = new HashMap<>();
+
+  private final Map<String, Integer> triosFollowed = new HashMap<>();
+
+  public Placement(Topology topology, Roster roster, RandomGenerator random) {
+    this.topology = topology;
+    this.roster = roster;
+    this.copies = new Copies(topology, roster);
+    this.random = random;
+  }
+
+  /** Fills in the request's members, or fails with UNAVAILABLE and the reason. */
+  public OpenBlock.Builder choose(OpenBlock request) throws RoostException {
+    Pool pool = pool();
+    if (!roster.takesData(request.getHead())) {
+      throw refusal(request.getHead(), pool);
+    }
+    List<String> avoid =
+        request.getAvoidList().stream().filter(name -> !name.equals(request.getHead())).toList();
+    Trio trio =
+        preferred(request, avoid, pool)
+            .or(() -> takeTurn(request.getHead(), avoid, pool))
+            // A worker that failed one writer but still reports is better than no write.
+            .or(() -> takeTurn(request.getHead(), List.of(), pool))
+            .orElseThrow(() -> refusal(request.getHead(), pool));
+    return request.toBuilder()
+        .clearMembers()
+        .addAllMembers(trio.members)
+        .setChosenAmong(trio.chosenAmong);
+  }
+
+  private Pool pool() {
+    long racks =
+        roster.workers().stream()
+            .filter(worker -> roster.status(worker.getName()) != Roster.Status.SILENT)
+            .map(WorkerInfo::getRack)
+            .distinct()
+            .count();
+    return new Pool(new Candidates(roster.workersTakingData()), racks > 1);
+  }
+
+  private Optional<Trio> preferred(OpenBlock request, List<String> avoid, Pool pool) {
+    return groupsHeadedBy(request.getHead()).stream()
+        .filter(group -> group.getId() == request.getPreferGroup())
+        .map(this::trioOf)
+        .filter(trio -> isUsable(trio, pool) && Collections.disjoint(trio.members, avoid))
+        .findAny();
+  }
+
+  private Optional<Trio> takeTurn(String head, List<String> avoid, Pool pool) {
+    List<Trio> trios = turns.computeIfAbsent(head, _ -> new ArrayList<>());
+    for (Trio trio : List.copyOf(trios)) {
+      if (!isFit(trio, pool)) {
+        drop(trios, trio);
+      }
+    }
+    Optional<Trio> next = Optional.empty();
+    if (trios.size() < TRIOS_PER_HEAD) {
+      next = existing(head, trios, avoid, pool).or(() -> form(head, trios, avoid, pool));
+    }
+    if (next.isEmpty()) {
+      next = trios.stream().filter(trio -> Collections.disjoint(trio.members, avoid)).findFirst();
+      next.ifPresent(trio -> drop(trios, trio));
+    }
+    next.ifPresent(trio -> append(trios, trio));
+    return next.or(() -> form(head, trios, avoid, pool));
+  }
+
+  /** Of the head's groups that have no turn, the one with the fewest blocks. */
+  private Optional<Trio> existing(String head, List<Trio> trios, List<String> avoid, Pool pool) {
+    return groupsHeadedBy(head).stream()
+        .sorted(comparingLong(GroupRecord::getLiveBlocks))
+        .map(this::trioOf)
+        .filter(trio -> isFit(trio, pool) && Collections.disjoint(trio.members, avoid))
+        .filter(trio -> trios.stream().noneMatch(other -> other.members.containsAll(trio.members)))
+        .findFirst();
+  }
+
+  private Optional<Trio> form(String head, List<Trio> trios, List<String> avoid, Pool pool) {
+    Map<String, Integer> shared = new HashMap<>();
+    trios.forEach(trio -> trio.members.forEach(name -> shared.merge(name, 1, Integer::sum)));
+    Comparator<WorkerInfo> order =
+        comparingInt((WorkerInfo worker) -> shared.getOrDefault(worker.getName(), 0))
+            .thenComparingInt(worker -> triosFollowed.getOrDefault(worker.getName(), 0));
+    List<WorkerInfo> chosen = new ArrayList<>(List.of(topology.info(head)));
+    while (chosen.size() < Groups.COPIES) {
+      Candidates left =
+          pool.candidates
+              .onOtherMachinesThan(chosen)
+              .require(worker -> !avoid.contains(worker.getName()));
+      boolean mustLeaveRack =
+          chosen.size() == 2
+              && pool.spanRacks
+              && inRackOf(chosen.subList(0, 1)).test(chosen.get(1));
+      left =
+          mustLeaveRack
+              ? left.require(inRackOf(chosen).negate())
+              : left.prefer(inRackOf(List.of(chosen.getLast())));
+      Optional<WorkerInfo> next = left.least(order, random);
+      if (next.isEmpty()) {
+        return Optional.empty();
+      }
+      chosen.add(next.get());
+    }
+    return Optional.of(new Trio(chosen.stream().map(WorkerInfo::getName).toList(), pool.size()));
+  }
+
+  private boolean isUsable(Trio trio, Pool pool) {
+    return trio.members.stream().allMatch(roster::takesData)
+        && copies.machines(trio.members) == Groups.COPIES
+        && (!pool.spanRacks || copies.racks(trio.members) > 1);
+  }
+
+  private boolean isFit(Trio trio, Pool pool) {
+    return isUsable(trio, pool) && pool.size() * 100 <= trio.chosenAmong * (100 + OUTGROWN_PERCENT);
+  }
+
+  private List<GroupRecord> groupsHeadedBy(String head) {
+    return topology.groupsOf(head).stream()
+        .filter(group -> group.getHolders(0).equals(head) && group.getJoining().isEmpty())
+        .toList();
+  }
+
+  /** Repair may have left the head's rack mate in last place. */
+  private Trio trioOf(GroupRecord group) {
+    String rack = topology.info(group.getHolders(0)).getRack();
+    return new Trio(
+        group.getHoldersList().stream()
+            .sorted(Comparator.comparing(name -> !topology.info(name).getRack().equals(rack)))
+            .toList(),
+        group.getChosenAmong());
+  }
+
+  private void append(List<Trio> trios, Trio trio) {
+    trios.add(trio);
+    trio.members.stream().skip(1).forEach(name -> triosFollowed.merge(name, 1, Integer::sum));
+  }
+
+  private void drop(List<Trio> trios, Trio trio) {
+    trios.remove(trio);
+    trio.members.stream().skip(1).forEach(name -> triosFollowed.merge(name, -1, Integer::sum));
+  }
+
+  private RoostException refusal(String head, Pool pool) {
+    List<String> live =
+        roster.workers().stream().map(WorkerInfo::getName).filter(roster::isLive).toList();
+    List<String> roomy = pool.candidates.workers().stream().map(WorkerInfo::getName).toList();
+    String need;
+    if (copies.machines(roomy) < Groups.COPIES) {
+      need = "it needs " + Groups.COPIES + " machines";
+    } else if (!roster.isLive(head)) {
+      need = "its first worker, " + head + ", is not reporting";
+    } else if (!roster.takesData(head)) {
+      need = "its first worker, " + head + ", has only " + roster.freeBytes(head) + " bytes free";
+    } else {
+      need = "it needs a machine in a second rack";
+    }
+    return new RoostException(
+        ErrorCode.UNAVAILABLE,
+        """
+        Cannot place a block: %s. %d machines are live, and %d of them, in %d racks, have the %d \
+        bytes free that a write needs. Start more workers or free disk space, then retry\
+        """
+            .formatted(
+                need,
+                copies.machines(live),
+                copies.machines(roomy),
+                copies.racks(roomy),
+                roster.reserveBytes()));
+  }
+}

@@ -1,0 +1,81 @@
+package roost.meta.tables;
+
+import java.nio.ByteBuffer;
+import roost.consensus.View;
+
+/** A key is its table's letter, then big-endian numbers or a UTF-8 name. */
+public enum Table {
+  /** The one ClusterRecord. */
+  CLUSTER('C'),
+  /** Command id to Reply. */
+  REPLIES('R'),
+  /** A queue of ReplyAge. */
+  REPLY_AGES('A'),
+  /** Folder id and name to Link. */
+  LINKS('L'),
+  /** Folder id, name, a zero byte and the index at which the name went, to Link. */
+  HISTORY('H'),
+  /** The last folder id given out. */
+  FOLDER_IDS('F'),
+  /** A queue of Departure. */
+  DEPARTURES('D'),
+  /** A queue of Orphan. */
+  ORPHANS('O'),
+  /** Name to WorkerRecord. */
+  WORKERS('W'),
+  /** Group id to GroupRecord. */
+  GROUPS('G'),
+  /** Block id to BlockRecord, for blocks with live bytes. */
+  BLOCKS('B'),
+  /** Job id to JobRecord. */
+  JOBS('J'),
+  /** The one JobIndex. */
+  JOB_INDEX('I'),
+  /** Job id, then phase and task, to TaskResult. */
+  RESULTS('T'),
+  /** A queue of Leftovers. */
+  LEFTOVERS('U');
+
+  /** Where the rest of a key starts, after the letter and one number. */
+  public static final int SUFFIX_AT = 1 + Long.BYTES;
+
+  private final byte letter;
+
+  Table(char letter) {
+    this.letter = (byte) letter;
+  }
+
+  public byte[] key() {
+    return new byte[] {letter};
+  }
+
+  public byte[] key(long number) {
+    return ByteBuffer.allocate(SUFFIX_AT).put(letter).putLong(number).array();
+  }
+
+  public byte[] key(byte[] name) {
+    return ByteBuffer.allocate(1 + name.length).put(letter).put(name).array();
+  }
+
+  public byte[] key(long number, byte[] suffix) {
+    return ByteBuffer.allocate(SUFFIX_AT + suffix.length)
+        .put(letter)
+        .putLong(number)
+        .put(suffix)
+        .array();
+  }
+
+  /** The number that follows a key's letter. */
+  public static long number(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  public View.Cursor scan(View view) {
+    return view.scan(key(), new byte[] {(byte) (letter + 1)});
+  }
+
+  /** The keys that start with this number, from a suffix on. */
+  public View.Cursor scan(View view, long number, byte[] from) {
+    return view.scan(key(number, from), key(number + 1));
+  }
+}

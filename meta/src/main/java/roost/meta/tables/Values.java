@@ -1,0 +1,32 @@
+package roost.meta.tables;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.View;
+
+/** Reads stored messages. One that does not parse is a broken invariant, not a user's error. */
+public final class Values {
+  private static final byte[] EMPTY = {};
+
+  private Values() {}
+
+  public static <M> M parse(Parser<M> parser, byte[] value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The metadata holds a malformed record", e);
+    }
+  }
+
+  public static <M> @Nullable M find(View view, byte[] key, Parser<M> parser) {
+    byte[] value = view.get(key);
+    return value == null ? null : parse(parser, value);
+  }
+
+  /** The stored message, or an empty one if there is none. */
+  public static <M> M orEmpty(View view, byte[] key, Parser<M> parser) {
+    byte[] value = view.get(key);
+    return parse(parser, value == null ? EMPTY : value);
+  }
+}
