@@ -1,0 +1,243 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+import static roost.meta.TestLog.remove;
+import static roost.wire.proto.ErrorCode.ALREADY_EXISTS;
+import static roost.wire.proto.ErrorCode.BLOCK_SEALED;
+import static roost.wire.proto.ErrorCode.FENCED;
+import static roost.wire.proto.ErrorCode.INVALID;
+import static roost.wire.proto.ErrorCode.NOT_FOUND;
+import static roost.wire.proto.Phase.FINISH;
+import static roost.wire.proto.Phase.MAP;
+import static roost.wire.proto.Phase.REDUCE;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.meta.jobs.JobRecords;
+import roost.meta.jobs.Jobs;
+import roost.meta.tables.Table;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Phase;
+import roost.wire.proto.RecordResults;
+import roost.wire.proto.SetBoundaries;
+import roost.wire.proto.TaskResult;
+import roost.wire.proto.Upkeep;
+
+class JobsTest {
+  private final TestLog log = TestLog.withBlock();
+  private final JobRecords records = new JobRecords(log.store);
+  private int attempts;
+
+  JobsTest() throws IOException {}
+
+  @Test
+  void submissionChecksItsPaths() throws IOException {
+    log.put("/a/ref", "/b/ref");
+
+    assertRefused(NOT_FOUND, "/none", () -> log.submit(spec().setInput("/none")));
+    assertRefused(NOT_FOUND, "/none", () -> log.submit(spec().addReferences("/none")));
+    assertRefused(INVALID, "is a folder", () -> log.submit(spec().addReferences("/a")));
+    assertRefused(ALREADY_EXISTS, "/a", () -> log.submit(spec().setOutput("/a")));
+    assertRefused(ALREADY_EXISTS, "is a file", () -> log.submit(spec().setOutput("/a/ref/out")));
+    assertRefused(INVALID, "job.jar", () -> log.submit(spec().setJar("job.jar")));
+    assertRefused(
+        INVALID, "named ref", () -> log.submit(spec().addReferences("/a/ref"), log.file("ref", 1)));
+    assertThat(log.jobChanges).isEmpty();
+  }
+
+  @Test
+  void stagedFilesLiveAsLongAsTheJob() throws IOException {
+    log.put("/data/ref");
+    JobRecord job = log.submit(spec().addReferences("/data/ref"), log.file("tool.py", 12));
+    log.run(remove("/data", true));
+    log.reap(100);
+
+    assertThat(job.getStagedList())
+        .extracting(NamedFile::getPath)
+        .containsExactly("ref", "tool.py");
+    assertThat(log.liveBytes()).isEqualTo(108 + 20);
+    log.cancel(job.getId());
+    log.reap(100);
+    assertThat(log.liveBytes()).isZero();
+    assertThat(log.jobChanges)
+        .extracting(JobRecord::getState)
+        .containsExactly(JobState.RUNNING, JobState.CANCELLED);
+  }
+
+  @Test
+  void outputAppearsWholeWithOneAttemptOfEachTask() throws IOException {
+    long job = log.submit(spec()).getId();
+    record(job, result(REDUCE, 0, 1, "part-0", "extra/only-first"));
+    TaskResult winner = result(REDUCE, 0, 2, "part-0");
+    record(job, winner, result(REDUCE, 1, 2, "part-1"));
+    assertThat(log.paths()).isEmpty();
+
+    assertThat(succeed(job, 5, 2).getState()).isEqualTo(JobState.SUCCEEDED);
+    log.reap(3);
+
+    assertThat(log.paths()).containsExactly("/o/", "/o/out/", "/o/out/part-0", "/o/out/part-1");
+    assertThat(log.entries()).containsEntry("/o/out/part-0", winner.getFiles(0).getData());
+    assertThat(log.liveBytes()).isEqualTo(2 * 108);
+    assertThat(log.rows(Table.RESULTS)).isZero();
+  }
+
+  @Test
+  void successNeedsEveryPartFromOneSetOfMapsAndTheFinisher() throws IOException {
+    long job = log.submit(spec().setHasFinisher(true)).getId();
+    record(job, result(REDUCE, 0, 1, "part-0"));
+    assertRefused(INVALID, "1 of its 2 REDUCE tasks", () -> succeed(job, 5, 2));
+    record(job, result(REDUCE, 1, 2, "part-1"), result(FINISH, 0, 0, "plot"));
+    assertRefused(INVALID, "different map outputs", () -> succeed(job, 5, 2));
+    assertRefused(INVALID, "so do 1 others", () -> succeed(job, 5, 1));
+    record(job, result(REDUCE, 0, 2, "part-0"));
+    assertRefused(INVALID, "finisher", () -> succeed(job, 5, 2));
+    record(job, result(FINISH, 0, 0, "plot"));
+
+    assertThat(succeed(job, 5, 2).getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aJobWithoutTasksMakesAnEmptyFolder() throws IOException {
+    succeed(log.submit(spec()).getId(), 0, 0);
+
+    assertThat(log.paths()).containsExactly("/o/", "/o/out/");
+  }
+
+  @Test
+  void theLoserOfARaceFailsAndLeavesNothing() throws IOException {
+    long first = log.submit(spec()).getId();
+    long second = log.submit(spec()).getId();
+    record(first, result(MAP, 0, 1, "first"));
+    record(second, result(MAP, 0, 1, "second"));
+
+    succeed(second, 1, 0);
+    JobRecord loser = succeed(first, 1, 0);
+    log.reap(100);
+
+    assertThat(loser.getState()).isEqualTo(JobState.FAILED);
+    assertThat(loser.getReport().getErrorCode()).isEqualTo(ALREADY_EXISTS);
+    assertThat(log.paths()).containsExactly("/o/", "/o/out/", "/o/out/second");
+    assertThat(log.liveBytes()).isEqualTo(108);
+  }
+
+  @Test
+  void anAttemptMayBeRecordedAgainAfterItsBlockWasSealed() throws IOException {
+    long job = log.submit(spec()).getId();
+    TaskResult done = result(MAP, 0, 1, "part-0");
+    TaskResult late = result(MAP, 0, 1, "part-0");
+    record(job, done);
+    log.upkeep(Upkeep.newBuilder().addSeal(log.block));
+    log.failOver();
+
+    record(job, done);
+    assertRefused(BLOCK_SEALED, "sealed", () -> record(job, late));
+    assertThat(records.results(job)).containsExactly(done);
+  }
+
+  @Test
+  void tasksCannotShareANameOrLeaveTheOutput() throws IOException {
+    long job = log.submit(spec()).getId();
+    record(job, result(MAP, 0, 1, "same"));
+
+    assertRefused(ALREADY_EXISTS, "same", () -> record(job, result(MAP, 1, 1, "same")));
+    assertRefused(INVALID, "'..'", () -> record(job, result(MAP, 1, 1, "../x")));
+  }
+
+  @Test
+  void anOldSchedulerAndAnEndedJobAreFenced() throws IOException {
+    long job = log.submit(spec()).getId();
+    log.failOver();
+
+    for (Command.Builder stale :
+        List.of(
+            Command.newBuilder().setSetBoundaries(boundaries(job, "k").setEpoch(1)),
+            Command.newBuilder()
+                .setRecordResults(RecordResults.newBuilder().setJob(job).setEpoch(1)),
+            Command.newBuilder()
+                .setEndJob(
+                    EndJob.newBuilder().setJob(job).setEpoch(1).setState(JobState.SUCCEEDED)))) {
+      assertRefused(FENCED, "epoch 1", () -> log.run(stale));
+    }
+    log.cancel(job);
+    assertRefused(FENCED, "not running", () -> record(job, result(MAP, 0, 1, "x")));
+    assertThat(succeed(job, 0, 0).getState()).isEqualTo(JobState.CANCELLED);
+    assertThat(log.paths()).isEmpty();
+  }
+
+  @Test
+  void theFirstBoundariesStand() throws IOException {
+    long job = log.submit(spec()).getId();
+    log.run(Command.newBuilder().setSetBoundaries(boundaries(job, "first")));
+
+    JobRecord record =
+        log.run(Command.newBuilder().setSetBoundaries(boundaries(job, "second"))).getJob();
+
+    assertThat(record.getBoundaries().getKeys(0).toStringUtf8()).isEqualTo("first");
+  }
+
+  @Test
+  void historyIsBoundedAndKeepsRunningJobs() throws IOException {
+    long running = log.submit(spec()).getId();
+    long oldest = log.cancel(log.submit(spec()).getId()).getId();
+    for (int i = 0; i < Jobs.KEPT_ENDED; i++) {
+      log.cancel(log.submit(spec()).getId());
+    }
+
+    assertRefused(NOT_FOUND, "no job " + oldest, () -> records.get(oldest));
+    assertThat(log.rows(Table.JOBS)).isEqualTo(Jobs.KEPT_ENDED + 1);
+    assertThat(records.list().stream().map(JobRecord::getId).toList())
+        .hasSize(101)
+        .isSorted()
+        .startsWith(running);
+  }
+
+  private static JobSpec.Builder spec() {
+    return JobSpec.newBuilder().setOutput("/o/out");
+  }
+
+  private SetBoundaries.Builder boundaries(long job, String key) {
+    return SetBoundaries.newBuilder()
+        .setJob(job)
+        .setEpoch(log.term)
+        .setBoundaries(Boundaries.newBuilder().addKeys(ByteString.copyFromUtf8(key)));
+  }
+
+  private TaskResult result(Phase phase, int task, long digest, String... files) {
+    return TaskResult.newBuilder()
+        .setAttempt(AttemptId.newBuilder().setPhase(phase).setTask(task).setNumber(++attempts))
+        .setDigest(digest)
+        .addAllFiles(List.of(files).stream().map(name -> log.file(name, 100)).toList())
+        .build();
+  }
+
+  private void record(long job, TaskResult... results) throws IOException {
+    log.run(
+        Command.newBuilder()
+            .setRecordResults(
+                RecordResults.newBuilder()
+                    .setJob(job)
+                    .setEpoch(log.term)
+                    .addAllResults(List.of(results))));
+  }
+
+  private JobRecord succeed(long job, int maps, int reduces) throws IOException {
+    EndJob.Builder end =
+        EndJob.newBuilder()
+            .setJob(job)
+            .setEpoch(log.term)
+            .setState(JobState.SUCCEEDED)
+            .setReport(JobReport.newBuilder().setMaps(maps).setReduces(reduces));
+    return log.run(Command.newBuilder().setEndJob(end)).getJob();
+  }
+}

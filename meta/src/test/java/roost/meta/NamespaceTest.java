@@ -1,0 +1,134 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+import static roost.meta.TestLog.create;
+import static roost.meta.TestLog.makeFolder;
+import static roost.meta.TestLog.move;
+import static roost.meta.TestLog.remove;
+import static roost.wire.proto.ErrorCode.ALREADY_EXISTS;
+import static roost.wire.proto.ErrorCode.INVALID;
+import static roost.wire.proto.ErrorCode.NOT_FOUND;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import roost.meta.tables.Table;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.NamedFile;
+
+class NamespaceTest {
+  private final TestLog log = TestLog.withBlock();
+
+  NamespaceTest() throws IOException {}
+
+  @Test
+  void listsDepthFirstInTheOrderOfUtf8Bytes() throws IOException {
+    log.put("/a.b", "/a/z", "/\uD83D\uDE00", "/\uFFFD", "/B", "//a///y/", "/a\u0001", "/ \n");
+
+    assertThat(log.paths())
+        .containsExactly(
+            "/ \n", "/B", "/a/", "/a/y", "/a/z", "/a\u0001", "/a.b", "/\uFFFD", "/\uD83D\uDE00");
+  }
+
+  @Test
+  void refusesBadPathsWithTheReason() {
+    assertRefused(INVALID, "not absolute", () -> log.put("a"));
+    assertRefused(INVALID, "not absolute", () -> log.put(""));
+    assertRefused(INVALID, "'..' cannot be a name", () -> log.put("/a/../b"));
+    assertRefused(INVALID, "'.' cannot be a name", () -> log.put("/a/."));
+    assertRefused(INVALID, "NUL", () -> log.put("/a\0b"));
+  }
+
+  @Test
+  void limitsCountBytes() throws IOException {
+    log.put("/" + "é".repeat(512), "/abc".repeat(4096));
+
+    assertRefused(INVALID, "1024 bytes", () -> log.put("/" + "é".repeat(512) + "x"));
+    assertRefused(INVALID, "16384 bytes", () -> log.put("/abc".repeat(4096) + "x"));
+    assertThat(log.paths()).hasSize(4097);
+  }
+
+  @Test
+  void aRefusedBatchLeavesNothing() throws IOException {
+    log.put("/taken");
+    long live = log.liveBytes();
+
+    assertRefused(ALREADY_EXISTS, "/taken already exists", () -> log.put("/new/file", "/taken"));
+    assertRefused(ALREADY_EXISTS, "/twice already exists", () -> log.put("/twice", "/twice"));
+    assertRefused(ALREADY_EXISTS, "is a file, not a folder", () -> log.put("/taken/below"));
+    assertRefused(ALREADY_EXISTS, "is a file, not a folder", () -> log.run(makeFolder("/taken")));
+    assertRefused(ALREADY_EXISTS, "/ already exists", () -> log.put("/"));
+    assertThat(log.paths()).containsExactly("/taken");
+    assertThat(log.liveBytes()).isEqualTo(live);
+  }
+
+  @Test
+  void moveMakesParentsAndNeverOverwrites() throws IOException {
+    log.put("/a/x", "/b");
+
+    assertRefused(INVALID, "into itself", () -> log.run(move("/a", "/a/c/d")));
+    assertRefused(INVALID, "into itself", () -> log.run(move("/", "/c")));
+    assertRefused(ALREADY_EXISTS, "/b already", () -> log.run(move("/a", "/b")));
+    assertRefused(ALREADY_EXISTS, "/a already", () -> log.run(move("/a", "/a")));
+    assertRefused(NOT_FOUND, "/b is a file", () -> log.run(move("/b/c", "/d")));
+    log.run(move("/a", "/ab/c"));
+    assertThat(log.paths()).containsExactly("/ab/", "/ab/c/", "/ab/c/x", "/b");
+  }
+
+  @Test
+  void removingAFullFolderTakesRecursion() throws IOException {
+    log.put("/a/x");
+
+    assertRefused(INVALID, "not empty", () -> log.run(remove("/a", false)));
+    assertRefused(INVALID, "root", () -> log.run(remove("/", true)));
+    log.run(remove("/a/x", false));
+    log.run(remove("/a", false));
+    assertThat(log.paths()).isEmpty();
+  }
+
+  @Test
+  void aRemovedTreeIsFreedInBoundedEntries() throws IOException {
+    log.run(
+        create(
+            IntStream.range(0, 1000)
+                .mapToObj(i -> log.file("/big/" + i % 3 + "/" + i, 10))
+                .toArray(NamedFile[]::new)));
+    log.run(remove("/big", true));
+
+    assertThat(log.rows(Table.LINKS)).isEqualTo(1003);
+    assertThat(log.reap(100)).isBetween(10, 12);
+    assertThat(log.rows(Table.LINKS) + log.rows(Table.HISTORY) + log.rows(Table.BLOCKS)).isZero();
+  }
+
+  @Test
+  void aPinnedFileOutlivesTheNewFolderThatItWasMovedInto() throws IOException {
+    log.put("/in/old");
+    JobRecord job = log.submit(JobSpec.newBuilder().setInput("/in").setOutput("/out"));
+    List<NamedFile> input = log.input(job);
+
+    log.run(move("/in/old", "/new/old"));
+    log.run(remove("/new", true));
+    log.put("/in/old");
+    log.reap(100);
+    log.failOver();
+
+    assertThat(log.input(job)).hasSize(1).isEqualTo(input);
+    assertThat(log.liveBytes()).isEqualTo(2 * 108);
+    log.cancel(job.getId());
+    log.reap(100);
+    assertThat(log.liveBytes()).isEqualTo(108);
+  }
+
+  @Test
+  void aJobThatReadsNothingHoldsNoSpace() throws IOException {
+    log.put("/x");
+    log.submit(JobSpec.newBuilder().setOutput("/out"));
+    log.run(remove("/x", false));
+    log.reap(100);
+
+    assertThat(log.liveBytes()).isZero();
+  }
+}

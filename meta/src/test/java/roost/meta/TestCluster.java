@@ -1,0 +1,196 @@
+package roost.meta;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import roost.meta.blocks.Catalog;
+import roost.meta.leader.Controller;
+import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.Assignment;
+import roost.wire.proto.GroupCopy;
+import roost.wire.proto.GroupStep;
+import roost.wire.proto.Health;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.OpenBlock;
+
+/** A leader's controller on a hand-driven clock, with workers that only report and copy. */
+final class TestCluster {
+  static final int REPAIR_SECONDS = 20;
+
+  /** A worker named like r2w1 is in rack r2. */
+  static final class Worker {
+    final String name;
+
+    /** The groups whose bytes are on its disk, with the epoch at which it last checked. */
+    final Map<Integer, Long> copies = new TreeMap<>();
+
+    final Set<Long> damaged = new TreeSet<>();
+    final Set<Long> open = new TreeSet<>();
+    boolean up = true;
+    long freeBytes = 1L << 40;
+
+    Worker(String name) {
+      this.name = name;
+    }
+  }
+
+  final TestLog log = new TestLog();
+  final Map<String, Worker> workers = new TreeMap<>();
+  final List<GroupStep> steps = new ArrayList<>();
+  final Random random;
+  Controller leader;
+  long nowMillis;
+  boolean copying = true;
+  private int files;
+
+  TestCluster(int racks, int workersPerRack, long seed) throws RoostException {
+    random = new Random(seed);
+    leader = elect();
+    for (int rack = 1; rack <= racks; rack++) {
+      for (int number = 1; number <= workersPerRack; number++) {
+        start("r" + rack + "w" + number);
+      }
+    }
+  }
+
+  static String rack(String worker) {
+    return worker.substring(0, worker.indexOf('w'));
+  }
+
+  static long racks(Collection<String> workers) {
+    return workers.stream().map(TestCluster::rack).distinct().count();
+  }
+
+  void start(String name) throws RoostException {
+    start(name, name);
+  }
+
+  /** Starts a new process, on the worker's old disk if it has one. */
+  void start(String name, String machine) throws RoostException {
+    log.register(name, rack(name), machine);
+    Worker worker = workers.computeIfAbsent(name, Worker::new);
+    worker.up = true;
+    beat(worker);
+  }
+
+  void stop(String... names) {
+    List.of(names).forEach(name -> workers.get(name).up = false);
+  }
+
+  void failOver() {
+    log.failOver();
+    leader = elect();
+  }
+
+  private Controller elect() {
+    return new Controller(
+        log.state.topology(),
+        new Controller.Settings(1 << 20, Duration.ofSeconds(REPAIR_SECONDS), Duration.ZERO),
+        () -> nowMillis,
+        random);
+  }
+
+  OpenBlock.Builder request(String head) {
+    return OpenBlock.newBuilder().setHead(head).setIncarnation(log.incarnation(head));
+  }
+
+  /** Saves a file in a new block, and returns the block's group. */
+  GroupRecord write(OpenBlock.Builder request) throws RoostException {
+    int id = Frames.group(log.openBlock(leader.place(request.build(), false).orElseThrow()));
+    log.put("/" + ++files);
+    GroupRecord group = group(id);
+    if (group.getLiveBlocks() == 1) {
+      group.getHoldersList().forEach(name -> workers.get(name).copies.put(id, group.getEpoch()));
+    }
+    return group;
+  }
+
+  GroupRecord write(String head) throws RoostException {
+    return write(request(head));
+  }
+
+  void writeEverywhere(int blocksEach) throws RoostException {
+    for (int i = 0; i < blocksEach; i++) {
+      for (Worker worker : workers.values()) {
+        if (worker.up) {
+          write(worker.name);
+        }
+      }
+    }
+  }
+
+  void run(int seconds) throws RoostException {
+    for (int i = 0; i < seconds; i++) {
+      for (Worker worker : workers.values()) {
+        if (worker.up) {
+          beat(worker);
+        }
+      }
+      for (long left = 1000; left > 0; left -= Controller.TICK.toMillis()) {
+        nowMillis += Controller.TICK.toMillis();
+        leader
+            .upkeep()
+            .ifPresent(
+                upkeep -> {
+                  steps.addAll(upkeep.getStepsList());
+                  log.upkeep(upkeep.toBuilder());
+                });
+      }
+    }
+  }
+
+  List<Assignment> beat(Worker worker) throws RoostException {
+    Heartbeat.Builder beat =
+        Heartbeat.newBuilder()
+            .setWorker(worker.name)
+            .setIncarnation(log.incarnation(worker.name))
+            .setFreeBytes(worker.freeBytes)
+            .addAllOpenBlocks(worker.open)
+            .addAllDamagedBlocks(worker.damaged);
+    worker.copies.forEach(
+        (group, epoch) -> beat.addComplete(GroupCopy.newBuilder().setGroup(group).setEpoch(epoch)));
+    List<Assignment> assignments = leader.heartbeat(beat.build()).getAssignmentsList();
+    worker.copies.keySet().retainAll(assignments.stream().map(Assignment::getGroup).toList());
+    for (Assignment assignment : assignments) {
+      int id = assignment.getGroup();
+      if (worker.copies.containsKey(id) || (copying && worker.freeBytes > 0 && hasSource(id))) {
+        worker.copies.put(id, assignment.getEpoch());
+      }
+    }
+    return assignments;
+  }
+
+  private boolean hasSource(int id) {
+    return group(id).getHoldersList().stream()
+        .map(workers::get)
+        .anyMatch(holder -> holder.up && holder.copies.containsKey(id) && holder.damaged.isEmpty());
+  }
+
+  GroupRecord group(int id) {
+    return log.state.topology().findGroup(id);
+  }
+
+  Collection<GroupRecord> groups() {
+    return log.state.topology().groups();
+  }
+
+  List<GroupRecord> groupsOf(String worker) {
+    return log.state.topology().groupsOf(worker);
+  }
+
+  Health health() {
+    return leader.health(new Catalog(log.store)::hasLiveBytes).orElseThrow();
+  }
+
+  boolean isHealthy() {
+    return health().getUnderReplicated() + health().getMissing() == 0;
+  }
+}
