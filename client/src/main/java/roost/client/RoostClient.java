@@ -1,0 +1,256 @@
+package roost.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import roost.client.cluster.EntryStream;
+import roost.client.cluster.Namespace;
+import roost.client.cluster.RoostPaths;
+import roost.client.cluster.Workers;
+import roost.client.read.BlockReader;
+import roost.client.read.LocalBlocks;
+import roost.client.read.ReadScope;
+import roost.client.write.BlockWriter;
+import roost.client.write.NewFile;
+import roost.client.write.StreamUpload;
+import roost.throttle.Throttle;
+import roost.wire.Frames;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.Entry;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Health;
+import roost.wire.proto.Move;
+import roost.wire.proto.Remove;
+import roost.wire.proto.StatReply;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Rpc;
+
+/**
+ * Roost's files, for Java programs. Thread-safe: one client serves a whole process.
+ *
+ * <p>Paths are absolute. Calls ride through failed workers and changes of leader. What is left
+ * comes as a {@link RoostException}, whose code says whether anything changed.
+ *
+ * {@snippet :
+ * try (RoostClient roost = RoostClient.connect(ClientConfig.load(Path.of("client.conf")), null)) {
+ *   roost.put(Path.of("cohort"), "/cohorts/2027");
+ *   try (InputStream in = roost.open("/cohorts/2027/samples.tsv")) {
+ *     in.transferTo(System.out);
+ *   }
+ * }
+ * }
+ */
+@SuppressWarnings({"UnusedVariable", "DoNotCallSuggester"})
+public final class RoostClient implements AutoCloseable {
+  private final MetaClient meta;
+  private final Namespace namespace;
+  private final Workers workers;
+  private final BlockReader reader;
+  private final BlockWriter writer;
+  private final boolean ownsConnections;
+
+  private RoostClient(MetaClient meta, Workers workers, @Nullable LocalBlocks local) {
+    this.meta = meta;
+    this.workers = workers;
+    namespace = new Namespace(meta);
+    reader = new BlockReader(meta, workers, local);
+    writer =
+        new BlockWriter(meta, workers, reader, local == null ? Throttle.NONE : local.throttle());
+    ownsConnections = local == null;
+  }
+
+  /**
+   * Makes a client, which opens connections as it needs them.
+   *
+   * @param node the worker to read and write through, or null for the one on this host, if any
+   */
+  public static RoostClient connect(ClientConfig config, @Nullable String node) {
+    MetaClient meta = new MetaClient(new Rpc(config.secret()), config.metaAddresses());
+    return new RoostClient(meta, Workers.near(meta, node), null);
+  }
+
+  /** Makes a client for a worker or its runner, which reads the worker's block files directly. */
+  public static RoostClient onWorker(
+      MetaClient meta, WorkerInfo worker, WorkerFolder folder, Throttle throttle) {
+    LocalBlocks local = new LocalBlocks(meta.rpc(), worker, folder, throttle);
+    return new RoostClient(meta, Workers.on(meta, worker), local);
+  }
+
+  public RoostInputStream open(String path) throws IOException {
+    return open(path, new ReadMeter());
+  }
+
+  public RoostInputStream open(String path, ReadMeter meter) throws IOException {
+    StatReply file = namespace.statFile(RoostPaths.normalize(path));
+    FileData data = file.getEntry().getData();
+    return new RoostInputStream(
+        data, new ReadScope(reader, file.getLocationsList(), meter, data, false));
+  }
+
+  /**
+   * Starts a new file. It appears, with its parents, when its close returns. If the path is taken,
+   * a write or the close fails with ALREADY_EXISTS.
+   */
+  public RoostOutputStream create(String path) throws IOException {
+    return new NewFile(namespace, writer, RoostPaths.normalize(path));
+  }
+
+  /** Saves a stream as a new file, or nothing if reading it fails. */
+  public void put(InputStream source, String path, Progress progress) throws IOException {
+    throw new UnsupportedOperationException("Not written yet");
+  }
+
+  /**
+   * Saves a local file, or a folder's content under the path, spread over the workers. Never
+   * overwrites. Each file is saved whole or not at all; a failure says how many were.
+   */
+  public void put(Path local, String path) throws IOException {
+    put(local, path, new Progress());
+  }
+
+  public void put(Path local, String path, Progress progress) throws IOException {
+    throw new UnsupportedOperationException("Not written yet");
+  }
+
+  /** Copies a file, or a folder's content, to the local path. Never overwrites. */
+  public void get(String path, Path local) throws IOException {
+    get(path, local, new Progress());
+  }
+
+  public void get(String path, Path local, Progress progress) throws IOException {
+    throw new UnsupportedOperationException("Not written yet");
+  }
+
+  public FileStatus stat(String path) throws IOException {
+    return status(namespace.stat(RoostPaths.normalize(path)).getEntry());
+  }
+
+  public boolean exists(String path) throws IOException {
+    return namespace.find(RoostPaths.normalize(path)) != null;
+  }
+
+  /** Lists what is in a folder. A file lists itself. */
+  public Listing list(String path, boolean recursive) throws IOException {
+    EntryStream entries = namespace.list(RoostPaths.normalize(path), recursive, false);
+    return new Listing() {
+      @Override
+      public @Nullable FileStatus next() throws IOException {
+        Entry entry = entries.next();
+        return entry == null ? null : status(entry);
+      }
+
+      @Override
+      public void close() {
+        entries.close();
+      }
+    };
+  }
+
+  /** Makes a folder and its parents, or accepts them where they exist. */
+  public void makeFolder(String path) throws IOException {
+    meta.mutate(Namespace.create(List.of(), List.of(RoostPaths.normalize(path))));
+  }
+
+  /** Removes a file or, in one step, a folder. Only an empty one unless {@code recursive}. */
+  public void remove(String path, boolean recursive) throws IOException {
+    Remove.Builder remove = Remove.newBuilder().setPath(RoostPaths.normalize(path));
+    meta.mutate(Command.newBuilder().setRemove(remove.setRecursive(recursive)));
+  }
+
+  /** Renames a file or a tree in one step. Never overwrites. */
+  public void move(String from, String to) throws IOException {
+    Move.Builder move = Move.newBuilder().setFrom(RoostPaths.normalize(from));
+    meta.mutate(Command.newBuilder().setMove(move.setTo(RoostPaths.normalize(to))));
+  }
+
+  /** Where a file's bytes are, in their order. */
+  public List<FileLocation> locate(String path) throws IOException {
+    StatReply file = namespace.statFile(RoostPaths.normalize(path));
+    Map<Integer, List<WorkerInfo>> holders = new HashMap<>();
+    for (GroupLocation location : file.getLocationsList()) {
+      holders.put(location.getGroup(), location.getHoldersList());
+    }
+    List<FileLocation> locations = new ArrayList<>();
+    long offset = 0;
+    for (Extent extent : file.getEntry().getData().getExtentsList()) {
+      List<WorkerInfo> replicas = holders.getOrDefault(Frames.group(extent.getBlock()), List.of());
+      locations.add(new FileLocation(offset, extent.getLength(), replicas));
+      offset += extent.getLength();
+    }
+    return locations;
+  }
+
+  /** Counts the blocks that lack some or all of their copies. */
+  public Health health() throws IOException {
+    return meta.call(MetaMethods.HEALTH, Empty.getDefaultInstance());
+  }
+
+  /** The metadata service, for callers that speak its protocol. */
+  public MetaClient meta() {
+    return meta;
+  }
+
+  /**
+   * Reads here and there in a file whose extents are known, without read-ahead.
+   *
+   * @param shared whether many readers want the file, so that it should go through the rack's cache
+   */
+  public FileReader reader(
+      FileData data, List<GroupLocation> locations, ReadMeter meter, boolean shared) {
+    ReadScope scope =
+        shared
+            ? new ReadScope(reader, locations, meter, data, true)
+            : new ReadScope(reader, locations, meter);
+    return scope.reader(data);
+  }
+
+  /** Streams all of a file whose extents are known to a channel, with read-ahead. */
+  public void download(
+      FileData data,
+      List<GroupLocation> locations,
+      ReadMeter meter,
+      boolean shared,
+      WritableByteChannel target)
+      throws IOException {
+    try (var in =
+        new RoostInputStream(data, new ReadScope(reader, locations, meter, data, shared))) {
+      in.transferTo(target);
+    }
+  }
+
+  /** Starts to read these ranges ahead. Block order is the fastest. */
+  public RangeScan scan(List<FileRange> ranges, List<GroupLocation> locations, ReadMeter meter) {
+    return new ReadScope(reader, locations, meter).scan(ranges);
+  }
+
+  /** Starts files that one command will commit together. */
+  public Upload upload() {
+    return new StreamUpload(writer);
+  }
+
+  /** Gives up the files that are still open. */
+  @Override
+  public void close() {
+    writer.close();
+    if (ownsConnections) {
+      meta.rpc().close();
+    }
+  }
+
+  private static FileStatus status(Entry entry) {
+    return new FileStatus(entry.getPath(), entry.getFolder(), entry.getData().getSize());
+  }
+}

@@ -1,0 +1,66 @@
+package roost.client.cluster;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.ListRequest;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.StatReply;
+import roost.wire.proto.StatRequest;
+
+/** Look-ups by normalized path. */
+public record Namespace(MetaClient meta) {
+  public static Command.Builder create(List<NamedFile> files, List<String> folders) {
+    return Command.newBuilder()
+        .setCreateFiles(CreateFiles.newBuilder().addAllFiles(files).addAllFolders(folders));
+  }
+
+  public static RoostException taken(String path) {
+    return new RoostException(
+        ErrorCode.ALREADY_EXISTS,
+        path + " already exists, and Roost never overwrites. Remove it or choose another path.");
+  }
+
+  public StatReply stat(String path) throws IOException {
+    return meta.call(MetaMethods.STAT, StatRequest.newBuilder().setPath(path).build());
+  }
+
+  public StatReply statFile(String path) throws IOException {
+    StatReply reply = stat(path);
+    if (reply.getEntry().getFolder()) {
+      throw new RoostException(ErrorCode.INVALID, path + " is a folder. Name a file in it.");
+    }
+    return reply;
+  }
+
+  public @Nullable Entry find(String path) throws IOException {
+    try {
+      return stat(path).getEntry();
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** Spares an upload whose commit would be refused. Only the commit decides. */
+  public void checkFree(String path) throws IOException {
+    if (find(path) != null) {
+      throw taken(path);
+    }
+  }
+
+  public EntryStream list(String path, boolean recursive, boolean withExtents) throws IOException {
+    ListRequest.Builder request = ListRequest.newBuilder().setPath(path);
+    return new EntryStream(
+        meta, request.setRecursive(recursive).setWithExtents(withExtents).build());
+  }
+}

@@ -1,0 +1,29 @@
+package roost.client.cluster;
+
+import java.io.InterruptedIOException;
+
+/** Waiting in code that reports an interrupt as an I/O failure. */
+public final class Pause {
+  private Pause() {}
+
+  public static void millis(long millis) throws InterruptedIOException {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  /** An interrupt closes sockets and files, which must not be blamed on a worker or a disk. */
+  public static void failIfInterrupted() throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw interrupted();
+    }
+  }
+
+  /** Sets the thread's interrupt again, and returns the failure to throw. */
+  public static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("Interrupted");
+  }
+}

@@ -1,0 +1,27 @@
+package roost.client.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The workers that lately failed or stalled this client, which it tries last. Thread-safe. */
+public final class Suspects {
+  private static final long MEMORY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private final Map<String, Long> sinceNanos = new ConcurrentHashMap<>();
+
+  public void add(String worker) {
+    sinceNanos.put(worker, System.nanoTime());
+  }
+
+  public void forgive(String worker) {
+    sinceNanos.remove(worker);
+  }
+
+  public List<String> names() {
+    long now = System.nanoTime();
+    sinceNanos.values().removeIf(since -> now - since > MEMORY_NANOS);
+    return List.copyOf(sinceNanos.keySet());
+  }
+}

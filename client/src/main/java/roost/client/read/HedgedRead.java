@@ -1,0 +1,198 @@
+package roost.client.read;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import roost.client.cluster.Pause;
+import roost.client.cluster.Suspects;
+import roost.client.read.HolderReader.Sink;
+import roost.client.read.HolderReader.Source;
+import roost.throttle.Throttle;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Locality;
+import roost.wire.proto.ReadChunk;
+import roost.wire.proto.ReadRequest;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+
+/**
+ * One read as a race. Every running stream waits for the same next chunk, and the first to deliver
+ * it ends the others. A stalled stream is never given up before that, so slow disks make progress.
+ */
+final class HedgedRead {
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private sealed interface Event {
+    Stream stream();
+  }
+
+  private record Chunk(Stream stream, ByteBuffer frames, Locality cameFrom) implements Event {}
+
+  /** The source is waiting for a disk or an uplink. That is no stall, so the wait starts anew. */
+  private record Alive(Stream stream) implements Event {}
+
+  private record Failed(Stream stream, Throwable cause) implements Event {}
+
+  private final Rpc rpc;
+  private final Throttle throttle;
+  private final Suspects suspects;
+  private final ReadRequest request;
+  private final long end;
+  private final Deque<Source> waiting;
+  private final List<Stream> running = new ArrayList<>();
+  private final List<String> reasons = new ArrayList<>();
+
+  /** A stream waits until its event is consumed, which bounds the queue. */
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+  private long next;
+
+  HedgedRead(
+      Rpc rpc, Throttle throttle, Suspects suspects, ReadRequest request, List<Source> sources) {
+    this.rpc = rpc;
+    this.throttle = throttle;
+    this.suspects = suspects;
+    this.request = request;
+    waiting = new ArrayDeque<>(sources);
+    next = request.getOffset();
+    end = next + request.getStoredLength();
+  }
+
+  void run(Sink sink) throws IOException {
+    try {
+      while (next < end) {
+        if (running.isEmpty() && !askAnother()) {
+          throw new RoostException(
+              ErrorCode.UNAVAILABLE,
+              "No live worker has a good copy of block %s at byte %d (%s). `roost fsck` says more."
+                  .formatted(
+                      Frames.blockName(request.getBlock()), next, String.join("; ", reasons)));
+        }
+        long patience = running.getLast().source.hedgeAfter().toNanos();
+        Event event = events.poll(patience, TimeUnit.NANOSECONDS);
+        if (event == null) {
+          askAnother();
+        } else if (running.contains(event.stream())) {
+          switch (event) {
+            case Chunk chunk -> deliver(chunk, sink);
+            case Failed failed -> moveOn(failed);
+            case Alive alive -> alive.stream().consumed.release();
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      throw Pause.interrupted();
+    } finally {
+      running.forEach(stream -> stream.thread.interrupt());
+    }
+  }
+
+  private boolean askAnother() {
+    Source source = waiting.pollFirst();
+    if (source != null) {
+      Stream stream = new Stream(source, next);
+      running.add(stream);
+      stream.thread.start();
+    }
+    return source != null;
+  }
+
+  private void deliver(Chunk chunk, Sink sink) throws IOException {
+    Stream winner = chunk.stream();
+    for (Stream overtaken : running.subList(0, running.indexOf(winner))) {
+      suspects.add(overtaken.source.worker().getName());
+    }
+    for (Stream loser : running) {
+      if (loser != winner) {
+        loser.thread.interrupt();
+        waiting.addLast(loser.source);
+      }
+    }
+    running.retainAll(List.of(winner));
+    long offset = next;
+    next += chunk.frames().remaining();
+    sink.accept(chunk.frames(), offset, chunk.cameFrom(), winner.source);
+    winner.consumed.release();
+  }
+
+  private void moveOn(Failed failed) {
+    String worker = failed.stream().source.worker().getName();
+    running.remove(failed.stream());
+    reasons.add(worker + ": " + failed.cause().getMessage());
+    // A worker that answers that it lacks one block still serves the others well.
+    if (failed.cause() instanceof RoostException e
+        && (e.code() == ErrorCode.UNREACHABLE || e.code() == ErrorCode.CONNECTION_LOST)) {
+      suspects.add(worker);
+    }
+    askAnother();
+  }
+
+  /** Receives from one source on its own thread, which an interrupt ends. */
+  private final class Stream {
+    final Source source;
+    final Thread thread;
+    final Semaphore consumed = new Semaphore(0);
+
+    Stream(Source source, long start) {
+      this.source = source;
+      thread =
+          Thread.ofVirtual()
+              .uncaughtExceptionHandler((_, e) -> events.add(new Failed(this, e)))
+              .unstarted(() -> receiveFrom(start));
+    }
+
+    private void receiveFrom(long start) {
+      ReadRequest rest = request.toBuilder().setOffset(start).setStoredLength(end - start).build();
+      ByteBuffer page = PagePool.take();
+      String address = source.worker().getAddress();
+      try (Exchange exchange = rpc.open(address, source.method(), rest, STALL_TIMEOUT)) {
+        for (long offset = start; offset < end; ) {
+          offset += receiveChunk(exchange, page, offset);
+        }
+      } catch (RoostException | InterruptedException e) {
+        events.add(new Failed(this, e));
+      } finally {
+        PagePool.giveBack(page);
+      }
+    }
+
+    private int receiveChunk(Exchange exchange, ByteBuffer page, long offset)
+        throws RoostException, InterruptedException {
+      ReadChunk header = exchange.receive(ReadChunk.parser());
+      int length = exchange.payloadBytes();
+      if (length == 0) {
+        events.add(new Alive(this));
+        consumed.acquire();
+        return 0;
+      }
+      if (length > end - offset) {
+        throw new RoostException(ErrorCode.CORRUPT, "Sent more bytes than were asked for");
+      }
+      ByteBuffer frames =
+          length <= page.capacity() ? page.slice(0, length) : ByteBuffer.allocate(length);
+      exchange.readPayload(frames);
+      Frames.verifyAll(frames.flip(), request.getBlock(), offset);
+      if (offset + length == end) {
+        exchange.finish();
+      }
+      if (Throttle.crossesRacks(request.getRack(), source.worker().getRack())) {
+        throttle.receiveAcrossRacks(request.getTraffic(), length);
+      }
+      Distance distance = Distance.between(request, source.worker());
+      boolean relayed = header.hasCameFrom() && distance == Distance.LOCAL;
+      events.add(new Chunk(this, frames, relayed ? header.getCameFrom() : distance.of(length)));
+      consumed.acquire();
+      return length;
+    }
+  }
+}

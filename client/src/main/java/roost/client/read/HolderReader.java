@@ -1,0 +1,88 @@
+package roost.client.read;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import roost.client.cluster.Suspects;
+import roost.throttle.Throttle;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Locality;
+import roost.wire.proto.ReadChunk;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Method;
+import roost.wire.rpc.Rpc;
+
+/**
+ * Reads a stored range from other workers. It moves on from one that fails or sends bad bytes, asks
+ * a second beside one that stalls, and remembers both for a while. Thread-safe.
+ */
+public final class HolderReader {
+  private static final Duration HEDGE_AFTER = Duration.ofSeconds(1);
+
+  /** Takes a range's verified frames in order, on the caller's thread. */
+  public interface Sink {
+    /** The buffer is valid only during the call. {@code offset} is its place in the block. */
+    void accept(ByteBuffer frames, long offset, Locality cameFrom, Source source)
+        throws IOException;
+  }
+
+  /** A worker to ask, and how long it may be silent before the next is asked too. */
+  public record Source(
+      WorkerInfo worker, Method<ReadRequest, ReadChunk> method, Duration hedgeAfter) {}
+
+  private final Rpc rpc;
+  private final Throttle throttle;
+  private final Suspects suspects = new Suspects();
+
+  /** A reader that leaves the uplink's budget to its caller. */
+  public HolderReader(Rpc rpc) {
+    this(rpc, Throttle.NONE);
+  }
+
+  /** A reader that charges what it receives from other racks. */
+  public HolderReader(Rpc rpc, Throttle throttle) {
+    this.rpc = rpc;
+    this.throttle = throttle;
+  }
+
+  /** Reads from the group's holders. Fails with UNAVAILABLE, giving each one's reason. */
+  public void read(ReadRequest request, GroupLocation location, Sink sink) throws IOException {
+    read(request, nearestFirst(request, location), sink);
+  }
+
+  /** Reads from these sources, in their order. */
+  public void read(ReadRequest request, List<Source> sources, Sink sink) throws IOException {
+    new HedgedRead(rpc, throttle, suspects, request, sources).run(sink);
+  }
+
+  /** The holders by distance from the request's labels, with the doubtful ones last. */
+  public List<Source> nearestFirst(ReadRequest request, GroupLocation location) {
+    List<WorkerInfo> holders = new ArrayList<>(location.getHoldersList());
+    // Equally near holders share the load by block, so that each disk still reads in sequence.
+    Collections.rotate(holders, Long.hashCode(request.getBlock()));
+    List<String> doubted = new ArrayList<>(suspects.names());
+    doubted.addAll(location.getIncompleteList());
+    holders.sort(Comparator.comparingInt(holder -> rank(holder, request, doubted)));
+    List<Source> sources = new ArrayList<>();
+    for (WorkerInfo holder : holders) {
+      sources.add(new Source(holder, StoreMethods.READ, HEDGE_AFTER));
+    }
+    return sources;
+  }
+
+  /** Whether a worker is silent, or has lately failed this reader. */
+  public boolean doubts(WorkerInfo worker) {
+    return worker.getSilent() || suspects.names().contains(worker.getName());
+  }
+
+  private static int rank(WorkerInfo holder, ReadRequest reader, List<String> doubted) {
+    int doubt = holder.getSilent() ? 2 : doubted.contains(holder.getName()) ? 1 : 0;
+    return doubt * Distance.COUNT + Distance.between(reader, holder).steps;
+  }
+}

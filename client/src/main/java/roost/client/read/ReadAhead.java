@@ -1,0 +1,145 @@
+package roost.client.read;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import roost.client.FileRange;
+import roost.client.FileReader;
+import roost.client.RangeScan;
+import roost.client.cluster.Pause;
+
+/**
+ * Loads a plan's pages on another thread, one sweep after another, a little ahead of the reader.
+ *
+ * <p>The cursor is the page being read. It moves one page at a time, so a look at a file's far end
+ * doesn't drag it along, and the page before it is kept for readers that step back.
+ */
+final class ReadAhead implements RangeScan {
+  /** Platform threads, since reading a file would block a virtual thread's carrier. */
+  private static final Executor LOADERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("read-ahead").factory());
+
+  private final ReadScope scope;
+  private final List<FileRange> ranges;
+  private final ScanPlan plan;
+  private final List<Page> pages;
+
+  /** For each page that was ordered, the sweep that loads it. */
+  private final List<CompletableFuture<?>> loads = new ArrayList<>();
+
+  private CompletableFuture<?> lastLoad = CompletableFuture.completedFuture(null);
+  private int released;
+  private int cursor;
+  private volatile boolean closed;
+
+  ReadAhead(ReadScope scope, List<FileRange> ranges) {
+    this.scope = scope;
+    this.ranges = List.copyOf(ranges);
+    plan = new ScanPlan(this.ranges);
+    pages = plan.pages;
+    moveTo(0);
+  }
+
+  @Override
+  public synchronized FileReader reader(int range) throws IOException {
+    checkOpen();
+    moveTo(Math.max(cursor, plan.firstPage(range)));
+    int lastPage = plan.lastPage(range);
+    return new ExtentReader(
+        ranges.get(range).data(), scope, this, (block, offset) -> find(block, offset, lastPage));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    synchronized (this) {
+      releaseBefore(loads.size());
+    }
+  }
+
+  private @Nullable Page find(long block, long offset, int lastPage) throws IOException {
+    checkOpen();
+    for (int index = released; index < loads.size(); index++) {
+      if (pages.get(index).holds(block, offset)) {
+        if (index == cursor + 1 && index <= lastPage) {
+          moveTo(index);
+        }
+        await(loads.get(index));
+        return pages.get(index);
+      }
+    }
+    return null;
+  }
+
+  private void moveTo(int page) {
+    cursor = page;
+    releaseBefore(Math.min(page - 1, loads.size()));
+    while (loads.size() < page - 1) {
+      loads.add(lastLoad);
+      released++;
+    }
+    while (loads.size() < pages.size() && loads.size() <= cursor + scope.sweepPages()) {
+      orderSweep();
+    }
+  }
+
+  private void orderSweep() {
+    int first = loads.size();
+    int limit = Math.min(pages.size(), first + scope.sweepPages());
+    int end = first + 1;
+    while (end < limit && pages.get(end - 1).leadsTo(pages.get(end).block, pages.get(end).start)) {
+      end++;
+    }
+    List<Page> sweep = pages.subList(first, end);
+    for (Page page : sweep) {
+      page.buffer = PagePool.take();
+    }
+    // One disk is best read in order, while a shared file's chunks come from many caches at once.
+    lastLoad =
+        scope.shared()
+            ? CompletableFuture.supplyAsync(() -> load(sweep), LOADERS)
+            : lastLoad.handleAsync((_, _) -> load(sweep), LOADERS);
+    while (loads.size() < end) {
+      loads.add(lastLoad);
+    }
+  }
+
+  private List<Page> load(List<Page> sweep) {
+    try {
+      checkOpen();
+      scope.sweep(sweep);
+      return sweep;
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  private void releaseBefore(int end) {
+    for (; released < end; released++) {
+      Page page = pages.get(released);
+      var _ = loads.get(released).whenComplete((_, _) -> page.release());
+    }
+  }
+
+  private static void await(CompletableFuture<?> load) throws IOException {
+    try {
+      load.get();
+    } catch (InterruptedException e) {
+      throw Pause.interrupted();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (closed) {
+      throw new IOException("The scan is closed");
+    }
+  }
+}

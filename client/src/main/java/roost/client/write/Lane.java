@@ -1,0 +1,99 @@
+package roost.client.write;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * Packs files into frames, one file after another, so that they lie side by side. A file's {@link
+ * Draft} is complete after the next {@link #sync}. For one thread at a time, and of no more use
+ * once a call has failed.
+ */
+public final class Lane implements WritableByteChannel {
+  private final Window window;
+  private Draft file = new Draft();
+  private @Nullable Chunk chunk;
+  private @Nullable ByteBuffer frame;
+  private boolean open = true;
+
+  Lane(Batch batch, Pipelines pipelines, @Nullable WorkerInfo head) {
+    window = new Window(batch, pipelines, head);
+  }
+
+  /**
+   * The room left in the current frame, which is never none. Fill some of it in place, and the
+   * bytes before its position are part of the file.
+   */
+  public ByteBuffer room() throws IOException {
+    if (frame != null && frame.hasRemaining()) {
+      return frame;
+    }
+    endFrame();
+    if (chunk != null && !chunk.hasRoomForFrame()) {
+      Chunk full = chunk;
+      chunk = null;
+      window.add(full);
+      window.send();
+    }
+    if (chunk == null) {
+      chunk = new Chunk();
+    }
+    frame = chunk.openFrame();
+    return frame;
+  }
+
+  @Override
+  public int write(ByteBuffer bytes) throws IOException {
+    int total = bytes.remaining();
+    while (bytes.hasRemaining()) {
+      ByteBuffer room = room();
+      int length = Math.min(room.remaining(), bytes.remaining());
+      room.put(room.position(), bytes, bytes.position(), length);
+      room.position(room.position() + length);
+      bytes.position(bytes.position() + length);
+    }
+    return total;
+  }
+
+  /** Ends the current file and starts the next. */
+  public Draft endFile() {
+    endFrame();
+    Draft ended = file;
+    file = new Draft();
+    return ended;
+  }
+
+  /** Waits until all ended files are synced on three machines, and gives the block back. */
+  public void sync() throws IOException {
+    if (chunk != null) {
+      window.add(chunk);
+      chunk = null;
+    }
+    window.sync();
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public void close() {
+    open = false;
+    frame = null;
+    if (chunk != null) {
+      chunk.release();
+      chunk = null;
+    }
+    window.close();
+  }
+
+  private void endFrame() {
+    if (chunk != null && frame != null && frame.position() > 0) {
+      chunk.closeFrame(file, frame.position());
+    }
+    frame = null;
+  }
+}

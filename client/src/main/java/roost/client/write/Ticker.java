@@ -1,0 +1,51 @@
+package roost.client.write;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Tends a set at intervals, on a thread that runs only while the set has members. Thread-safe. */
+final class Ticker<T> {
+  private final Set<T> members = ConcurrentHashMap.newKeySet();
+  private final Duration interval;
+  private final Consumer<Set<T>> tend;
+  private boolean running;
+
+  Ticker(Duration interval, Consumer<Set<T>> tend) {
+    this.interval = interval;
+    this.tend = tend;
+  }
+
+  synchronized void add(T member) {
+    members.add(member);
+    if (!running) {
+      running = true;
+      Thread.startVirtualThread(this::run);
+    }
+  }
+
+  void remove(T member) {
+    members.remove(member);
+  }
+
+  void clear() {
+    members.clear();
+  }
+
+  private void run() {
+    try {
+      while (goesOn()) {
+        Thread.sleep(interval);
+        tend.accept(members);
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("Nothing interrupts a ticker", e);
+    }
+  }
+
+  private synchronized boolean goesOn() {
+    running = !members.isEmpty();
+    return running;
+  }
+}

@@ -1,0 +1,174 @@
+package roost.client.write;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import roost.client.read.PagePool;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WriteRequest;
+
+/**
+ * A lane's chunks that are not synced yet. It sends them through one session after another: the
+ * next begins when a block is full, or when a pipeline breaks, and then with the first frame that
+ * was not acknowledged.
+ */
+final class Window {
+  private static final int MOST_CHUNKS = 16;
+
+  /** More than lie between two syncs, so that a full window always has an answer coming. */
+  private static final int FEWEST_CHUNKS = 6;
+
+  private static final int BLOCKS_PER_GROUP = 8;
+  private static final int MOST_BREAKS_IN_A_ROW = 6;
+
+  private final Batch batch;
+  private final Pipelines pipelines;
+  private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private @Nullable WorkerInfo head;
+  private @Nullable WriteSession session;
+
+  /** Where the oldest frame that is not synced lies in the session's block. */
+  private long settledOffset;
+
+  private int group;
+  private int blocksInGroup;
+  private int breaks;
+
+  Window(Batch batch, Pipelines pipelines, @Nullable WorkerInfo head) {
+    this.batch = batch;
+    this.pipelines = pipelines;
+    this.head = head;
+  }
+
+  void add(Chunk chunk) {
+    if (chunk.allSynced()) {
+      chunk.release();
+    } else {
+      chunks.addLast(chunk);
+    }
+  }
+
+  /** Sends all chunks, and waits until there is room for another. */
+  void send() throws IOException {
+    drive(false);
+  }
+
+  /** Sends all chunks, waits for their syncs and gives the block back. */
+  void sync() throws IOException {
+    drive(true);
+  }
+
+  void close() {
+    if (session != null) {
+      session.leave();
+      session = null;
+    }
+    chunks.forEach(Chunk::release);
+    chunks.clear();
+  }
+
+  private void drive(boolean toTheEnd) throws IOException {
+    while (true) {
+      try {
+        Chunk unsent = firstUnsent();
+        if (unsent != null) {
+          sendFrom(unsent, toTheEnd && unsent == chunks.getLast());
+        } else if (session != null && toTheEnd) {
+          endSession(session, ByteBuffer.allocate(0));
+        } else if (session != null && isFull()) {
+          session.awaitSyncPast(settledOffset);
+          settle(session);
+        } else {
+          return;
+        }
+      } catch (BrokenPipeline e) {
+        recover(e);
+      }
+    }
+  }
+
+  private boolean isFull() {
+    return chunks.size() >= (PagePool.scarce() ? FEWEST_CHUNKS : MOST_CHUNKS);
+  }
+
+  private @Nullable Chunk firstUnsent() {
+    for (Chunk chunk : chunks) {
+      if (!chunk.allSent()) {
+        return chunk;
+      }
+    }
+    return null;
+  }
+
+  private void sendFrom(Chunk chunk, boolean isLast) throws IOException, BrokenPipeline {
+    WriteSession current = session == null ? startSession() : session;
+    ByteBuffer frames = chunk.sealFor(current.block(), current.sentOffset(), current.capacity());
+    batch.countCrossRack((long) frames.remaining() * current.rackCrossings());
+    if (isLast || !chunk.allSent()) {
+      endSession(current, frames);
+    } else {
+      current.send(frames);
+      settle(current);
+    }
+  }
+
+  private WriteSession startSession() throws IOException {
+    WriteRequest wish =
+        WriteRequest.newBuilder()
+            .setPreferGroup(blocksInGroup < BLOCKS_PER_GROUP ? group : 0)
+            .addAllSealedBlocks(batch.sealedBlocks())
+            .build();
+    WriteSession started = pipelines.open(head, wish);
+    session = started;
+    head = started.head();
+    settledOffset = started.sentOffset();
+    batch.keep(started.block());
+    boolean sameRun = Frames.group(started.block()) == group && blocksInGroup < BLOCKS_PER_GROUP;
+    blocksInGroup = sameRun ? blocksInGroup + 1 : 1;
+    group = Frames.group(started.block());
+    return started;
+  }
+
+  private void endSession(WriteSession current, ByteBuffer frames)
+      throws IOException, BrokenPipeline {
+    current.end(frames);
+    settle(current);
+    session = null;
+  }
+
+  private void settle(WriteSession current) {
+    long before = settledOffset;
+    long synced = current.syncedOffset();
+    while (!chunks.isEmpty()) {
+      settledOffset = chunks.getFirst().settle(current.block(), settledOffset, synced);
+      if (!chunks.getFirst().allSynced()) {
+        break;
+      }
+      chunks.removeFirst().release();
+    }
+    if (settledOffset > before) {
+      breaks = 0;
+    }
+  }
+
+  private void recover(BrokenPipeline broken) throws RoostException {
+    if (session != null) {
+      session.breakOff(broken);
+      settle(session);
+      session = null;
+    }
+    chunks.forEach(Chunk::rewind);
+    pipelines.blame(broken.worker);
+    if (++breaks > MOST_BREAKS_IN_A_ROW) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot write: " + breaks + " pipelines broke in a row. " + broken.getMessage(),
+          broken);
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package roost.client.write;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import roost.client.cluster.Pause;
+import roost.throttle.Throttle;
+import roost.wire.RoostException;
+import roost.wire.proto.Traffic;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WriteAck;
+import roost.wire.proto.WriteGrant;
+import roost.wire.proto.WriteStep;
+import roost.wire.rpc.Exchange;
+
+/**
+ * One loan of an open block. The writer's thread sends, a second thread takes the head's answers,
+ * and {@link Pipelines} looks in now and then. The monitor guards what they share.
+ */
+final class WriteSession {
+  private static final long SYNC_EVERY_BYTES = 7 << 19;
+  private static final Duration VERDICT_WAIT = Duration.ofMillis(200);
+  private static final WriteStep PLAIN = WriteStep.getDefaultInstance();
+  private static final WriteStep SYNC = WriteStep.newBuilder().setSync(true).build();
+  private static final WriteStep LAST = WriteStep.newBuilder().setLast(true).build();
+
+  private final Exchange exchange;
+  private final WorkerInfo head;
+  private final String ownRack;
+  private final Throttle throttle;
+  private final ReentrantLock sending = new ReentrantLock();
+  private final Thread listener = Thread.ofVirtual().unstarted(this::listen);
+  private volatile WriteGrant grant = WriteGrant.getDefaultInstance();
+  private final AtomicInteger quietRounds = new AtomicInteger();
+  private long sentOffset;
+  private long syncAskedOffset;
+  private long syncedOffset;
+  private int syncsPending;
+  private boolean lastSent;
+  private @Nullable BrokenPipeline broken;
+
+  WriteSession(Exchange exchange, WorkerInfo head, String ownRack, Throttle throttle) {
+    this.exchange = exchange;
+    this.head = head;
+    this.ownRack = ownRack;
+    this.throttle = throttle;
+  }
+
+  void awaitGrant() throws RoostException {
+    WriteGrant granted = exchange.receive(WriteGrant.parser());
+    synchronized (this) {
+      sentOffset = granted.getOffset();
+      syncAskedOffset = sentOffset;
+      syncedOffset = sentOffset;
+    }
+    quietRounds.set(0);
+    grant = granted;
+    listener.start();
+  }
+
+  WorkerInfo head() {
+    return head;
+  }
+
+  long block() {
+    return grant.getBlock();
+  }
+
+  long capacity() {
+    return grant.getCapacity();
+  }
+
+  boolean isGranted() {
+    return grant.getPipelineCount() > 0;
+  }
+
+  int rackCrossings() {
+    int crossings = 0;
+    String rack = ownRack;
+    for (WorkerInfo worker : grant.getPipelineList()) {
+      crossings += Throttle.crossesRacks(rack, worker.getRack()) ? 1 : 0;
+      rack = worker.getRack();
+    }
+    return crossings;
+  }
+
+  long sentOffset() {
+    return sentOffset;
+  }
+
+  synchronized long syncedOffset() {
+    return syncedOffset;
+  }
+
+  /** Returns how often it has been called since the head last said anything. */
+  int countQuietRound() {
+    return quietRounds.incrementAndGet();
+  }
+
+  synchronized boolean isOver() {
+    return broken != null || (lastSent && syncsPending == 0);
+  }
+
+  void send(ByteBuffer frames) throws IOException, BrokenPipeline {
+    boolean sync = sentOffset + frames.remaining() - syncAskedOffset >= SYNC_EVERY_BYTES;
+    sendFrames(sync ? SYNC : PLAIN, frames);
+    if (sync) {
+      syncAskedOffset = sentOffset;
+    }
+  }
+
+  /** Sends the last frames, and waits until all are synced. */
+  void end(ByteBuffer frames) throws IOException, BrokenPipeline {
+    sendFrames(LAST, frames);
+    synchronized (this) {
+      while (syncsPending > 0) {
+        awaitAnswer();
+      }
+      if (syncedOffset != sentOffset) {
+        throw new BrokenPipeline(
+            head.getName(), "it synced up to byte " + syncedOffset + " of " + sentOffset);
+      }
+    }
+  }
+
+  synchronized void awaitSyncPast(long offset) throws InterruptedIOException, BrokenPipeline {
+    while (syncedOffset <= offset) {
+      awaitAnswer();
+    }
+  }
+
+  /** Shows the head that a writer with nothing to send is alive. */
+  void keepAlive() {
+    if (sending.tryLock()) {
+      try {
+        step(PLAIN, ByteBuffer.allocate(0));
+      } catch (RoostException ignored) {
+        // The link is closed, so the listener reports it.
+      } finally {
+        sending.unlock();
+      }
+    }
+  }
+
+  /** Gives the block back without waiting. Hanging up would seal it for the other writers. */
+  void leave() {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            step(LAST, ByteBuffer.allocate(0));
+          } catch (RoostException e) {
+            breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
+          }
+        });
+  }
+
+  /** Ends the session. The first reason stands. */
+  synchronized BrokenPipeline breakOff(BrokenPipeline reason) {
+    if (broken == null) {
+      broken = reason;
+    }
+    exchange.close();
+    notifyAll();
+    return broken;
+  }
+
+  private void sendFrames(WriteStep step, ByteBuffer frames) throws IOException, BrokenPipeline {
+    if (Throttle.crossesRacks(ownRack, head.getRack())) {
+      throttle.sendAcrossRacks(Traffic.FOREGROUND, frames.remaining());
+    }
+    try {
+      step(step, frames);
+      sentOffset += frames.remaining();
+    } catch (RoostException e) {
+      try {
+        // The head may have named the worker that is really to blame.
+        listener.join(VERDICT_WAIT);
+      } catch (InterruptedException interrupt) {
+        throw Pause.interrupted();
+      }
+      Pause.failIfInterrupted();
+      throw breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
+    }
+  }
+
+  private void step(WriteStep step, ByteBuffer frames) throws RoostException {
+    sending.lock();
+    try {
+      synchronized (this) {
+        if (lastSent) {
+          return;
+        }
+        lastSent = step.getLast();
+        syncsPending += step.getSync() || step.getLast() ? 1 : 0;
+      }
+      exchange.send(step, frames);
+    } finally {
+      sending.unlock();
+    }
+  }
+
+  private synchronized void awaitAnswer() throws InterruptedIOException, BrokenPipeline {
+    if (broken != null) {
+      throw broken;
+    }
+    try {
+      wait();
+    } catch (InterruptedException e) {
+      throw Pause.interrupted();
+    }
+  }
+
+  private void listen() {
+    try {
+      while (!isOver()) {
+        WriteAck ack = exchange.receive(WriteAck.parser());
+        quietRounds.set(0);
+        if (!ack.getFailedWorker().isEmpty()) {
+          breakOff(new BrokenPipeline(ack.getFailedWorker(), ack.getReason()));
+        } else if (!ack.getAlive()) {
+          acknowledge(ack.getSyncedOffset());
+        }
+      }
+    } catch (RoostException e) {
+      breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
+    }
+  }
+
+  private synchronized void acknowledge(long offset) {
+
+    syncedOffset = offset;
+    if (--syncsPending == 0 && lastSent) {
+      exchange.finish();
+    }
+    notifyAll();
+  }
+}
