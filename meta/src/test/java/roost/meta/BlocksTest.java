@@ -2,7 +2,7 @@ package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
-import static roost.meta.TestLog.create;
+import static roost.meta.TestLog.createFiles;
 import static roost.meta.TestLog.remove;
 import static roost.wire.proto.ErrorCode.BLOCK_SEALED;
 import static roost.wire.proto.ErrorCode.FENCED;
@@ -33,9 +33,9 @@ class BlocksTest {
     NamedFile second = log.file("/2", Frames.DATA_BYTES + 1);
     NamedFile third = log.file("/3", 100);
     long thirdAt = 108 + Frames.FULL_BYTES + 9;
-    log.run(create(third, first));
+    log.run(createFiles(third, first));
     assertThat(block().getLiveList()).containsExactly(0L, 108L, thirdAt, thirdAt + 108);
-    log.run(create(second));
+    log.run(createFiles(second));
     assertThat(block().getLiveList()).containsExactly(0L, thirdAt + 108);
     long revision = log.manifest(1).getRevision();
 
@@ -49,16 +49,16 @@ class BlocksTest {
   @Test
   void bytesBelongToOneFileAndMatchItsSize() throws IOException {
     NamedFile file = log.file("/x", 100);
-    log.run(create(file));
+    log.run(createFiles(file));
     NamedFile.Builder other = file.toBuilder().setPath("/y");
 
-    assertRefused(INVALID, "another file", () -> log.run(create(other.build())));
+    assertRefused(INVALID, "another file", () -> log.run(createFiles(other.build())));
     other.getDataBuilder().getExtentsBuilder(0).setOffset(107);
-    assertRefused(INVALID, "another file", () -> log.run(create(other.build())));
+    assertRefused(INVALID, "another file", () -> log.run(createFiles(other.build())));
     other.getDataBuilder().getExtentsBuilder(0).setOffset(Long.MAX_VALUE);
-    assertRefused(INVALID, "outside", () -> log.run(create(other.build())));
+    assertRefused(INVALID, "outside", () -> log.run(createFiles(other.build())));
     other.getDataBuilder().setSize(99).getExtentsBuilder(0).setOffset(108);
-    assertRefused(INVALID, "its size is 99", () -> log.run(create(other.build())));
+    assertRefused(INVALID, "its size is 99", () -> log.run(createFiles(other.build())));
   }
 
   @Test
@@ -69,7 +69,8 @@ class BlocksTest {
     NamedFile open = log.file("/open", 1);
     log.block = Frames.blockId(9, 1);
 
-    Failure failure = log.apply(log.stamp(create(open, sealed, log.file("/x", 1)))).getFailure();
+    Failure failure =
+        log.apply(log.stamp(createFiles(open, sealed, log.file("/x", 1)))).getFailure();
 
     assertThat(failure.getCode()).isEqualTo(BLOCK_SEALED);
     assertThat(failure.getBlocksList()).containsExactly(Frames.blockId(1, 1), log.block);

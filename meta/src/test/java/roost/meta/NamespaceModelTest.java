@@ -92,7 +92,7 @@ class NamespaceModelTest {
 
   private void create(String path) {
     NamedFile file = log.file(path, 1 + random.nextInt(200_000));
-    if (send(TestLog.create(file), isFree(path))) {
+    if (send(TestLog.createFiles(file), isFree(path))) {
       add(path, file.getData());
     }
   }

@@ -2,7 +2,7 @@ package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
-import static roost.meta.TestLog.create;
+import static roost.meta.TestLog.createFiles;
 import static roost.meta.TestLog.makeFolder;
 import static roost.meta.TestLog.move;
 import static roost.meta.TestLog.remove;
@@ -92,7 +92,7 @@ class NamespaceTest {
   @Test
   void aRemovedTreeIsFreedInBoundedEntries() throws IOException {
     log.run(
-        create(
+        createFiles(
             IntStream.range(0, 1000)
                 .mapToObj(i -> log.file("/big/" + i % 3 + "/" + i, 10))
                 .toArray(NamedFile[]::new)));

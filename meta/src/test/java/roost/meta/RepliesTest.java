@@ -2,7 +2,7 @@ package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static roost.meta.TestLog.create;
+import static roost.meta.TestLog.createFiles;
 import static roost.meta.TestLog.makeFolder;
 import static roost.meta.TestLog.remove;
 
@@ -21,7 +21,7 @@ class RepliesTest {
 
   @Test
   void aLateCopyOfACreateDoesNotBringARemovedFileBack() throws IOException {
-    Command create = log.stamp(create(log.file("/x", 5)));
+    Command create = log.stamp(createFiles(log.file("/x", 5)));
     log.apply(create);
     log.run(remove("/x", false));
     log.reap(100);
@@ -43,7 +43,7 @@ class RepliesTest {
 
   @Test
   void clockJumpsDoNotExpireReplies() throws IOException {
-    Command create = log.stamp(create(log.file("/x", 5)));
+    Command create = log.stamp(createFiles(log.file("/x", 5)));
     log.apply(create);
     for (int i = 0; i < 100; i++) {
       log.timeMillis += Duration.ofDays(i % 2 == 0 ? 400 : -300).toMillis();

@@ -124,7 +124,7 @@ final class TestLog {
     return NamedFile.newBuilder().setPath(path).setData(data).build();
   }
 
-  static Command.Builder create(NamedFile... files) {
+  static Command.Builder createFiles(NamedFile... files) {
     return Command.newBuilder()
         .setCreateFiles(CreateFiles.newBuilder().addAllFiles(List.of(files)));
   }
@@ -143,7 +143,9 @@ final class TestLog {
   }
 
   void put(String... paths) throws RoostException {
-    run(create(List.of(paths).stream().map(path -> file(path, 100)).toArray(NamedFile[]::new)));
+    run(
+        createFiles(
+            List.of(paths).stream().map(path -> file(path, 100)).toArray(NamedFile[]::new)));
   }
 
   JobRecord submit(JobSpec.Builder spec, NamedFile... attachments) throws RoostException {
