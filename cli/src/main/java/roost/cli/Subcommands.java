@@ -1,0 +1,37 @@
+package roost.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import roost.cli.cohorts.DemoCommand;
+import roost.cli.cohorts.GenerateCommand;
+import roost.cli.cohorts.VerifyCommand;
+import roost.cli.jobs.JobCommand;
+import roost.cli.local.ClusterCommand;
+
+/**
+ * The commands. Reading a command's options takes milliseconds, so only the one asked for loads.
+ */
+final class Subcommands {
+  private static final List<String> NAMES = List.of("demo", "cluster", "job", "generate", "verify");
+
+  private Subcommands() {}
+
+  static List<Class<?>> neededFor(String[] args) {
+    List<Class<?>> commands = new ArrayList<>();
+    for (String name : args.length > 0 && NAMES.contains(args[0]) ? List.of(args[0]) : NAMES) {
+      commands.add(named(name));
+    }
+    return commands;
+  }
+
+  private static Class<?> named(String name) {
+    return switch (name) {
+      case "demo" -> DemoCommand.class;
+      case "cluster" -> ClusterCommand.class;
+      case "job" -> JobCommand.class;
+      case "generate" -> GenerateCommand.class;
+      case "verify" -> VerifyCommand.class;
+      default -> throw new IllegalStateException("No class for command " + name);
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package roost.cli.jobs;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import roost.cli.Connection;
+import roost.cli.Terminal;
+import roost.client.RoostClient;
+import roost.client.jobs.JobClient;
+import roost.wire.proto.AttemptLog;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobState;
+
+/** {@code roost job}. */
+@Command(
+    name = "job",
+    description = "List, inspect, wait for or cancel jobs.",
+    footer = "%nExample:%n  roost job status 42")
+public final class JobCommand {
+  private static final String JSON = "Print JSON, a report on each line.";
+  private static final String ID = "The job's id.";
+
+  @Command(
+      name = "list",
+      description = "List running jobs and the latest ended ones.",
+      footer = "%nExample:%n  roost job list")
+  void list(
+      @Mixin Connection connection, @Option(names = "--json", description = JSON) boolean json)
+      throws IOException {
+    try (RoostClient client = connection.open()) {
+      for (JobRecord job : new JobClient(client).list()) {
+        System.out.println(json ? JobJson.of(job) : Terminal.printable(row(job)));
+      }
+    }
+  }
+
+  private static String row(JobRecord job) {
+    return "%-8d %-10s %8.1f s  %s  %s"
+        .formatted(
+            job.getId(),
+            JobText.state(job),
+            JobText.seconds(job),
+            job.getSpec().getName(),
+            job.getSpec().getOutput());
+  }
+
+  @Command(
+      name = "status",
+      description = "Show a job's progress, and why its tasks wait.",
+      footer = "%nExample:%n  roost job status 42")
+  void status(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "ID", description = ID) long id,
+      @Option(names = "--json", description = JSON) boolean json)
+      throws IOException {
+    try (RoostClient client = connection.open()) {
+      JobRecord job = new JobClient(client).status(id);
+      System.out.println(json ? JobJson.of(job) : Terminal.printable(JobText.describe(job)));
+    }
+  }
+
+  @Command(
+      name = "wait",
+      description = "Wait for a job to end. Exits 0 only if it succeeded.",
+      footer = "%nExample:%n  roost job wait 42 --json")
+  int await(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "ID", description = ID) long id,
+      @Option(names = "--json", description = JSON) boolean json)
+      throws IOException {
+    try (RoostClient client = connection.open()) {
+      return JobWait.follow(new JobClient(client), id, json);
+    }
+  }
+
+  @Command(
+      name = "logs",
+      description = "Show the ends of the attempts' logs, failures first.",
+      footer = "%nExample:%n  roost job logs 42")
+  void logs(@Mixin Connection connection, @Parameters(paramLabel = "ID", description = ID) long id)
+      throws IOException {
+    try (RoostClient client = connection.open()) {
+      for (AttemptLog log : new JobClient(client).status(id).getReport().getLogsList()) {
+        String failure = log.getError().isEmpty() ? "" : " failed: " + log.getError();
+        String heading = "== " + JobText.attempt(log.getAttempt()) + " on " + log.getWorker();
+        System.out.println(Terminal.printable(heading + failure + "\n" + log.getText()).strip());
+      }
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      description = "Stop a running job. It leaves no output.",
+      footer = "%nExample:%n  roost job cancel 42")
+  int cancel(@Mixin Connection connection, @Parameters(paramLabel = "ID", description = ID) long id)
+      throws IOException {
+    try (RoostClient client = connection.open()) {
+      JobRecord job = new JobClient(client).cancel(id);
+      if (job.getState() == JobState.CANCELLED) {
+        return 0;
+      }
+      System.err.println("roost: job " + id + " had already " + JobText.state(job));
+      return 1;
+    }
+  }
+}

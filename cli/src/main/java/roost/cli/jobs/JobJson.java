@@ -1,0 +1,54 @@
+package roost.cli.jobs;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.Usage;
+
+/** A job's report for scripts, which depend on these names. */
+final class JobJson {
+  private JobJson() {}
+
+  static String of(JobRecord job) {
+    JobReport report = job.getReport();
+    Usage usage = report.getUsage();
+    JsonObject json = new JsonObject();
+    json.addProperty("id", Long.toString(job.getId()));
+    json.addProperty("name", job.getSpec().getName());
+    json.addProperty("state", JobText.state(job));
+    json.addProperty("output", job.getSpec().getOutput());
+    json.addProperty("seconds", JobText.seconds(job));
+    json.addProperty("plan_seconds", report.getPlanSeconds());
+    json.addProperty("maps", report.getMaps());
+    json.addProperty("reduces", report.getReduces());
+    json.addProperty("maps_done", report.getMapsDone());
+    json.addProperty("reduces_done", report.getReducesDone());
+    json.addProperty("maps_rerun", report.getMapsRerun());
+    json.addProperty("attempts_failed", report.getAttemptsFailed());
+    json.addProperty("metadata_calls", usage.getMetadataCalls());
+    json.addProperty("shuffle_bytes", usage.getShuffleBytes());
+
+    JsonObject input = new JsonObject();
+    input.addProperty("local", usage.getInput().getLocal());
+    input.addProperty("rack", usage.getInput().getRack());
+    input.addProperty("remote", usage.getInput().getRemote());
+    json.add("input_bytes", input);
+
+    JsonObject crossRack = new JsonObject();
+    crossRack.addProperty("input", usage.getInput().getRemote());
+    crossRack.addProperty("reference", usage.getCrossRackReference());
+    crossRack.addProperty("shuffle", usage.getCrossRackShuffle());
+    crossRack.addProperty("output", usage.getCrossRackOutput());
+    json.add("cross_rack_bytes", crossRack);
+
+    JsonObject counters = new JsonObject();
+    report.getCountersList().forEach(c -> counters.addProperty(c.getName(), c.getValue()));
+    json.add("counters", counters);
+    JsonArray waiting = new JsonArray();
+    report.getWaitingList().forEach(waiting::add);
+    json.add("waiting", waiting);
+    json.addProperty("error", report.getError());
+    return json.toString();
+  }
+}

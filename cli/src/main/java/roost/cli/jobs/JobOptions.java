@@ -1,0 +1,135 @@
+package roost.cli.jobs;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import roost.api.Job;
+import roost.api.Partitioner;
+import roost.api.Pipeline;
+import roost.cli.Connection;
+import roost.client.RoostClient;
+import roost.client.jobs.JobClient;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+
+/** What {@code scan}, {@code stream} and {@code run} share: options, submission and the wait. */
+public final class JobOptions {
+  @Mixin Connection connection = new Connection();
+
+  @Option(names = "--input", paramLabel = "PATH", description = "A file, or a whole tree.")
+  String input = "";
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "PATH",
+      description = "The folder to make. It appears whole or not at all.")
+  String output = "";
+
+  @Option(
+      names = "--maps",
+      paramLabel = "N",
+      description = "Aim for this many map tasks. Locality may need more.")
+  @Nullable Integer maps;
+
+  @Option(
+      names = "--reduces",
+      paramLabel = "N",
+      description = "The number of reduce tasks, and so of parts. 0 is map-only.")
+  @Nullable Integer reduces;
+
+  @Option(
+      names = "--task-timeout",
+      paramLabel = "SECONDS",
+      description = "Fail an attempt that makes no progress for this long. Default: 600.")
+  int taskTimeoutSeconds;
+
+  @Option(names = "--detach", description = "Print the job's id and return at once.")
+  boolean detach;
+
+  @Option(names = "--json", description = "Print the job's report as JSON.")
+  boolean json;
+
+  /** The job's output path. */
+  public String output() {
+    return output;
+  }
+
+  /** The number of reduces, if the user gave one. */
+  public @Nullable Integer reduces() {
+    return reduces;
+  }
+
+  /** Whether the command returns before the job has ended. */
+  public boolean detached() {
+    return detach;
+  }
+
+  /** Runs a job, from {@code jar} if it is not built in, and returns the exit code. */
+  public int run(
+      Job job,
+      String name,
+      List<String> args,
+      List<String> references,
+      List<Path> attachments,
+      @Nullable Path jar)
+      throws IOException {
+    JobSpec.Builder spec =
+        shape(job.define(args))
+            .setName(name)
+            .setJobClass(job.getClass().getName())
+            .addAllArgs(args)
+            .addAllReferences(references);
+    List<Path> files = new ArrayList<>(attachments);
+    if (jar != null) {
+      spec.setJar(String.valueOf(jar.getFileName()));
+      files.add(jar);
+    }
+    try (RoostClient client = connection.open()) {
+      JobClient jobs = new JobClient(client);
+      JobRecord record = jobs.submit(spec.build(), files);
+      if (detach) {
+        System.out.println(json ? JobJson.of(record) : Long.toString(record.getId()));
+        return 0;
+      }
+      return JobWait.follow(jobs, record.getId(), json);
+    }
+  }
+
+  private JobSpec.Builder shape(Pipeline<?, ?, ?> pipeline) {
+    if (input.isEmpty() && maps == null) {
+      throw new IllegalArgumentException("Give --input, or --maps for a job that reads nothing");
+    }
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .setInput(input)
+            .setOutput(output)
+            .setSplittable(pipeline.input().splittable())
+            .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
+            .setHasFinisher(pipeline.finisher() != null)
+            .setTaskTimeoutSeconds(atLeast(0, taskTimeoutSeconds, "--task-timeout"));
+    if (maps != null) {
+      spec.setMaps(atLeast(1, maps, "--maps"));
+    }
+    if (pipeline.reducer() == null) {
+      if (reduces != null && reduces != 0) {
+        throw new IllegalArgumentException("This job has no reducer, so --reduces must be 0");
+      }
+      spec.setReduces(0);
+    } else if (reduces != null) {
+      spec.setReduces(atLeast(0, reduces, "--reduces"));
+    }
+    return spec;
+  }
+
+  private static int atLeast(int least, int value, String flag) {
+    if (value < least) {
+      throw new IllegalArgumentException(flag + " must be " + least + " or more, not " + value);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,97 @@
+package roost.cli.jobs;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Counter;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.Locality;
+
+/** A job's state in words. */
+final class JobText {
+  private JobText() {}
+
+  static String state(JobRecord job) {
+    return job.getState().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** From submission to the end, or to now. */
+  static double seconds(JobRecord job) {
+    long end =
+        job.getState() == JobState.RUNNING ? System.currentTimeMillis() : job.getEndedMillis();
+    return Math.max(0, end - job.getSubmittedMillis()) / 1000.0;
+  }
+
+  static String progress(JobRecord job) {
+    JobReport report = job.getReport();
+    String waiting = report.getWaitingCount() == 0 ? "" : "; " + report.getWaiting(0);
+    return "Job " + job.getId() + ": " + tasks(report) + waiting;
+  }
+
+  static String describe(JobRecord job) {
+    JobReport report = job.getReport();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Job "
+            + job.getId()
+            + " ("
+            + job.getSpec().getName()
+            + ") "
+            + state(job)
+            + " after "
+            + tenths(seconds(job))
+            + " s: "
+            + tasks(report)
+            + ".");
+    Locality input = report.getUsage().getInput();
+    double total = (double) input.getLocal() + input.getRack() + input.getRemote();
+    if (total > 0) {
+      lines.add(
+          "Read "
+              + tenths(total / 1e6)
+              + " MB: "
+              + tenths(100.0 * input.getLocal() / total)
+              + "% local, "
+              + tenths(100.0 * input.getRack() / total)
+              + "% same rack, "
+              + tenths(100.0 * input.getRemote() / total)
+              + "% remote.");
+    }
+    report.getWaitingList().forEach(reason -> lines.add("Waiting: " + reason));
+    report.getStatusesList().forEach(status -> lines.add("Running: " + status));
+    if (!report.getError().isEmpty()) {
+      lines.add(report.getError());
+    } else if (!report.getSummary().isEmpty()) {
+      lines.add(report.getSummary().strip());
+    } else {
+      for (Counter counter : report.getCountersList()) {
+        lines.add("  " + counter.getName() + ": " + counter.getValue());
+      }
+    }
+    return String.join("\n", lines);
+  }
+
+  static String attempt(AttemptId id) {
+    return id.getPhase().name().toLowerCase(Locale.ROOT) + " " + id.getTask();
+  }
+
+  private static String tasks(JobReport report) {
+    return report.getMapsDone()
+        + "/"
+        + report.getMaps()
+        + " maps, "
+        + report.getReducesDone()
+        + "/"
+        + report.getReduces()
+        + " reduces";
+  }
+
+  /** Without a formatter, whose locale data take longer to load than a small job takes to run. */
+  private static String tenths(double value) {
+    long tenths = Math.round(value * 10);
+    return tenths / 10 + "." + tenths % 10;
+  }
+}

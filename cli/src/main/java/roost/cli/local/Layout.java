@@ -1,0 +1,101 @@
+package roost.cli.local;
+
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonParseException;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import roost.cli.nodes.ClusterSettings;
+
+/**
+ * What a local cluster consists of, as kept in its folder.
+ *
+ * @param metaArguments the settings that its metadata nodes start with
+ * @param workerArguments the throttles that its workers start with
+ */
+record Layout(
+    int version, List<Node> nodes, List<String> metaArguments, List<String> workerArguments) {
+  private static final int VERSION = 1;
+  // Below the range from which the kernel picks ports for outgoing connections.
+  private static final int FIRST_PORT = 21_000;
+
+  record Node(String name, String role, String rack, String address) {
+    boolean isMeta() {
+      return role.equals("meta");
+    }
+  }
+
+  /** Each cluster has a loopback address of its own, so its ports stay free while it is stopped. */
+  static Layout create(int racks, int workersPerRack) throws IOException {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    String host = "127." + random.nextInt(1, 255) + "." + random.nextInt(256) + ".1";
+    List<Node> nodes = new ArrayList<>();
+    int port = FIRST_PORT;
+    for (int i = 0; i < ClusterSettings.MEMBERS; i++) {
+      port = freePort(host, port + 1);
+      nodes.add(new Node("meta" + (i + 1), "meta", "r" + (i % racks + 1), host + ":" + port));
+    }
+    for (int rack = 1; rack <= racks; rack++) {
+      for (int worker = 1; worker <= workersPerRack; worker++) {
+        port = freePort(host, port + 1);
+        nodes.add(new Node("r" + rack + "w" + worker, "worker", "r" + rack, host + ":" + port));
+      }
+    }
+    return new Layout(VERSION, nodes, List.of(), List.of());
+  }
+
+  private static int freePort(String host, int from) throws IOException {
+    for (int port = from; ; port++) {
+      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getByName(host))) {
+        return probe.getLocalPort();
+      } catch (BindException taken) {
+        if (port > from + 1000) {
+          throw taken;
+        }
+      }
+    }
+  }
+
+  static Layout load(Path file) throws IOException {
+    try {
+      Layout layout = new Gson().fromJson(Files.readString(file), Layout.class);
+      if (layout == null || layout.version != VERSION) {
+        throw new IOException(file + " is not of version " + VERSION + ", which this Roost reads");
+      }
+      return layout;
+    } catch (JsonParseException e) {
+      throw new IOException(file + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  void save(Path file) throws IOException {
+    Path next = file.resolveSibling(file.getFileName() + ".next");
+    Gson gson = new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create();
+    Files.writeString(next, gson.toJson(this));
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  Layout withArguments(List<String> meta, List<String> worker) {
+    return new Layout(version, nodes, meta, worker);
+  }
+
+  List<Node> metas() {
+    return nodes.stream().filter(Node::isMeta).toList();
+  }
+
+  List<Node> workers() {
+    return nodes.stream().filter(node -> !node.isMeta()).toList();
+  }
+
+  int racks() {
+    return (int) workers().stream().map(Node::rack).distinct().count();
+  }
+}

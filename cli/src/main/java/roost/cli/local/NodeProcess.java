@@ -1,0 +1,108 @@
+package roost.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import roost.cli.Jvm;
+import roost.cli.Main;
+import roost.cli.nodes.Foreground;
+
+/** The process of one node of a local cluster. */
+final class NodeProcess {
+  private final ClusterFolder cluster;
+  private final Layout.Node node;
+  private @Nullable Process launched;
+  private long logStart;
+
+  NodeProcess(ClusterFolder cluster, Layout.Node node) {
+    this.cluster = cluster;
+    this.node = node;
+  }
+
+  Layout.Node node() {
+    return node;
+  }
+
+  Path folder() {
+    return cluster.node(node.name());
+  }
+
+  /** Process ids are reused, so the recorded one counts only if it still names our folder. */
+  Optional<ProcessHandle> running() {
+    try {
+      long pid = Long.parseLong(Files.readString(pidFile()).strip());
+      String commandLine =
+          new String(Files.readAllBytes(Path.of("/proc", "" + pid, "cmdline")), UTF_8);
+      return commandLine.contains("\0" + folder() + "\0")
+          ? ProcessHandle.of(pid)
+          : Optional.empty();
+    } catch (IOException | NumberFormatException gone) {
+      return Optional.empty();
+    }
+  }
+
+  /** Starts it in a session of its own, so that it outlives this command and its terminal. */
+  void launch(Layout layout) throws IOException {
+    int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), layout.workers().size());
+    int slots = Math.clamp(share, 2, 8);
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    // Sized for the whole machine, each JVM's thread pools would add up to thousands of threads.
+    String cores = "-XX:ActiveProcessorCount=" + (node.isMeta() ? 4 : slots);
+    command.addAll(Jvm.command(node.role(), List.of(cores), Main.class));
+    command.addAll(List.of(node.role(), "--name", node.name(), "--dir", folder().toString()));
+    command.add("--conf=" + cluster.clientFile());
+    if (node.isMeta()) {
+      command.addAll(layout.metaArguments());
+    } else {
+      command.addAll(layout.workerArguments());
+      command.addAll(List.of("--rack=" + node.rack(), "--machine=" + node.name()));
+      command.addAll(List.of("--address=" + node.address(), "--slots=" + slots));
+      command.add("--uplink-file=" + cluster.run().resolve(node.rack() + ".uplink"));
+    }
+    File log = log().toFile();
+    logStart = log.length();
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(cluster.root().toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log));
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    launched = builder.start();
+    Files.writeString(pidFile(), launched.pid() + "\n");
+  }
+
+  /** Whether a node that was just launched has finished starting. Fails if it has exited. */
+  boolean started() throws IOException {
+    if (launched == null) {
+      return true;
+    }
+    boolean alive = launched.isAlive();
+    try (InputStream in = Files.newInputStream(log())) {
+      in.skipNBytes(logStart);
+      String said = new String(in.readAllBytes(), UTF_8);
+      if (!alive) {
+        String end = said.substring(Math.max(0, said.length() - 2000)).strip();
+        throw new IOException(node.name() + " exited while starting. From " + log() + ":\n" + end);
+      }
+      return said.contains(node.name() + Foreground.READY);
+    }
+  }
+
+  private Path log() {
+    return cluster.logs().resolve(node.name() + ".log");
+  }
+
+  private Path pidFile() {
+    return cluster.run().resolve(node.name() + ".pid");
+  }
+}

@@ -1,0 +1,86 @@
+package roost.client.jobs;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import roost.client.RoostClient;
+import roost.client.Upload;
+import roost.wire.methods.SchedulerMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.JobStatusRequest;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.SubmitJob;
+
+/** Submits, follows and cancels jobs. A job goes on if its submitter goes away. Thread-safe. */
+public final class JobClient {
+  private static final int POLL_MILLIS = 500;
+
+  private final RoostClient client;
+
+  public JobClient(RoostClient client) {
+    this.client = client;
+  }
+
+  /** Starts a job. Tasks find the local {@code attachments} under their base names. */
+  public JobRecord submit(JobSpec spec, List<Path> attachments) throws IOException {
+    if (attachments.isEmpty()) {
+      return client.meta().mutate(submission(spec, List.of())).getJob();
+    }
+    try (Upload upload = client.upload()) {
+      for (Path attachment : attachments) {
+        if (Files.isDirectory(attachment)) {
+          throw new IllegalArgumentException(attachment + " is a folder; a job takes only files");
+        }
+        try (OutputStream out = upload.create(String.valueOf(attachment.getFileName()))) {
+          Files.copy(attachment, out);
+        }
+      }
+      return upload.commit(files -> submission(spec, files)).getJob();
+    }
+  }
+
+  private static Command.Builder submission(JobSpec spec, List<NamedFile> attachments) {
+    return Command.newBuilder()
+        .setSubmitJob(SubmitJob.newBuilder().setSpec(spec).addAllAttachments(attachments));
+  }
+
+  public JobRecord status(long job) throws IOException {
+    return status(job, 0);
+  }
+
+  /** Waits for the job to end, and passes on its state about twice a second meanwhile. */
+  public JobRecord await(long job, Consumer<JobRecord> progress) throws IOException {
+    JobRecord record = status(job, POLL_MILLIS);
+    while (record.getState() == JobState.RUNNING) {
+      progress.accept(record);
+      record = status(job, POLL_MILLIS);
+    }
+    return record;
+  }
+
+  /** Running jobs and the latest ended ones, oldest first. */
+  public List<JobRecord> list() throws IOException {
+    return client.meta().call(SchedulerMethods.LIST_JOBS, Empty.getDefaultInstance()).getJobsList();
+  }
+
+  /** Returns the job's final record, which is not CANCELLED if it had ended already. */
+  public JobRecord cancel(long job) throws IOException {
+    EndJob.Builder end = EndJob.newBuilder().setJob(job).setState(JobState.CANCELLED);
+    end.setReport(status(job).getReport());
+    return client.meta().mutate(Command.newBuilder().setEndJob(end)).getJob();
+  }
+
+  private JobRecord status(long job, int waitMillis) throws IOException {
+    JobStatusRequest request =
+        JobStatusRequest.newBuilder().setJob(job).setWaitMillis(waitMillis).build();
+    return client.meta().call(SchedulerMethods.JOB_STATUS, request);
+  }
+}

@@ -1,0 +1,91 @@
+package roost.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JobCommandsTest {
+  @TempDir static Path scratch;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(scratch);
+    cluster.ok("put", Files.writeString(scratch.resolve("in"), "a\nb\n"), "/in");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aDetachedJobCanBeAwaitedAndItsLogRead() {
+    String id = detach("/logged", "echo from-the-task >&2; cat");
+
+    assertThat(cluster.ok("job", "wait", id, "--json").json().keySet())
+        .contains("id", "state", "seconds", "plan_seconds", "maps", "reduces", "maps_rerun")
+        .contains("metadata_calls", "input_bytes", "cross_rack_bytes");
+    assertThat(cluster.ok("job", "logs", id).out()).contains("from-the-task");
+    assertThat(cluster.roost("job", "cancel", id).exitCode()).isEqualTo(1);
+    assertThat(cluster.ok("cat", "/logged/part-00000").out()).isEqualTo("a\nb\n");
+  }
+
+  @Test
+  void aCancelledJobLeavesNoOutput() {
+    String id = detach("/cancelled", "sleep 600");
+    assertThat(cluster.ok("job", "status", id).out()).contains("running");
+
+    cluster.ok("job", "cancel", id);
+
+    assertThat(cluster.roost("job", "wait", id).exitCode()).isEqualTo(1);
+    assertThat(cluster.ok("job", "status", id).out()).contains("cancelled");
+    assertThat(cluster.roost("ls", "/cancelled").exitCode()).isEqualTo(3);
+  }
+
+  @Test
+  void ofTwoJobsWithOneOutputOneWins() throws IOException {
+    Path gate = scratch.resolve("gate");
+    String afterGate = "until [ -e " + gate + " ]; do sleep 0.05; done; echo ";
+    List<String> ids = List.of(detach("/raced", afterGate + 0), detach("/raced", afterGate + 1));
+    Files.createFile(gate);
+
+    List<Integer> exits =
+        ids.stream().map(id -> cluster.roost("job", "wait", id).exitCode()).toList();
+
+    assertThat(exits).containsExactlyInAnyOrder(0, 4);
+    assertThat(cluster.ok("cat", "/raced/part-00000").out()).isEqualTo(exits.indexOf(0) + "\n");
+  }
+
+  @Test
+  void mistakesHaveTheirExitCodes() {
+    assertThat(cluster.roost("job", "status", 999_999).exitCode()).isEqualTo(3);
+    assertThat(cluster.roost("stream", "--input=/none", "--output=/o", "--mapper=cat").exitCode())
+        .isEqualTo(3);
+    assertThat(cluster.roost("stream", "--input=/in", "--output=/in", "--mapper=cat").exitCode())
+        .isEqualTo(4);
+    assertThat(cluster.roost("stream", "--input=/in", "--mapper=cat").exitCode()).isEqualTo(2);
+  }
+
+  private static String detach(String output, String mapper) {
+    return cluster
+        .ok(
+            "stream",
+            "--input=/in",
+            "--output",
+            output,
+            "--mapper",
+            mapper,
+            "--reduces=0",
+            "--detach")
+        .out()
+        .strip();
+  }
+}

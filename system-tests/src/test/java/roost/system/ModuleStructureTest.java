@@ -1,0 +1,71 @@
+package roost.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** Holds the code to the dependencies that docs/architecture.md draws. */
+class ModuleStructureTest {
+  private static final JavaClasses CLASSES = new ClassFileImporter().importPackages("roost");
+  private static final Set<String> MAY_USE_ANYTHING = Set.of("cli", "system");
+  private static final Map<String, Set<String>> MAY_USE =
+      Map.ofEntries(
+          Map.entry("api", Set.of()),
+          Map.entry("formats", Set.of("api")),
+          Map.entry("scan", Set.of("api", "formats")),
+          Map.entry("stream", Set.of("api", "formats")),
+          Map.entry("examples", Set.of("api", "formats")),
+          Map.entry("cohort", Set.of()),
+          Map.entry("wire", Set.of()),
+          Map.entry("throttle", Set.of("wire")),
+          Map.entry("client", Set.of("wire", "throttle")),
+          Map.entry("consensus", Set.of("wire")),
+          Map.entry("scheduler", Set.of("wire")),
+          Map.entry("meta", Set.of("wire", "consensus", "scheduler")),
+          Map.entry("store", Set.of("wire", "throttle", "client")),
+          Map.entry("shuffle", Set.of("wire", "throttle")),
+          Map.entry("runner", Set.of("wire", "throttle", "client", "api")),
+          Map.entry("worker", Set.of("wire", "throttle", "client", "store", "shuffle")));
+
+  @Test
+  void modulesUseOnlyWhatLiesBelowThem() {
+    Map<String, Set<String>> used = new TreeMap<>();
+    for (JavaClass source : CLASSES) {
+      Set<String> targets = used.computeIfAbsent(module(source), _ -> new TreeSet<>());
+      source.getDirectDependenciesFromSelf().stream()
+          .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+          .filter(target -> target.getPackageName().startsWith("roost."))
+          .map(ModuleStructureTest::module)
+          .filter(target -> !target.equals(module(source)))
+          .forEach(targets::add);
+    }
+    used.keySet().removeAll(MAY_USE_ANYTHING);
+
+    assertThat(used.keySet()).isEqualTo(MAY_USE.keySet());
+    used.forEach(
+        (module, targets) -> assertThat(targets).as(module).isSubsetOf(MAY_USE.get(module)));
+  }
+
+  @Test
+  void onlyConsensusKnowsRatisAndRocksDb() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("roost.consensus..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.ratis..", "org.rocksdb..")
+        .check(CLASSES);
+  }
+
+  private static String module(JavaClass type) {
+    return type.getPackageName().split("\\.", -1)[1];
+  }
+}

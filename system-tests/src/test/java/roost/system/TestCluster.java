@@ -1,0 +1,120 @@
+package roost.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import roost.client.ClientConfig;
+import roost.client.RoostClient;
+
+/** A local cluster of real processes, driven through {@code bin/roost} as a user would. */
+public final class TestCluster implements AutoCloseable {
+  public static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
+  private static final int COMMAND_MINUTES = 10;
+
+  /** How a command ended. */
+  public record Outcome(int exitCode, String out, String err) {
+    public JsonObject json() {
+      return JsonParser.parseString(out).getAsJsonObject();
+    }
+  }
+
+  private final Path scratch;
+
+  private TestCluster(Path scratch) {
+    this.scratch = scratch;
+  }
+
+  /** For commands that need no cluster, or start their own. */
+  public static TestCluster unstarted(Path scratch) {
+    return new TestCluster(scratch);
+  }
+
+  /** Starts a cluster below {@code scratch}, with these flags of {@code cluster start}. */
+  public static TestCluster start(Path scratch, String... flags) {
+    TestCluster cluster = new TestCluster(scratch);
+    try {
+      cluster.startNodes(flags);
+    } catch (AssertionError e) {
+      cluster.close();
+      throw e;
+    }
+    return cluster;
+  }
+
+  /** Starts the nodes that are down. */
+  public void startNodes(String... flags) {
+    List<String> args = new ArrayList<>(List.of("cluster", "start", "--dir=" + dir()));
+    args.addAll(List.of(flags));
+    ok(args.toArray());
+  }
+
+  public Path dir() {
+    return scratch.resolve("cluster");
+  }
+
+  public RoostClient client() throws IOException {
+    return RoostClient.connect(ClientConfig.load(dir().resolve("client.conf")), null);
+  }
+
+  /** The nodes, as {@code cluster status --json} gives them. */
+  public List<JsonObject> nodes() {
+    return ok("cluster", "status", "--dir", dir(), "--json")
+        .json()
+        .getAsJsonArray("nodes")
+        .asList()
+        .stream()
+        .map(node -> node.getAsJsonObject())
+        .toList();
+  }
+
+  /** Runs a command that must succeed. */
+  public Outcome ok(Object... args) {
+    Outcome outcome = roost(args);
+    assertThat(outcome.exitCode()).as("roost %s%n%s", List.of(args), outcome.err()).isZero();
+    return outcome;
+  }
+
+  public Outcome roost(Object... args) {
+    List<String> command = new ArrayList<>(List.of(CHECKOUT.resolve("bin/roost").toString()));
+    List.of(args).forEach(arg -> command.add(arg.toString()));
+    try {
+      Path out = Files.createTempFile(scratch, "out", "");
+      Path err = Files.createTempFile(scratch, "err", "");
+      ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
+      builder.environment().put("ROOST_CONF", dir().resolve("client.conf").toString());
+      Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+      if (!process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES)) {
+        process.destroyForcibly();
+        throw new AssertionError(command + " hung");
+      }
+      return new Outcome(process.exitValue(), text(out), text(err));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static String text(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+  }
+
+  public void stopNodes() {
+    ok("cluster", "stop", "--dir", dir());
+  }
+
+  @Override
+  public void close() {
+    stopNodes();
+  }
+}
