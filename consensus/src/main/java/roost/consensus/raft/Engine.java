@@ -1,0 +1,139 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.admission.Standing;
+import roost.consensus.storage.MemberFolder;
+import roost.consensus.storage.RocksStore;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * Runs Ratis over the replica. A snapshot is installed by stopping Ratis, replacing state and log
+ * in one rename, and starting it again, so callers never keep what {@link #with} hands them.
+ */
+final class Engine implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+  private final MemberFolder folder;
+  private final Replica replica;
+  private final Peers peers;
+  private final Standing standing;
+  private final Limits limits;
+  private final Listener listener;
+  private final ReadWriteLock restarting = new ReentrantReadWriteLock();
+  private @Nullable Ratis running;
+
+  /** Neither method may block. */
+  interface Listener {
+    void roleChanged();
+
+    /** The member can't go on. */
+    void failed(Throwable cause);
+  }
+
+  interface Use<T> {
+    T apply(Ratis ratis) throws IOException;
+  }
+
+  Engine(
+      MemberFolder folder,
+      Replica replica,
+      Peers peers,
+      Standing standing,
+      Limits limits,
+      Listener listener) {
+    this.folder = folder;
+    this.replica = replica;
+    this.peers = peers;
+    this.standing = standing;
+    this.limits = limits;
+    this.listener = listener;
+  }
+
+  void start() throws IOException {
+    restarting.writeLock().lock();
+    try {
+      replica.load();
+      running = new Ratis(folder, replica, peers, standing, limits, listener);
+    } finally {
+      restarting.writeLock().unlock();
+    }
+  }
+
+  <T> T with(Use<T> use) throws IOException {
+    restarting.readLock().lock();
+    try {
+      return use.apply(running());
+    } finally {
+      restarting.readLock().unlock();
+    }
+  }
+
+  private Ratis running() throws RoostException {
+    if (running == null) {
+      throw new RoostException(ErrorCode.NOT_LEADER, peers.self() + " has stopped");
+    }
+    return running;
+  }
+
+  Role role() {
+    try {
+      return with(Ratis::role);
+    } catch (IOException stopped) {
+      return Role.STOPPED;
+    }
+  }
+
+  /**
+   * Goes on from a snapshot, with an empty log, unless that would be a step back. A log that lacks
+   * a committed position holds nothing after it that could commit, so it is safe to drop.
+   */
+  void install(MemberFolder.ReplicaFolder staged, TermIndex position) throws IOException {
+    restarting.writeLock().lock();
+    try {
+      Ratis old = running();
+      if (position.compareTo(replica.applied()) <= 0 || old.log().contains(position)) {
+        return;
+      }
+      try {
+        restartFrom(old, staged);
+      } catch (IOException | RuntimeException e) {
+        listener.failed(e);
+        throw e;
+      }
+      LOG.info("{} installed a snapshot at {}", peers.self(), position);
+    } finally {
+      restarting.writeLock().unlock();
+    }
+  }
+
+  private void restartFrom(Ratis old, MemberFolder.ReplicaFolder staged) throws IOException {
+    close();
+    Path obsolete = folder.current().path();
+    old.files().copyTermTo(new LogFolder(staged));
+    folder.promote(staged);
+    replica.swap(new RocksStore(folder.current().state())).closeAndDelete(obsolete);
+    start();
+  }
+
+  @Override
+  public void close() throws IOException {
+    restarting.writeLock().lock();
+    try {
+      Ratis old = running;
+      running = null;
+      if (old != null) {
+        old.close();
+      }
+    } finally {
+      restarting.writeLock().unlock();
+    }
+  }
+}

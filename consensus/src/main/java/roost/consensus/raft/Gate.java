@@ -1,0 +1,112 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.TimeDuration;
+import roost.consensus.admission.Standing;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.RaftAnswer;
+import roost.wire.proto.RaftCall;
+
+/** Checks votes and appends before Ratis sees them, and answers only for what is on disk. */
+final class Gate {
+  private static final TimeDuration FLUSH_TIMEOUT = TimeDuration.valueOf(30, TimeUnit.SECONDS);
+
+  private final Peers peers;
+  private final Standing standing;
+  private final Replica replica;
+  private final Engine engine;
+  private final Object appending = new Object();
+  private volatile long leaderCommit;
+
+  Gate(Peers peers, Standing standing, Replica replica, Engine engine) {
+    this.peers = peers;
+    this.standing = standing;
+    this.replica = replica;
+    this.engine = engine;
+  }
+
+  /** How far the leader had committed when it last wrote. */
+  long leaderCommit() {
+    return leaderCommit;
+  }
+
+  RaftAnswer vote(RaftCall call) throws IOException {
+    RaftAnswer.Builder answer = begin(call);
+    if (!answer.getVoter() && !call.getUnanimous()) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE, peers.self() + " does not vote until it has caught up");
+    }
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
+    return engine.with(
+        ratis -> {
+          answer.setBody(Transport.wrap(ratis.server().requestVote(request)));
+          ratis.files().sync();
+          return answer.build();
+        });
+  }
+
+  RaftAnswer append(RaftCall call) throws IOException {
+    RaftAnswer.Builder answer = begin(call);
+    AppendEntriesRequestProto request =
+        AppendEntriesRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
+    synchronized (appending) {
+      return engine.with(
+          ratis -> {
+            if (request.getLeaderTerm() >= ratis.role().term()
+                && diverges(request, replica.applied())) {
+              return answer.setDiverged(true).build();
+            }
+            AppendEntriesReplyProto reply =
+                IOUtils.getFromFuture(
+                    ratis.server().appendEntriesAsync(request), () -> "an append", FLUSH_TIMEOUT);
+            if (reply.getResult() != AppendResult.NOT_LEADER) {
+              leaderCommit = call.getLeaderCommit();
+            }
+            if (reply.getResult() == AppendResult.SUCCESS) {
+              checkDurable(ratis, request);
+            }
+            return answer.setBody(Transport.wrap(reply)).build();
+          });
+    }
+  }
+
+  /** Takes the standing before the call is served, since admission may come in between. */
+  private RaftAnswer.Builder begin(RaftCall call) throws RoostException {
+    peers.check(call.getRoute());
+    return RaftAnswer.newBuilder()
+        .setIncarnation(standing.incarnation())
+        .setVoter(standing.voter());
+  }
+
+  /** Ratis waits for new entries only, yet a former leader's may still be on their way to disk. */
+  private void checkDurable(Ratis ratis, AppendEntriesRequestProto request) throws IOException {
+    long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+    if (ratis.log().getFlushIndex() < previous + request.getEntriesCount()) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, peers.self() + " is still syncing its log");
+    }
+    ratis.files().syncTruncation();
+  }
+
+  /** Whether the leader's log contradicts what was applied here, as only a recovery can cause. */
+  private static boolean diverges(AppendEntriesRequestProto request, TermIndex applied) {
+    return (request.hasPreviousLog()
+            && contradicts(TermIndex.valueOf(request.getPreviousLog()), applied))
+        || request.getEntriesList().stream()
+            .anyMatch(entry -> contradicts(TermIndex.valueOf(entry), applied));
+  }
+
+  private static boolean contradicts(TermIndex logged, TermIndex applied) {
+    return logged.getIndex() == applied.getIndex()
+        ? logged.getTerm() != applied.getTerm()
+        : logged.getIndex() < applied.getIndex() && logged.getTerm() > applied.getTerm();
+  }
+}

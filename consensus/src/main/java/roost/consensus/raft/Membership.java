@@ -1,0 +1,169 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.admission.Admission;
+import roost.wire.RoostException;
+import roost.wire.methods.MemberMethods;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JoinRequest;
+import roost.wire.proto.LogPosition;
+import roost.wire.proto.MemberChange;
+import roost.wire.proto.MemberMove;
+import roost.wire.proto.MemberStatus;
+import roost.wire.proto.RecoverReply;
+import roost.wire.proto.ReplaceRequest;
+import roost.wire.rpc.Addresses;
+
+/** Serves the requests that change who takes part: admission, replacement and recovery. */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration RECOVERY_POLL = Duration.ofMillis(50);
+
+  /** A recovery skips more terms than absent members can have used, so none is used twice. */
+  private static final long SKIPPED_TERMS = 1_000_000;
+
+  private final Peers peers;
+  private final Engine engine;
+  private final Proposer proposer;
+  private final Steward steward;
+  private final ReentrantLock recovering = new ReentrantLock();
+
+  Membership(Peers peers, Engine engine, Proposer proposer, Steward steward) {
+    this.peers = peers;
+    this.engine = engine;
+    this.proposer = proposer;
+    this.steward = steward;
+  }
+
+  LogPosition join(JoinRequest request) throws IOException {
+    peers.check(request.getRoute());
+    String name = known(request.getName());
+    if (peers.retired(name).contains(request.getAddress())) {
+      throw invalid(
+          "%s was replaced by the node at %s. Stop this one.".formatted(name, peers.address(name)));
+    }
+    return proposer.commit(MemberChange.newBuilder().setAdmit(request).build());
+  }
+
+  Empty replace(ReplaceRequest request) throws IOException {
+    String name = known(request.getName());
+    String address = request.getAddress();
+    Role role = engine.role();
+    if (role.reign() == null) {
+      throw peers.notLeader(role);
+    }
+    String old = peers.address(name);
+    if (old.equals(address)) {
+      return Empty.getDefaultInstance();
+    }
+    checkFree(address);
+    if (peers.status(name).isPresent()) {
+      throw invalid(
+          "%s still answers at %s, so it was not replaced. Stop it first.".formatted(name, old));
+    }
+    Set<String> retired = new TreeSet<>(peers.retired(name));
+    retired.add(old);
+    retired.remove(address);
+    MemberMove move =
+        MemberMove.newBuilder().setName(name).addAllRetired(retired).setAddress(address).build();
+    proposer.commit(MemberChange.newBuilder().setMove(move).build());
+    LOG.info("{} has moved from {} to {}", name, old, address);
+    return Empty.getDefaultInstance();
+  }
+
+  private void checkFree(String address) throws RoostException {
+    try {
+      Addresses.resolve(address);
+    } catch (IllegalArgumentException e) {
+      throw invalid("'%s' is not an address. Give it as host:port.".formatted(address));
+    }
+    for (String member : peers.names()) {
+      if (peers.address(member).equals(address)) {
+        throw invalid("%s is the address of %s. Give the new node's.".formatted(address, member));
+      }
+    }
+  }
+
+  /** Has the member with the most up-to-date log stand before those that answer now. */
+  RecoverReply recover(Empty request) throws IOException, InterruptedException {
+    return switch (steward.decide(peers.names())) {
+      case Admission.Follow follow -> RecoverReply.newBuilder().setLeader(follow.leader()).build();
+      case Admission.AwaitElection _ -> RecoverReply.newBuilder().setLeader(awaitLeader()).build();
+      case Admission.AwaitMembers members ->
+          throw new RoostException(
+              ErrorCode.UNAVAILABLE,
+              ("Recovery needs %d of the %d metadata nodes, and %s did not answer. Nothing was"
+                      + " changed. Start more of them, on empty folders if theirs are lost.")
+                  .formatted(
+                      peers.quorum(), peers.names().size(), String.join(", ", members.absent())));
+      case Admission.Restart restart ->
+          restart.candidate().equals(peers.self())
+              ? standBefore(restart.electorate().keySet())
+              : peers.call(
+                  restart.candidate(),
+                  MemberMethods.RECOVER,
+                  request,
+                  RECOVERY_PATIENCE.plusSeconds(5));
+    };
+  }
+
+  private RecoverReply standBefore(Set<String> present) throws IOException, InterruptedException {
+    Set<String> absent = new TreeSet<>(peers.names());
+    absent.removeAll(present);
+    if (!recovering.tryLock()) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE, "Another recovery is under way. Wait for it.");
+    }
+    try {
+      if (!absent.isEmpty()) {
+        LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
+        long skipped = SKIPPED_TERMS + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS);
+        engine.with(ratis -> ratis.skipTerms(skipped));
+        steward.excuse(absent);
+      }
+      return RecoverReply.newBuilder().setLeader(awaitLeader()).addAllAbsent(absent).build();
+    } finally {
+      steward.excuse(Set.of());
+      recovering.unlock();
+    }
+  }
+
+  private String awaitLeader() throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    while (true) {
+      MemberStatus status = steward.status();
+      if (status.getCaughtUp()) {
+        return status.getFollows();
+      }
+      if (System.nanoTime() - start > RECOVERY_PATIENCE.toNanos()) {
+        throw new RoostException(
+            ErrorCode.UNAVAILABLE,
+            "No leader was elected: %s waits for %s"
+                .formatted(peers.self(), status.getWaitingFor()));
+      }
+      Thread.sleep(RECOVERY_POLL);
+    }
+  }
+
+  private String known(String name) throws RoostException {
+    if (!peers.names().contains(name)) {
+      throw invalid(
+          "There is no metadata node '%s'. The members are %s."
+              .formatted(name, String.join(", ", peers.names())));
+    }
+    return name;
+  }
+
+  private static RoostException invalid(String message) {
+    return new RoostException(ErrorCode.INVALID, message);
+  }
+}

@@ -1,0 +1,135 @@
+package roost.consensus.raft;
+
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import roost.consensus.MemberConfig;
+import roost.consensus.admission.Admission;
+import roost.wire.RoostException;
+import roost.wire.methods.MemberMethods;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
+import roost.wire.proto.MemberMove;
+import roost.wire.proto.MemberRoute;
+import roost.wire.proto.MemberStatus;
+import roost.wire.proto.Roster;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Method;
+import roost.wire.rpc.Rpc;
+
+/** The members' names and addresses, and calls to them. */
+final class Peers {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  private final MemberConfig config;
+  private final Rpc rpc;
+  private final Supplier<Roster> roster;
+
+  Peers(MemberConfig config, Rpc rpc, Supplier<Roster> roster) {
+    this.config = config;
+    this.rpc = rpc;
+    this.roster = roster;
+  }
+
+  String self() {
+    return config.name();
+  }
+
+  Set<String> names() {
+    return config.addressesByName().keySet();
+  }
+
+  int quorum() {
+    return Admission.quorum(names().size());
+  }
+
+  long group() {
+    return roster.get().getGroup();
+  }
+
+  String configuredAddress(String name) {
+    return Objects.requireNonNull(config.addressesByName().get(name), name);
+  }
+
+  /** The configured address, unless an operator has replaced the node there. */
+  String address(String name) {
+    String configured = configuredAddress(name);
+    return retired(name).contains(configured) ? lastMove(name).getAddress() : configured;
+  }
+
+  List<String> retired(String name) {
+    return lastMove(name).getRetiredList();
+  }
+
+  private MemberMove lastMove(String name) {
+    return roster.get().getMovesOrDefault(name, MemberMove.getDefaultInstance());
+  }
+
+  /** The error that sends a caller on to the leader, if another member is known to lead. */
+  RoostException notLeader(Role role) {
+    Failure.Builder failure = Failure.newBuilder().setCode(ErrorCode.NOT_LEADER);
+    if (role.leader().isEmpty() || role.leader().equals(self())) {
+      failure.setMessage(self() + " knows of no leader with a quorum");
+    } else {
+      failure.setMessage(self() + " follows " + role.leader()).setLeader(address(role.leader()));
+    }
+    return new RoostException(failure.build());
+  }
+
+  MemberRoute routeTo(String name) {
+    return MemberRoute.newBuilder().setTo(name).setGroup(group()).build();
+  }
+
+  /** Refuses a call that was meant for another member or comes from another group. */
+  void check(MemberRoute route) throws RoostException {
+    if (!route.getTo().equals(self())) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "%s got a call meant for %s. Correct the member list.".formatted(self(), route.getTo()));
+    }
+    if (!Admission.sameGroup(group(), route.getGroup())) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "The folder of %s and the caller's belong to different clusters. Empty the wrong one."
+              .formatted(self()));
+    }
+  }
+
+  <Q extends Message, R extends Message> R call(
+      String name, Method<Q, R> method, Q request, Duration timeout) throws RoostException {
+    return rpc.call(address(name), method, request, timeout);
+  }
+
+  Exchange openSnapshot(String name, Duration timeout) throws RoostException {
+    return rpc.open(address(name), MemberMethods.SNAPSHOT, routeTo(name), timeout);
+  }
+
+  /** Empty if the member doesn't answer. */
+  Optional<MemberStatus> status(String name) {
+    try {
+      return Optional.of(
+              call(name, MemberMethods.STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT))
+          .filter(status -> status.getName().equals(name));
+    } catch (RoostException absent) {
+      return Optional.empty();
+    }
+  }
+
+  /** The statuses of the other members that answer, asked all at once. */
+  List<MemberStatus> survey() {
+    List<CompletableFuture<Optional<MemberStatus>>> asked =
+        names().stream()
+            .filter(name -> !name.equals(self()))
+            .map(
+                name ->
+                    CompletableFuture.supplyAsync(() -> status(name), Thread::startVirtualThread))
+            .toList();
+    return asked.stream().flatMap(answer -> answer.join().stream()).toList();
+  }
+}

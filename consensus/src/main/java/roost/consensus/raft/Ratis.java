@@ -1,0 +1,206 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.admission.Standing;
+import roost.consensus.storage.Disk;
+import roost.consensus.storage.MemberFolder;
+
+/** One run of a Ratis server. Its configuration never changes: the peer ids are the names. */
+final class Ratis implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Ratis.class);
+
+  private final ClientId client = ClientId.randomId();
+  private final Peers peers;
+  private final LogFolder files;
+  private final Trimmer trimmer;
+  private final Transport transport;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  Ratis(
+      MemberFolder folder,
+      Replica replica,
+      Peers peers,
+      Standing standing,
+      Limits limits,
+      Engine.Listener listener)
+      throws IOException {
+    this.peers = peers;
+    MemberFolder.ReplicaFolder current = folder.current();
+    files = new LogFolder(current);
+    trimmer = new Trimmer(replica, limits.trimBytes());
+    transport =
+        new Transport(
+            peers,
+            standing,
+            files,
+            new SnapshotSender(peers, replica, trimmer, folder.scratch()),
+            listener);
+    List<RaftPeer> members =
+        peers.names().stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
+    // A killed process may have left entries that were written but not synced.
+    Disk.syncTree(Files.createDirectories(current.raft()));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(peers.self()))
+            .setGroup(RaftGroup.valueOf(LogFolder.GROUP, members))
+            .setStateMachine(new RatisMachine(replica, trimmer, files, listener))
+            .setProperties(RatisSettings.of(current.raft(), limits))
+            .setParameters(transport.asParameters())
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(LogFolder.GROUP);
+      for (Path made = files.directory();
+          made.startsWith(current.path());
+          made = Objects.requireNonNull(made.getParent())) {
+        Disk.sync(made);
+      }
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw new IOException("Cannot open the log in " + current.raft() + ": " + e.getMessage(), e);
+    }
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  RaftLog log() {
+    return division.getRaftLog();
+  }
+
+  LogFolder files() {
+    return files;
+  }
+
+  /** False once Ratis has closed itself after an error. */
+  boolean alive() {
+    return division.getInfo().isAlive() && log().isOpened();
+  }
+
+  Role role() {
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    boolean ready = info.isLeader() && info.isLeaderReady();
+    long commitIndex = log().getLastCommittedIndex();
+    RaftPeerId leader = info.getLeaderId();
+    return new Role(
+        term,
+        leader == null ? "" : leader.toString(),
+        ready && term == info.getCurrentTerm() ? transport.reign(term) : null,
+        commitIndex);
+  }
+
+  TermIndex lastEntry() {
+    TermIndex last = log().getLastEntryTermIndex();
+    return last == null ? trimmer.floor() : last;
+  }
+
+  /** The entry is in the leader's log, in order, by the time this returns. */
+  CompletableFuture<RaftClientReply> submit(ByteString entry) throws IOException {
+    return server.submitClientRequestAsync(
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(LogFolder.GROUP)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(entry))
+            .setType(RaftClientRequest.writeRequestType())
+            .build());
+  }
+
+  /** Ratis makes this check only while it is idle, so proposals would keep a leader in office. */
+  boolean stepDownIfAlone(Duration silence) throws IOException {
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    if (!info.isLeader() || transport.reign(term).heardFromQuorum(silence)) {
+      return false;
+    }
+    LOG.warn("{} steps down: no quorum has answered for {} ms", peers.self(), silence.toMillis());
+    return server
+        .transferLeadership(
+            new TransferLeadershipRequest(
+                client,
+                server.getId(),
+                LogFolder.GROUP,
+                CallId.getAndIncrement(),
+                null,
+                silence.toMillis()))
+        .isSuccess();
+  }
+
+  /** Ratis declines if its last term left no entry; its timer then starts the election. */
+  boolean standNow() throws IOException {
+    TermIndex last = lastEntry();
+    DivisionInfo info = division.getInfo();
+    if (info.getLeaderId() != null
+        || !info.isFollower()
+        || info.getCurrentTerm() != last.getTerm()) {
+      return false;
+    }
+    return server
+        .startLeaderElection(
+            StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(fromSelf())
+                .setLeaderLastEntry(
+                    last.getIndex() < 0 ? TermIndexProto.getDefaultInstance() : last.toProto())
+                .build())
+        .getServerReply()
+        .getSuccess();
+  }
+
+  /** Raises the term the only way that Ratis offers: by a vote request, from a hopeless log. */
+  long skipTerms(long count) throws IOException {
+    return server
+        .requestVote(
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(fromSelf())
+                .setCandidateTerm(division.getInfo().getCurrentTerm() + count)
+                .build())
+        .getTerm();
+  }
+
+  private RaftRpcRequestProto fromSelf() {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(server.getId().toByteString())
+        .setReplyId(server.getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(LogFolder.GROUP))
+        .build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    trimmer.awaitFlush();
+  }
+}

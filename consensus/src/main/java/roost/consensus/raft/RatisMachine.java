@@ -1,0 +1,109 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/** What one run of Ratis calls back. To Ratis, the flushed database is the latest snapshot. */
+final class RatisMachine extends BaseStateMachine {
+  private final Replica replica;
+  private final Trimmer trimmer;
+  private final LogFolder files;
+  private final Engine.Listener listener;
+
+  RatisMachine(Replica replica, Trimmer trimmer, LogFolder files, Engine.Listener listener) {
+    this.replica = replica;
+    this.trimmer = trimmer;
+    this.files = files;
+    this.listener = listener;
+    setLastAppliedTermIndex(replica.applied());
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    trimmer.count(files.bytes());
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] reply = apply(TermIndex.valueOf(entry), entry.getStateMachineLogEntry().getLogData());
+    return CompletableFuture.completedFuture(
+        Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    apply(TermIndex.valueOf(term, index), ByteString.EMPTY);
+    listener.roleChanged();
+  }
+
+  private byte[] apply(TermIndex at, ByteString entry) {
+    try {
+      byte[] reply = replica.apply(at, entry);
+      trimmer.count(entry.size());
+      updateLastAppliedTermIndex(at);
+      return reply;
+    } catch (IOException | RuntimeException e) {
+      IllegalStateException failure = new IllegalStateException("Cannot apply the entry " + at, e);
+      listener.failed(failure);
+      throw failure;
+    }
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    TermIndex floor = trimmer.floor();
+    return floor.getIndex() < 0 ? null : new FileListSnapshotInfo(List.of(), floor);
+  }
+
+  @Override
+  public long takeSnapshot() {
+    return trimmer.maybeRaiseFloor() ? trimmer.floor().getIndex() : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  /** Ratis waits for this before it counts entries as flushed. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      files.syncNewSegments();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    files.noteTruncation();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    listener.failed(cause);
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    listener.roleChanged();
+  }
+}

@@ -1,0 +1,73 @@
+package roost.consensus.raft;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+
+/**
+ * A leader's evidence that it still leads, for one term. A read starts a round; every append that
+ * is sent from then on carries it, and a quorum of answers confirms it, so reads share appends.
+ *
+ * <p>Ratis's own read index is not used: it skips this check whenever the commit index has not
+ * moved since the last one, so a leader that is cut off would serve stale reads.
+ */
+final class Reign {
+  private final long term;
+  private final int followersNeeded;
+  private final long startNanos = System.nanoTime();
+  private final Map<String, Answer> answers = new HashMap<>();
+  private final Map<String, Wakeup> senders = new ConcurrentHashMap<>();
+  private final AtomicLong round = new AtomicLong();
+  private boolean over;
+
+  private record Answer(long round, long atNanos) {}
+
+  Reign(long term, int quorum) {
+    this.term = term;
+    this.followersNeeded = quorum - 1;
+  }
+
+  long term() {
+    return term;
+  }
+
+  void addSender(String follower, Wakeup wakeup) {
+    senders.put(follower, wakeup);
+  }
+
+  long round() {
+    return round.get();
+  }
+
+  /** A follower whose word counts has accepted an append that was sent in this round. */
+  synchronized void answered(String follower, long sentInRound) {
+    answers.put(follower, new Answer(sentInRound, System.nanoTime()));
+    notifyAll();
+  }
+
+  /** Whether a quorum followed this leader at some moment after the call began. */
+  boolean confirm(Duration patience) throws InterruptedException {
+    long asked = round.incrementAndGet();
+    senders.values().forEach(Wakeup::signal);
+    Predicate<Answer> confirms = answer -> answer.round() >= asked;
+    Monitors.await(this, () -> over || quorum(confirms), patience);
+    return quorum(confirms);
+  }
+
+  boolean heardFromQuorum(Duration lately) {
+    long since = System.nanoTime() - lately.toNanos();
+    return startNanos - since > 0 || quorum(answer -> answer.atNanos() - since > 0);
+  }
+
+  private synchronized boolean quorum(Predicate<Answer> test) {
+    return answers.values().stream().filter(test).count() >= followersNeeded;
+  }
+
+  synchronized void end() {
+    over = true;
+    notifyAll();
+  }
+}

@@ -1,0 +1,221 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.admission.Standing;
+import roost.wire.RoostException;
+import roost.wire.methods.MemberMethods;
+import roost.wire.proto.RaftAnswer;
+import roost.wire.proto.RaftCall;
+
+/**
+ * The leader's thread for one follower, with one append in flight. It takes the place of Ratis's
+ * appender so that it can feed a member that is not yet a voter without counting its answers.
+ */
+final class Replicator extends LogAppenderBase {
+  private static final Logger REPLICATION = LoggerFactory.getLogger(Replicator.class);
+  private static final Duration HEARTBEAT = Duration.ofMillis(200);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+  private static final int BATCH_BYTES = 4 << 20;
+
+  private final String member;
+  private final Reign reign;
+  private final Peers peers;
+  private final Standing standing;
+  private final SnapshotSender snapshots;
+  private final Wakeup wakeup = new Wakeup();
+
+  /** Whether the follower is known to hold the entry before the next one. Until then, probe. */
+  private boolean matched;
+
+  private boolean reachable = true;
+  private boolean voter;
+  private long sentRound;
+  private long sentCommit;
+  private long heartbeatDueNanos = System.nanoTime();
+
+  Replicator(
+      RaftServer.Division server,
+      LeaderState state,
+      FollowerInfo follower,
+      Reign reign,
+      Peers peers,
+      Standing standing,
+      SnapshotSender snapshots) {
+    super(server, state, follower);
+    this.member = follower.getId().toString();
+    this.reign = reign;
+    this.peers = peers;
+    this.standing = standing;
+    this.snapshots = snapshots;
+    reign.addSender(member, wakeup);
+  }
+
+  @Override
+  public void run() throws InterruptedException, IOException {
+    while (isRunning()) {
+      long idleNanos = heartbeatDueNanos - System.nanoTime();
+      if (idleNanos > 0 && !hasNews()) {
+        wakeup.await(Duration.ofNanos(idleNanos));
+        continue;
+      }
+      try {
+        replicate();
+        reachable = true;
+      } catch (RoostException e) {
+        if (reachable && isRunning()) {
+          REPLICATION.info("{} cannot replicate to {}: {}", peers.self(), member, e.getMessage());
+        }
+        reachable = false;
+        matched = false;
+        Thread.sleep(RETRY_PAUSE);
+      }
+    }
+  }
+
+  /** A commit alone is news only to a member that waits for its admission; others hear in time. */
+  private boolean hasNews() {
+    return !matched
+        || hasAppendEntries()
+        || sentRound != reign.round()
+        || (!voter && sentCommit < getRaftLog().getLastCommittedIndex());
+  }
+
+  private void replicate() throws IOException, InterruptedException {
+    long next = getFollower().getNextIndex();
+    long start = getRaftLog().getStartIndex();
+    TermIndex previous = getPrevious(next);
+    if (next < start || (previous == null && next > 0)) {
+      if (reachable) {
+        sendSnapshot();
+      } else {
+        probeFromTheEnd();
+      }
+      return;
+    }
+    List<LogEntryProto> entries = matched ? entriesFrom(next) : List.of();
+    long last = next - 1 + entries.size();
+    sentRound = reign.round();
+    heartbeatDueNanos = System.nanoTime() + HEARTBEAT.toNanos();
+    RaftAnswer answer = append(previous, entries, last);
+    voter = answer.getVoter();
+    if (answer.getDiverged()) {
+      sendSnapshot();
+      return;
+    }
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(answer.getBody().asReadOnlyByteBuffer());
+    matched = reply.getResult() == AppendResult.SUCCESS;
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      onFollowerTerm(reply.getTerm());
+      Thread.sleep(RETRY_PAUSE);
+      return;
+    }
+    if (standing.counts(reign.term(), member, answer)) {
+      count(last);
+    }
+    if (matched) {
+      getFollower().updateNextIndex(last + 1);
+    } else {
+      backUp(next, reply);
+    }
+  }
+
+  private List<LogEntryProto> entriesFrom(long first) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long bytes = 0;
+    for (long index = first; index < getRaftLog().getNextIndex(); index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null || (bytes > 0 && bytes + entry.getSerializedSize() > BATCH_BYTES)) {
+        break;
+      }
+      bytes += entry.getSerializedSize();
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private RaftAnswer append(@Nullable TermIndex previous, List<LogEntryProto> entries, long last)
+      throws RoostException {
+    sentCommit = getRaftLog().getLastCommittedIndex();
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement())
+            .toBuilder()
+            // Ratis's figure is one too high at the start of the log.
+            .setLeaderCommit(Math.min(sentCommit, last))
+            .setInitializing(false)
+            .clearCommitInfos()
+            .build();
+    RaftCall call =
+        RaftCall.newBuilder()
+            .setRoute(peers.routeTo(member))
+            .setBody(Transport.wrap(request))
+            .setLeaderCommit(sentCommit)
+            .build();
+    getFollower().updateLastRpcSendTime(entries.isEmpty());
+    return peers.call(member, MemberMethods.APPEND, call, APPEND_TIMEOUT);
+  }
+
+  private void count(long last) {
+    getFollower().updateLastRpcResponseTime();
+    reign.answered(member, sentRound);
+    if (matched && getFollower().updateMatchIndex(last)) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+  }
+
+  /** Believes the follower over its match index, since its folder may have been rolled back. */
+  private void backUp(long tried, AppendEntriesReplyProto reply) throws InterruptedException {
+    long wanted = Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1);
+    long next = Math.min(wanted, getRaftLog().getNextIndex());
+    getFollower().setNextIndex(next);
+    if (next >= tried) {
+      Thread.sleep(RETRY_PAUSE);
+    }
+  }
+
+  private void sendSnapshot() throws IOException {
+    probeFromTheEnd();
+    snapshots.send(member);
+  }
+
+  /** The follower's answer to a probe says where it stands, and shows that it is there. */
+  private void probeFromTheEnd() {
+    matched = false;
+    getFollower().setNextIndex(getRaftLog().getNextIndex());
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    wakeup.signal();
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

@@ -1,0 +1,51 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import roost.consensus.storage.Disk;
+import roost.wire.proto.Empty;
+import roost.wire.proto.SnapshotChunk;
+import roost.wire.rpc.Exchange;
+
+/** Streams a fresh checkpoint of the state to a member that the log can no longer serve. */
+record SnapshotSender(Peers peers, Replica replica, Trimmer trimmer, Path scratch) {
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration INSTALL_TIMEOUT = Duration.ofMinutes(2);
+
+  void send(String member) throws IOException {
+    Path outgoing = Files.createTempDirectory(scratch, "outgoing");
+    trimmer.hold();
+    try (Exchange exchange = peers.openSnapshot(member, STALL_TIMEOUT)) {
+      Path checkpoint = outgoing.resolve("state");
+      replica.store().checkpoint(checkpoint);
+      for (Path file : Disk.list(checkpoint)) {
+        sendFile(exchange, file);
+      }
+      exchange.send(SnapshotChunk.getDefaultInstance());
+      exchange.timeout(INSTALL_TIMEOUT);
+      exchange.receive(Empty.parser());
+      exchange.finish();
+    } finally {
+      trimmer.release();
+      Disk.deleteTree(outgoing);
+    }
+  }
+
+  private static void sendFile(Exchange exchange, Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] data;
+      do {
+        data = in.readNBytes(CHUNK_BYTES);
+        exchange.send(
+            SnapshotChunk.newBuilder()
+                .setFile(file.getFileName().toString())
+                .setData(com.google.protobuf.UnsafeByteOperations.unsafeWrap(data))
+                .build());
+      } while (data.length == CHUNK_BYTES);
+    }
+  }
+}

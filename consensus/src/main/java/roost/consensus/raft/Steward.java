@@ -1,0 +1,150 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.admission.Admission;
+import roost.consensus.admission.Standing;
+import roost.wire.RoostException;
+import roost.wire.methods.MemberMethods;
+import roost.wire.proto.JoinRequest;
+import roost.wire.proto.MemberStatus;
+
+/** Carries out {@link Admission}'s decisions: gets this member admitted, and the group a leader. */
+final class Steward {
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration APPLY_PATIENCE = Duration.ofMillis(200);
+
+  /** A member that is further behind than this, in entries, has not caught up. */
+  private static final long TOLERATED_LAG = 1000;
+
+  private final Peers peers;
+  private final Standing standing;
+  private final Replica replica;
+  private final Engine engine;
+  private final Gate gate;
+  private volatile Set<String> excused = Set.of();
+  private volatile String waitingFor = "the other members to answer";
+  private @Nullable TermIndex admission;
+
+  Steward(Peers peers, Standing standing, Replica replica, Engine engine, Gate gate) {
+    this.peers = peers;
+    this.standing = standing;
+    this.replica = replica;
+    this.engine = engine;
+    this.gate = gate;
+  }
+
+  MemberStatus status() throws IOException {
+    return engine.with(ratis -> status(ratis.role(), ratis.lastEntry()));
+  }
+
+  private MemberStatus status(Role role, TermIndex lastEntry) {
+    long applied = replica.applied().getIndex();
+    boolean settled = standing.voter() && !role.leader().isEmpty();
+    boolean caughtUp = settled && gate.leaderCommit() - applied <= TOLERATED_LAG;
+    boolean leader = standing.voter() && role.reign() != null;
+    return MemberStatus.newBuilder()
+        .setName(peers.self())
+        .setLeader(leader)
+        .setCaughtUp(caughtUp || leader)
+        .setAppliedIndex(applied)
+        .setWaitingFor(caughtUp || leader ? "" : settled ? entriesFrom(role.leader()) : waitingFor)
+        .setIncarnation(standing.incarnation())
+        .setVoter(standing.voter())
+        .setFollows(role.leader())
+        .setLastEntry(Positions.toWire(lastEntry))
+        .setGroup(peers.group())
+        .build();
+  }
+
+  private static String entriesFrom(String leader) {
+    return "the entries that it lacks, from " + leader;
+  }
+
+  String waitingFor() {
+    return waitingFor;
+  }
+
+  /** Lets elections go ahead without these members. */
+  void excuse(Set<String> members) {
+    excused = members;
+  }
+
+  Admission.Step decide(Set<String> without) throws IOException {
+    List<MemberStatus> answers = new ArrayList<>(peers.survey());
+    answers.add(status());
+    return Admission.decide(peers.names(), peers.group(), answers, without);
+  }
+
+  /** Does what is due. One thread calls it, again and again. */
+  void step() throws IOException, InterruptedException {
+    String leader = engine.role().leader();
+    Admission.Step step = leader.isEmpty() ? decide(excused) : new Admission.Follow(leader);
+    boolean candidate =
+        step instanceof Admission.Restart restart && restart.candidate().equals(peers.self());
+    if (!candidate) {
+      standing.standBefore(Map.of());
+    }
+    switch (step) {
+      case Admission.Follow follow -> join(follow.leader());
+      case Admission.AwaitElection _ -> await("the voters to elect a leader");
+      case Admission.AwaitMembers members -> await(members.reason());
+      case Admission.Restart restart -> {
+        await(
+            "every member to vote for "
+                + restart.candidate()
+                + ", whose log is the most up to date");
+        if (candidate) {
+          standing.standBefore(restart.electorate());
+          engine.with(Ratis::standNow);
+        }
+      }
+    }
+  }
+
+  private void join(String leader) throws InterruptedException {
+    if (standing.voter()) {
+      waitingFor = "a leader";
+      return;
+    }
+    if (admission == null) {
+      JoinRequest request =
+          JoinRequest.newBuilder()
+              .setRoute(peers.routeTo(leader))
+              .setName(peers.self())
+              .setIncarnation(standing.incarnation())
+              .setAddress(peers.configuredAddress(peers.self()))
+              .build();
+      try {
+        admission =
+            Positions.fromWire(peers.call(leader, MemberMethods.JOIN, request, JOIN_TIMEOUT));
+      } catch (RoostException e) {
+        await(leader + " to admit it: " + e.getMessage());
+        return;
+      }
+    }
+    await(entriesFrom(leader));
+    // A snapshot brings the entry without the leader's term, which comes with the next append.
+    if (replica.awaitApplied(admission, APPLY_PATIENCE)
+        && engine.role().term() >= admission.getTerm()) {
+      standing.admit();
+      LOG.info("{} has caught up, and votes from {} on", peers.self(), admission);
+    }
+  }
+
+  private void await(String what) {
+    if (!what.equals(waitingFor)) {
+      waitingFor = what;
+      LOG.info("{} waits for {}", peers.self(), what);
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import roost.consensus.admission.Ballot;
+import roost.consensus.admission.Standing;
+import roost.wire.methods.MemberMethods;
+import roost.wire.proto.RaftAnswer;
+import roost.wire.proto.RaftCall;
+import roost.wire.rpc.Addresses;
+
+/** What Ratis sends, carried by Roost's RPC. {@link Gate} is the receiving side. */
+final class Transport implements ServerFactory, RaftServerRpc {
+  private static final Duration VOTE_TIMEOUT = Duration.ofMillis(700);
+
+  private final Peers peers;
+  private final Standing standing;
+  private final LogFolder files;
+  private final SnapshotSender snapshots;
+  private final Engine.Listener listener;
+  private Reign reign;
+
+  /** Ratis makes one by reflection, from the class's name. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(name(), Transport.class);
+    }
+  }
+
+  Transport(
+      Peers peers,
+      Standing standing,
+      LogFolder files,
+      SnapshotSender snapshots,
+      Engine.Listener listener) {
+    this.peers = peers;
+    this.standing = standing;
+    this.files = files;
+    this.snapshots = snapshots;
+    this.listener = listener;
+    reign = new Reign(-1, peers.quorum());
+  }
+
+  Parameters asParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(getRpcType().name(), this, Transport.class);
+    return parameters;
+  }
+
+  /** The reign of a term in which this member leads. That of a past term confirms nothing. */
+  synchronized Reign reign(long term) {
+    if (term > reign.term()) {
+      reign = new Reign(term, peers.quorum());
+    }
+    return term == reign.term() ? reign : new Reign(term, peers.quorum());
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    return new Replicator(
+        server,
+        state,
+        follower,
+        reign(server.getInfo().getCurrentTerm()),
+        peers,
+        standing,
+        snapshots);
+  }
+
+  @Override
+  public synchronized void notifyNotLeader(RaftGroupId group) {
+    reign.end();
+    listener.roleChanged();
+  }
+
+  /** Ratis sees a granted vote only if it may count. */
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    String member = request.getServerRequest().getReplyId().toStringUtf8();
+    Ballot ballot = standing.ballot(request.getCandidateTerm(), request.getPreVote());
+    if (ballot == null && standing.voter()) {
+      return parse(askForVote(member, request, false));
+    }
+    if (ballot == null || !ballot.electorate().containsKey(member)) {
+      throw new IOException(peers.self() + " may not ask " + member + " for a vote");
+    }
+    try {
+      return voteInBallot(member, request, ballot);
+    } finally {
+      // Whatever went wrong here, the other requests must not wait for this one.
+      ballot.refuse();
+    }
+  }
+
+  private RequestVoteReplyProto voteInBallot(
+      String member, RequestVoteRequestProto request, Ballot ballot) throws IOException {
+    RaftAnswer answer = askForVote(member, request, true);
+    RequestVoteReplyProto reply = parse(answer);
+    if (!reply.getServerReply().getSuccess()) {
+      return reply;
+    }
+    ballot.grant(member, answer.getIncarnation());
+    if (!ballot
+        .won()
+        .completeOnTimeout(false, VOTE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
+      throw new IOException("The vote of " + member + " is void: another member gave none");
+    }
+    if (!request.getPreVote()) {
+      standing.elected(request.getCandidateTerm(), ballot);
+    }
+    // Ratis would discount a voter with an empty log, but every log has now been compared.
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  private RaftAnswer askForVote(String member, RequestVoteRequestProto request, boolean unanimous)
+      throws IOException {
+    files.sync();
+    RaftCall call =
+        RaftCall.newBuilder()
+            .setRoute(peers.routeTo(member))
+            .setBody(wrap(request))
+            .setUnanimous(unanimous)
+            .build();
+    return peers.call(member, MemberMethods.VOTE, call, VOTE_TIMEOUT);
+  }
+
+  private static RequestVoteReplyProto parse(RaftAnswer answer) throws IOException {
+    return RequestVoteReplyProto.parseFrom(answer.getBody().asReadOnlyByteBuffer());
+  }
+
+  /** Ratis has its own shaded protobuf, so its messages travel as bytes in ours. */
+  static com.google.protobuf.ByteString wrap(MessageLite message) {
+    return com.google.protobuf.UnsafeByteOperations.unsafeWrap(message.toByteArray());
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("Replicator sends the entries");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("SnapshotSender sends the snapshots");
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    throw new UnsupportedOperationException("Leadership is never handed over");
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return Addresses.resolve(peers.address(peers.self()));
+  }
+
+  // The node owns the port and the connections, and Peers knows the addresses.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> added) {}
+
+  @Override
+  public void handleException(RaftPeerId member, Exception e, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

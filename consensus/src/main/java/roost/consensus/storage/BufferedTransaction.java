@@ -1,0 +1,126 @@
+package roost.consensus.storage;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+
+/** Changes kept in memory, over a view. Keys may be put and deleted while a cursor is open. */
+public final class BufferedTransaction implements Transaction {
+  private final View base;
+
+  /** An empty value is a deletion. */
+  private final NavigableMap<byte[], Optional<byte[]>> changes =
+      new TreeMap<>(Arrays::compareUnsigned);
+
+  public BufferedTransaction(View base) {
+    this.base = base;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    Optional<byte[]> change = changes.get(key);
+    return change == null ? base.get(key) : change.map(byte[]::clone).orElse(null);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    changes.put(key.clone(), Optional.of(value.clone()));
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    changes.put(key.clone(), Optional.empty());
+  }
+
+  @Override
+  public void rollBack() {
+    changes.clear();
+  }
+
+  @Override
+  public Cursor scan(byte[] from, byte[] until) {
+    return new MergingCursor(from, until);
+  }
+
+  void addTo(WriteBatch batch) throws RocksDBException {
+    for (Map.Entry<byte[], Optional<byte[]>> change : changes.entrySet()) {
+      if (change.getValue().isPresent()) {
+        batch.put(change.getKey(), change.getValue().get());
+      } else {
+        batch.delete(change.getKey());
+      }
+    }
+  }
+
+  private final class MergingCursor implements Cursor {
+    private final Cursor stored;
+    private final byte[] until;
+    private byte @Nullable [] nextStoredKey;
+    private byte[] key;
+    private byte @Nullable [] value;
+    private boolean started;
+
+    MergingCursor(byte[] from, byte[] until) {
+      this.stored = base.scan(from, until);
+      this.until = until;
+      this.key = from;
+      advanceStored();
+    }
+
+    private void advanceStored() {
+      nextStoredKey = stored.next() ? stored.key() : null;
+    }
+
+    @Override
+    public boolean next() {
+      value = null;
+      while (value == null) {
+        Map.Entry<byte[], Optional<byte[]>> change =
+            started ? changes.higherEntry(key) : changes.ceilingEntry(key);
+        started = true;
+        if (change != null && comesNext(change.getKey())) {
+          key = change.getKey();
+          value = change.getValue().map(byte[]::clone).orElse(null);
+        } else if (nextStoredKey != null) {
+          key = nextStoredKey;
+          value = stored.value();
+        } else {
+          return false;
+        }
+        if (Arrays.equals(key, nextStoredKey)) {
+          advanceStored();
+        }
+      }
+      return true;
+    }
+
+    private boolean comesNext(byte[] changed) {
+      return nextStoredKey == null
+          ? Arrays.compareUnsigned(changed, until) < 0
+          : Arrays.compareUnsigned(changed, nextStoredKey) <= 0;
+    }
+
+    @Override
+    public byte[] key() {
+      return key.clone();
+    }
+
+    @Override
+    public byte[] value() {
+      return Objects.requireNonNull(value, "the cursor is not on a key");
+    }
+
+    @Override
+    public void close() {
+      stored.close();
+    }
+  }
+}

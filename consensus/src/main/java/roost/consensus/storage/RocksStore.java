@@ -1,0 +1,179 @@
+package roost.consensus.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.View;
+
+/**
+ * The state in RocksDB. It has no write-ahead log of its own: the Raft log is one, and a crash
+ * leaves the whole batches up to some flush. Open snapshots keep the database open after {@link
+ * #close}. One thread writes; any may read.
+ */
+public final class RocksStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+  private static final long MIB = 1 << 20;
+
+  private final Cache cache = new LRUCache(768 * MIB);
+  private final Filter filter = new BloomFilter(10);
+  private final Options options = options(cache, filter);
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final Lease lease = new Lease(this::free);
+  private final RocksDB db;
+  private volatile @Nullable Path obsolete;
+
+  private interface Call {
+    void run() throws RocksDBException;
+  }
+
+  /** Unpacks RocksDB's native code into a folder of ours, since a killed JVM would leave it. */
+  public static synchronized void loadLibrary(Path scratch) throws IOException {
+    Path unpacked = Files.createTempDirectory(scratch, "native");
+    NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+    RocksDB.loadLibrary();
+    Disk.deleteTree(unpacked);
+  }
+
+  public RocksStore(Path directory) throws IOException {
+    try {
+      db = RocksDB.open(options, directory.toString());
+    } catch (RocksDBException e) {
+      freeOptions();
+      throw new IOException("Cannot open the database in " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Indexes and filters are cut up and kept in the cache, so the cache bounds them too. */
+  private static Options options(Cache cache, Filter filter) {
+    BlockBasedTableConfig tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setBlockSize(8 << 10)
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    return new Options()
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tables)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setWriteBufferSize(64 * MIB)
+        .setMaxWriteBufferNumber(4)
+        .setMaxBackgroundJobs(4)
+        .setBytesPerSync(MIB)
+        .setAllowFAllocate(false)
+        .setStatsDumpPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(MIB)
+        .setKeepLogFileNum(2);
+  }
+
+  public View.Snapshot snapshot() {
+    lease.retain();
+    return new RocksSnapshot(db, lease);
+  }
+
+  /** Writes a transaction's changes in one batch. */
+  public void commit(BufferedTransaction transaction) {
+    use(
+        () -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            transaction.addTo(batch);
+            db.write(unlogged, batch);
+          }
+        });
+  }
+
+  /** Returns once everything committed before the call is on disk. */
+  public void flush() {
+    use(
+        () -> {
+          try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true)) {
+            db.flush(waiting);
+          }
+        });
+  }
+
+  /** Makes a copy of the database, of hard links, in a directory that must not exist yet. */
+  public void checkpoint(Path directory) {
+    use(
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(directory.toString());
+          }
+        });
+  }
+
+  /** Reads every block, and throws if one is damaged. */
+  public void verify() {
+    use(db::verifyChecksum);
+  }
+
+  private void use(Call call) {
+    lease.retain();
+    try {
+      call.run();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } finally {
+      lease.release();
+    }
+  }
+
+  static UncheckedIOException failure(RocksDBException e) {
+    return new UncheckedIOException(
+        new IOException("The metadata database failed: " + e.getMessage(), e));
+  }
+
+  /** Closes the store, and deletes a directory once the last reader has gone. */
+  public void closeAndDelete(Path directory) {
+    obsolete = directory;
+    close();
+  }
+
+  @Override
+  public void close() {
+    lease.close();
+  }
+
+  private void free() {
+    db.close();
+    freeOptions();
+    Path directory = obsolete;
+    if (directory != null) {
+      try {
+        Disk.deleteTree(directory);
+      } catch (IOException e) {
+        LOG.warn("Cannot delete {}; the next start will: {}", directory, e.toString());
+      }
+    }
+  }
+
+  private void freeOptions() {
+    unlogged.close();
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,76 @@
+package roost.consensus;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import roost.wire.rpc.Addresses;
+
+/** A loopback port that outlives the member behind it, and can be cut. */
+final class Relay implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Supplier<Optional<String>> target;
+
+  /** The target is asked for each connection and each read, and is empty while the way is cut. */
+  Relay(Supplier<Optional<String>> target) throws IOException {
+    this.target = target;
+    Thread.startVirtualThread(this::accept);
+  }
+
+  String address() {
+    return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+  }
+
+  private void accept() {
+    try {
+      while (true) {
+        Socket caller = listener.accept();
+        Thread.startVirtualThread(() -> connect(caller));
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
+  }
+
+  private void connect(Socket caller) {
+    sockets.add(caller);
+    try (caller;
+        Socket callee = new Socket()) {
+      callee.connect(Addresses.resolve(target.get().orElseThrow(IOException::new)));
+      Thread.startVirtualThread(() -> pump(callee, caller));
+      pump(caller, callee);
+    } catch (IOException cut) {
+      // The caller sees its connection close.
+    } finally {
+      sockets.remove(caller);
+    }
+  }
+
+  private void pump(Socket from, Socket to) {
+    try (from;
+        to) {
+      to.setTcpNoDelay(true);
+      byte[] buffer = new byte[64 << 10];
+      int length = from.getInputStream().read(buffer);
+      while (length > 0 && target.get().isPresent()) {
+        to.getOutputStream().write(buffer, 0, length);
+        length = from.getInputStream().read(buffer);
+      }
+    } catch (IOException cut) {
+      // Both ends see their connection close.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+}

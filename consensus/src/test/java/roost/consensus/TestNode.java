@@ -1,0 +1,108 @@
+package roost.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import roost.consensus.raft.Limits;
+import roost.consensus.raft.Member;
+import roost.wire.RoostException;
+import roost.wire.proto.MemberStatus;
+import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
+
+/** A real member whose state is the list of its commands. A command "fail" throws. */
+final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoCloseable {
+  static final String SECRET = "test";
+
+  private static final byte[] FIRST_KEY = {1};
+  private static final byte[] PAST_KEYS = {2};
+
+  final String name;
+  final Member member;
+  final RpcServer server;
+  final List<String> roles = new CopyOnWriteArrayList<>();
+  final AtomicInteger reloads = new AtomicInteger();
+  final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final Rpc rpc = new Rpc(SECRET);
+
+  TestNode(MemberConfig config, Limits limits) throws IOException {
+    name = config.name();
+    member = new Member(config, rpc, this, this, limits, failure::complete);
+    server = new RpcServer("127.0.0.1:0", SECRET);
+    member.start(server);
+    server.start();
+  }
+
+  @Override
+  public byte[] apply(long term, long index, byte[] command, Transaction transaction) {
+    if (Arrays.equals(command, "fail".getBytes(UTF_8))) {
+      throw new IllegalStateException("told to fail");
+    }
+    transaction.put(ByteBuffer.allocate(9).put(FIRST_KEY).putLong(index).array(), command);
+    return ("took " + command.length).getBytes(UTF_8);
+  }
+
+  @Override
+  public void applied() {}
+
+  @Override
+  public void reload(View state) {
+    reloads.incrementAndGet();
+  }
+
+  @Override
+  public void lead(long term) {
+    roles.add("lead");
+  }
+
+  @Override
+  public void follow() {
+    roles.add("follow");
+  }
+
+  CompletableFuture<byte[]> propose(String command) {
+    return member.propose(command.getBytes(UTF_8));
+  }
+
+  List<String> readLatest() throws RoostException {
+    try (View.Snapshot state = member.readLatest()) {
+      return commands(state);
+    }
+  }
+
+  static List<String> commands(View state) {
+    List<String> commands = new ArrayList<>();
+    try (View.Cursor cursor = state.scan(FIRST_KEY, PAST_KEYS)) {
+      while (cursor.next()) {
+        commands.add(new String(cursor.value(), UTF_8));
+      }
+    }
+    return commands;
+  }
+
+  MemberStatus status() {
+    try {
+      return member.status();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try (rpc;
+        member) {
+      server.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
