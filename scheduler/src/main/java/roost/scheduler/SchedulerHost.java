@@ -1,22 +1,114 @@
 package roost.scheduler;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.plan.Planner;
+import roost.wire.RoostException;
+import roost.wire.methods.SchedulerMethods;
+import roost.wire.proto.Attach;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobState;
+import roost.wire.rpc.Exchange;
 import roost.wire.rpc.RpcServer;
 
-/** Hosts the scheduler in a metadata member. So far only its shape: it runs no jobs yet. */
+/** Runs the scheduler in a metadata member for as long as that member leads. Thread-safe. */
 public final class SchedulerHost implements AutoCloseable {
-  public SchedulerHost(JobLedger ledger, RpcServer server, Path scratch) {}
+  private static final long PLANNING_MEMORY_BYTES = 32 << 20;
+  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
+
+  private final JobLedger ledger;
+  private final Planner planner;
+  private final JobQueries queries;
+  private volatile @Nullable Term term;
+  private @Nullable Term lastTerm;
+
+  /** Registers the scheduler's methods. Plans left in {@code scratch} are removed. */
+  public SchedulerHost(JobLedger ledger, RpcServer server, Path scratch) {
+    this.ledger = ledger;
+    this.planner = new Planner(scratch, PLANNING_MEMORY_BYTES);
+    this.queries = new JobQueries(ledger);
+    removeOldPlans(scratch);
+    server.stream(SchedulerMethods.ATTACH, this::attach);
+    server.handle(
+        SchedulerMethods.JOB_STATUS, request -> queries.status(request, leading().loop()));
+    server.handle(SchedulerMethods.LIST_JOBS, _ -> queries.list(leading().loop()));
+  }
+
+  private static void removeOldPlans(Path scratch) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Files.createDirectories(scratch), "plan*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot clear the scheduler's folder " + scratch, e);
+    }
+  }
 
   /** This member leads from now on, in the given term. Does not block. */
-  public void lead(long epoch) {}
+  public synchronized void lead(long epoch) {
+    Term current = term;
+    if (current == null || current.epoch != epoch) {
+      follow();
+      Term next = new Term(ledger, planner, epoch);
+      term = next;
+      lastTerm = next;
+      next.start();
+    }
+  }
 
   /** This member no longer leads. Does not block. */
-  public void follow() {}
+  public synchronized void follow() {
+    Term current = term;
+    term = null;
+    if (current != null) {
+      current.end();
+    }
+    queries.releaseWaiters();
+  }
 
   /** A job's submission or end is applied and visible. Does not block. */
-  public void jobChanged(JobRecord job) {}
+  public void jobChanged(JobRecord job) {
+    if (job.getState() != JobState.RUNNING) {
+      queries.ended(job);
+    }
+    Term current = term;
+    if (current != null) {
+      current.loop().jobChanged(job);
+    }
+  }
 
+  private void attach(Attach attach, Exchange exchange) throws IOException, InterruptedException {
+    Term current = leading();
+    if (attach.getEpoch() > current.epoch) {
+      throw ledger.notLeader();
+    }
+    current.loop().serve(attach, exchange);
+  }
+
+  private Term leading() throws RoostException {
+    Term current = term;
+    if (current == null) {
+      throw ledger.notLeader();
+    }
+    return current;
+  }
+
+  /** Waits for the scheduler's threads to leave the ledger alone. */
   @Override
-  public void close() {}
+  public synchronized void close() {
+    follow();
+    try {
+      if (lastTerm != null) {
+        lastTerm.awaitEnd(CLOSE_PATIENCE);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
 }

@@ -1,0 +1,131 @@
+package roost.scheduler;
+
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.core.Event;
+import roost.scheduler.core.SchedulerCore;
+import roost.scheduler.plan.Planner;
+import roost.wire.proto.Attach;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.rpc.Exchange;
+
+/**
+ * Feeds one core from a queue on one thread, with the events of sessions, the log and the clock.
+ */
+final class CoreLoop {
+  private static final long TICK_NANOS = Event.Tick.INTERVAL.toNanos();
+
+  /** A session waits while this many of its events are queued. */
+  private static final int MOST_QUEUED_PER_SESSION = 64;
+
+  private final JobLedger ledger;
+  private final long epoch;
+  private final SchedulerCore core;
+  private final Effects effects;
+  private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
+  private final AtomicLong sessionIds = new AtomicLong();
+  private volatile boolean stopped;
+
+  CoreLoop(JobLedger ledger, Planner planner, long epoch, int firstAttempt) {
+    this.ledger = ledger;
+    this.epoch = epoch;
+    this.core = new SchedulerCore(epoch, firstAttempt, System.nanoTime(), ledger::locate);
+    this.effects = new Effects(ledger, planner, epoch, this::post);
+  }
+
+  /** Runs until {@link #stop}. When it returns or throws, nothing of this core is in flight. */
+  void run() throws IOException, InterruptedException {
+    try (effects) {
+      try {
+        // Changes since this loop was published are in the queue, and so come after these.
+        ledger.jobs().forEach(job -> handle(new Event.JobChanged(job)));
+        drain();
+      } finally {
+        stopped = true;
+      }
+    }
+  }
+
+  private void drain() throws InterruptedException {
+    long nextTick = System.nanoTime() + TICK_NANOS;
+    while (!stopped) {
+      Runnable next = queue.poll(nextTick - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (next != null) {
+        next.run();
+      }
+      if (System.nanoTime() - nextTick >= 0) {
+        // Behind the signs of life that are queued already, so that a backlog kills no worker.
+        post(new Event.Tick());
+        nextTick = System.nanoTime() + TICK_NANOS;
+      }
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    queue.add(() -> {});
+  }
+
+  /** For the thread of {@link #run}, once that has ended. */
+  int nextAttempt() {
+    return core.nextAttempt();
+  }
+
+  void jobChanged(JobRecord job) {
+    queue.add(
+        () -> {
+          if (job.getState() != JobState.RUNNING) {
+            effects.stopPlanning(job.getId());
+          }
+          handle(new Event.JobChanged(job));
+        });
+  }
+
+  /** Completes with null if the job is not running here, and never if the loop stops first. */
+  CompletableFuture<@Nullable JobReport> report(long job) {
+    CompletableFuture<@Nullable JobReport> report = new CompletableFuture<>();
+    queue.add(() -> report.complete(core.report(job)));
+    return report;
+  }
+
+  /** Holds a worker's session until it breaks or the loop stops. */
+  void serve(Attach attach, Exchange exchange) throws IOException, InterruptedException {
+    long id = sessionIds.incrementAndGet();
+    Semaphore room = new Semaphore(MOST_QUEUED_PER_SESSION);
+    try (Session session = new Session(exchange, epoch)) {
+      effects.opened(id, session);
+      post(new Event.Attached(id, attach));
+      Thread.startVirtualThread(session::write);
+      while (!stopped) {
+        if (room.tryAcquire(1, TimeUnit.SECONDS)) {
+          Event heard = new Event.Heard(id, exchange.receive(WorkerEvent.parser()));
+          queue.add(
+              () -> {
+                room.release();
+                handle(heard);
+              });
+        }
+      }
+    } finally {
+      effects.ended(id);
+      post(new Event.Detached(id));
+    }
+  }
+
+  private void post(Event event) {
+    queue.add(() -> handle(event));
+  }
+
+  private void handle(Event event) {
+    core.on(event, System.nanoTime()).forEach(effects::carryOut);
+  }
+}

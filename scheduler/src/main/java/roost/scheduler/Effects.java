@@ -1,0 +1,184 @@
+package roost.scheduler;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.scheduler.core.Action;
+import roost.scheduler.core.Event;
+import roost.scheduler.plan.Plan;
+import roost.scheduler.plan.Planner;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.Failure;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.Launch;
+import roost.wire.proto.Reply;
+import roost.wire.proto.SchedulerOrder;
+
+/** Carries out one core's actions on other threads, and posts what comes of them as events. */
+final class Effects implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Effects.class);
+
+  /** Bounds planning's memory, yet lets small jobs pass a few large ones. */
+  private static final int PLANNING_THREADS = 4;
+
+  private final JobLedger ledger;
+  private final Planner planner;
+  private final long epoch;
+  private final Consumer<Event> events;
+  private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
+  private final Set<Long> wantedPlans = ConcurrentHashMap.newKeySet();
+  private final Set<Plan> openPlans = ConcurrentHashMap.newKeySet();
+  private final ExecutorService planning =
+      Executors.newFixedThreadPool(
+          PLANNING_THREADS, Thread.ofPlatform().daemon().name("planner-", 0).factory());
+  private final ExecutorService proposing = Executors.newVirtualThreadPerTaskExecutor();
+
+  Effects(JobLedger ledger, Planner planner, long epoch, Consumer<Event> events) {
+    this.ledger = ledger;
+    this.planner = planner;
+    this.epoch = epoch;
+    this.events = events;
+  }
+
+  void opened(long id, Session session) {
+    sessions.put(id, session);
+  }
+
+  void ended(long session) {
+    sessions.remove(session);
+  }
+
+  void stopPlanning(long job) {
+    wantedPlans.remove(job);
+  }
+
+  /** Never blocks. */
+  void carryOut(Action action) {
+    switch (action) {
+      case Action.Send send -> withSession(send.session(), session -> session.send(send::order));
+      case Action.Start start ->
+          withSession(start.session(), session -> session.send(() -> launch(start)));
+      case Action.Drop drop -> withSession(drop.session(), Session::close);
+      case Action.PlanJob(JobRecord job) -> {
+        wantedPlans.add(job.getId());
+        planning.execute(() -> plan(job));
+      }
+      case Action.Release(Plan plan) -> proposing.execute(() -> release(plan));
+      case Action.Propose propose ->
+          proposing.execute(
+              () -> events.accept(new Event.Replied(propose.job(), propose(propose))));
+    }
+  }
+
+  private void withSession(long id, Consumer<Session> use) {
+    Session session = sessions.get(id);
+    if (session != null) {
+      use.accept(session);
+    }
+  }
+
+  private @Nullable SchedulerOrder launch(Action.Start start) {
+    Launch.Builder launch = start.launch().toBuilder();
+    try {
+      List<InputSplit> splits = start.input() == null ? List.of() : start.input().splits();
+      Set<Integer> groups = new HashSet<>();
+      for (InputSplit split : splits) {
+        for (Extent extent : split.getFile().getData().getExtentsList()) {
+          int group = Frames.group(extent.getBlock());
+          if (groups.add(group)) {
+            launch.addLocations(ledger.locate(group));
+          }
+        }
+      }
+      return SchedulerOrder.newBuilder()
+          .setEpoch(epoch)
+          .setLaunch(launch.addAllSplits(splits))
+          .build();
+    } catch (IOException e) {
+      // Expected if the job has just ended, and then ignored.
+      events.accept(
+          new Event.PlanFailed(
+              launch.getAttempt().getJob(), failure("The job's plan can't be read", e)));
+      return null;
+    }
+  }
+
+  private void plan(JobRecord job) {
+    long id = job.getId();
+    try {
+      Plan plan =
+          planner.plan(
+              job,
+              files ->
+                  ledger.walkInput(
+                      job,
+                      file -> {
+                        if (!wantedPlans.contains(id)) {
+                          throw new CancellationException();
+                        }
+                        files.accept(file);
+                      }));
+      openPlans.add(plan);
+      events.accept(new Event.Planned(id, plan, ledger.results(id)));
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      if (wantedPlans.contains(id)) {
+        LOG.warn("Job {} can't be planned", id, e);
+        events.accept(new Event.PlanFailed(id, failure("The job can't be planned", e)));
+      }
+    } finally {
+      wantedPlans.remove(id);
+    }
+  }
+
+  private Reply propose(Action.Propose propose) {
+    CompletableFuture<Reply> reply;
+    try {
+      reply = ledger.propose(propose.command().build());
+    } catch (RuntimeException e) {
+      LOG.warn("A command of job {} can't be proposed", propose.job(), e);
+      return Reply.newBuilder().setFailure(failure("The scheduler failed", e)).build();
+    }
+    Failure unknown = Failure.newBuilder().setCode(ErrorCode.OUTCOME_UNKNOWN).build();
+    return reply.exceptionally(_ -> Reply.newBuilder().setFailure(unknown).build()).join();
+  }
+
+  private static Failure failure(String what, Throwable cause) {
+    return cause instanceof RoostException known
+        ? known.failure()
+        : Failure.newBuilder().setMessage(what + ": " + cause).build();
+  }
+
+  private void release(Plan plan) {
+    openPlans.remove(plan);
+    try {
+      plan.close();
+    } catch (IOException e) {
+      LOG.warn("A plan's scratch file stays until the next start: {}", e.toString());
+    }
+  }
+
+  /** Ends all sessions, and waits until no planning and no proposal is under way. */
+  @Override
+  public void close() {
+    sessions.values().forEach(Session::close);
+    wantedPlans.clear();
+    planning.close();
+    proposing.close();
+    openPlans.forEach(this::release);
+  }
+}

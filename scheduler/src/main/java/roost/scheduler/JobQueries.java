@@ -1,0 +1,82 @@
+package roost.scheduler;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.JobList;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.JobStatusRequest;
+
+/** Answers users' questions about jobs, from the log's records and the core's live reports. */
+final class JobQueries {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
+  private static final Duration REPORT_PATIENCE = Duration.ofSeconds(1);
+
+  /** Completed with the job's last record, or with null to make the caller look again. */
+  private record Waiter(long job, CompletableFuture<@Nullable JobRecord> end) {}
+
+  private final JobLedger ledger;
+  private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+
+  JobQueries(JobLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  JobRecord status(JobStatusRequest request, CoreLoop loop) throws IOException {
+    Waiter waiter = new Waiter(request.getJob(), new CompletableFuture<>());
+    // Before the read, so that an end can't slip between the two.
+    waiters.add(waiter);
+    try {
+      JobRecord job = ledger.job(request.getJob());
+      if (job.getState() == JobState.RUNNING && request.getWaitMillis() > 0) {
+        JobRecord ended =
+            await(waiter.end, Math.min(request.getWaitMillis(), LONGEST_WAIT.toMillis()));
+        job = ended != null ? ended : ledger.job(request.getJob());
+      }
+      return withReport(job, loop);
+    } finally {
+      waiters.remove(waiter);
+    }
+  }
+
+  JobList list(CoreLoop loop) throws IOException {
+    JobList.Builder list = JobList.newBuilder();
+    for (JobRecord job : ledger.jobs()) {
+      JobRecord.Builder brief = withReport(job, loop).toBuilder().clearBoundaries().clearStaged();
+      list.addJobs(brief.setReport(brief.getReport().toBuilder().clearLogs()));
+    }
+    return list.build();
+  }
+
+  private JobRecord withReport(JobRecord job, CoreLoop loop) throws IOException {
+    if (job.getState() != JobState.RUNNING) {
+      return job;
+    }
+    JobReport report = await(loop.report(job.getId()), REPORT_PATIENCE.toMillis());
+    // With no report, it may have ended since it was read.
+    return report == null ? ledger.job(job.getId()) : job.toBuilder().setReport(report).build();
+  }
+
+  private static <T> @Nullable T await(CompletableFuture<@Nullable T> future, long millis) {
+    return future.completeOnTimeout(null, millis, TimeUnit.MILLISECONDS).join();
+  }
+
+  void ended(JobRecord job) {
+    for (Waiter waiter : waiters) {
+      if (waiter.job == job.getId()) {
+        waiter.end.complete(job);
+      }
+    }
+  }
+
+  /** Lets the waiting callers go, as this member will see no more ends first-hand. */
+  void releaseWaiters() {
+    waiters.forEach(waiter -> waiter.end.complete(null));
+  }
+}

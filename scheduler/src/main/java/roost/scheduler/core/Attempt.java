@@ -1,0 +1,73 @@
+package roost.scheduler.core;
+
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.AttemptProgress;
+
+/** One run of a task on a worker, and how far it has come. */
+final class Attempt {
+  final AttemptId id;
+  final Stage stage;
+  final Task task;
+  final Worker worker;
+  final Lane lane;
+  private long startedAt;
+  private long advancedAt;
+  private double startFraction;
+  private double fraction;
+  private String status = "";
+
+  Attempt(AttemptId id, Stage stage, Task task, Worker worker, Lane lane, long now) {
+    this.id = id;
+    this.stage = stage;
+    this.task = task;
+    this.worker = worker;
+    this.lane = lane;
+    restartClock(now);
+  }
+
+  boolean isOn(Worker other) {
+    return worker.equals(other);
+  }
+
+  /** Forgets the time so far, which was spent waiting and says nothing of its speed. */
+  void restartClock(long now) {
+    startedAt = now;
+    advancedAt = now;
+    startFraction = fraction;
+  }
+
+  void progress(AttemptProgress progress, long now) {
+    status = progress.getStatus();
+    if (progress.getFraction() > fraction) {
+      fraction = Math.min(1, progress.getFraction());
+      advancedAt = now;
+    }
+  }
+
+  String status() {
+    return status;
+  }
+
+  long elapsed(long now) {
+    return now - startedAt;
+  }
+
+  /** The part of its task that it has to do since its clock started. */
+  double timedShare() {
+    return 1 - startFraction;
+  }
+
+  /** The part of its task that it has done since its clock started. */
+  double timedProgress() {
+    return fraction - startFraction;
+  }
+
+  /**
+   * Nanoseconds to go at its speed so far. A stalled attempt is expected to stall as long again.
+   */
+  double remaining(long now) {
+    double atItsSpeed =
+        timedProgress() > 0 ? (advancedAt - startedAt) * (1 - fraction) / timedProgress() : 0;
+    return Math.max(atItsSpeed, (double) (now - advancedAt));
+  }
+}

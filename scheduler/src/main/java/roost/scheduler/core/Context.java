@@ -1,0 +1,56 @@
+package roost.scheduler.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.SchedulerOrder;
+
+/** The core's view of the outside: its epoch, its clock, groups' holders and the actions so far. */
+final class Context {
+  /** Ticks come more often than this, so a longer gap is the scheduler's own pause. */
+  private static final long LONGEST_STEP_NANOS = 3 * Event.Tick.INTERVAL.toNanos();
+
+  final long epoch;
+  private final IntFunction<GroupLocation> locator;
+  private List<Action> actions = new ArrayList<>();
+  private long lastReading;
+  private long awakeNanos;
+
+  Context(long epoch, long startNanos, IntFunction<GroupLocation> locator) {
+    this.epoch = epoch;
+    this.lastReading = startNanos;
+    this.locator = locator;
+  }
+
+  void advanceTo(long nanos) {
+    awakeNanos += Math.clamp(nanos - lastReading, 0, LONGEST_STEP_NANOS);
+    lastReading = nanos;
+  }
+
+  /** Nanoseconds that this scheduler has been awake, so that no one is blamed for its pauses. */
+  long now() {
+    return awakeNanos;
+  }
+
+  GroupLocation locate(int group) {
+    return locator.apply(group);
+  }
+
+  void act(Action action) {
+    actions.add(action);
+  }
+
+  /** An order for a worker with no session is dropped: its next attach makes up for it. */
+  void send(Worker worker, SchedulerOrder.Builder order) {
+    if (worker.attached()) {
+      act(new Action.Send(worker.session(), order.setEpoch(epoch).build()));
+    }
+  }
+
+  List<Action> takeActions() {
+    List<Action> taken = actions;
+    actions = new ArrayList<>();
+    return taken;
+  }
+}

@@ -1,0 +1,94 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives local tasks to the workers that have room. The least loaded worker chooses first, and from
+ * the job that has the fewest attempts running.
+ */
+final class Dispatcher {
+  /** For tasks shorter than this, a round trip between two of them is worth saving. */
+  private static final long SHORT_TASK_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long MOST_EXPRESS_COST = 256 << 20;
+  private static final Comparator<Worker> LEAST_LOADED_FIRST =
+      Comparator.<Worker>comparingLong(worker -> worker.load() / worker.slots())
+          .thenComparing(Worker::name);
+
+  private final Roster roster;
+  private final Jobs jobs;
+  private final Launcher launcher;
+
+  Dispatcher(Roster roster, Jobs jobs, Launcher launcher) {
+    this.roster = roster;
+    this.jobs = jobs;
+    this.launcher = launcher;
+  }
+
+  void dispatch() {
+    List<Worker> woken = roster.takeWoken();
+    if (woken.isEmpty()) {
+      return;
+    }
+    List<Job> waiting = new ArrayList<>(jobs.planned());
+    waiting.removeIf(job -> job.stages.stream().allMatch(stage -> stage.backlog.size() == 0));
+    Queue<Worker> hungry = new PriorityQueue<>(LEAST_LOADED_FIRST);
+    woken.stream().filter(Worker::attached).forEach(hungry::add);
+    while (!hungry.isEmpty()) {
+      Worker worker = hungry.remove();
+      if (feed(worker, waiting)) {
+        hungry.add(worker);
+      }
+    }
+  }
+
+  /** Launches one task, if it can. */
+  private boolean feed(Worker worker, List<Job> waiting) {
+    waiting.sort(Comparator.comparingInt(Job::attemptsRunning).thenComparingLong(job -> job.id));
+    for (Job job : waiting) {
+      for (Stage stage : job.stages) {
+        Task task = stage.backlog.choose(worker);
+        Lane lane = task == null ? null : laneFor(job, task, worker);
+        if (task != null && lane != null) {
+          launcher.launch(job, task, worker, lane);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Lane laneFor(Job job, Task task, Worker worker) {
+    Lane lane = job.laneOf(task);
+    if (worker.hasRoom(lane) || (lane == Lane.SLOT && worthQueueing(job, task, worker))) {
+      return lane;
+    }
+    return worker.hasRoom(Lane.EXPRESS) && crowdedOut(job, task, worker) ? Lane.EXPRESS : null;
+  }
+
+  /** Not at the tail, where the task is better left for whichever holder is free first. */
+  private static boolean worthQueueing(Job job, Task task, Worker worker) {
+    Stage stage = job.stage(task.phase);
+    double nanos = stage.nanosPerCost() * task.cost;
+    return nanos > 0
+        && nanos < SHORT_TASK_NANOS
+        && worker.hasRoomInQueue()
+        && stage.backlog.shareOf(worker) >= 2.0 * worker.slots() * task.cost
+        && !worker.runsAny(attempt -> !attempt.stage.equals(stage));
+  }
+
+  /** Whether this is a short task, and a job with a far larger share has the worker's slots. */
+  private boolean crowdedOut(Job job, Task task, Worker worker) {
+    return task.cost <= MOST_EXPRESS_COST
+        && worker.runsAny(
+            attempt ->
+                attempt.lane == Lane.SLOT
+                    && jobs.of(attempt).attemptsRunning() > 2 * job.attemptsRunning());
+  }
+}

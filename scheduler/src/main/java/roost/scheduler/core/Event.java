@@ -1,0 +1,37 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.List;
+import roost.scheduler.plan.Plan;
+import roost.wire.proto.Attach;
+import roost.wire.proto.Failure;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.Reply;
+import roost.wire.proto.TaskResult;
+import roost.wire.proto.WorkerEvent;
+
+/** What can happen to a scheduler. A session is named by a number that is never used again. */
+public sealed interface Event {
+  /** Time has passed. */
+  record Tick() implements Event {
+    public static final Duration INTERVAL = Duration.ofMillis(100);
+  }
+
+  /** A job was found running, was submitted, or has ended. */
+  record JobChanged(JobRecord job) implements Event {}
+
+  /** Answers {@link Action.PlanJob}. */
+  record Planned(long job, Plan plan, List<TaskResult> recorded) implements Event {}
+
+  /** The job could not be planned, or its plan could not be read back. */
+  record PlanFailed(long job, Failure failure) implements Event {}
+
+  /** Answers an {@link Action.Propose}; with OUTCOME_UNKNOWN if the log gave no answer. */
+  record Replied(long job, Reply reply) implements Event {}
+
+  record Attached(long session, Attach attach) implements Event {}
+
+  record Heard(long session, WorkerEvent event) implements Event {}
+
+  record Detached(long session) implements Event {}
+}

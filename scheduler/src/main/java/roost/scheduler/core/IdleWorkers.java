@@ -1,0 +1,55 @@
+package roost.scheduler.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The workers that have a slot free after dispatch, and so no local work, for one tick. */
+final class IdleWorkers {
+  private final Roster roster;
+  private final List<Worker> all = new ArrayList<>();
+  private final Map<String, List<Worker>> byRack = new HashMap<>();
+
+  IdleWorkers(Roster roster) {
+    this.roster = roster;
+    for (Worker worker : roster.live()) {
+      if (worker.hasRoom(Lane.SLOT)) {
+        all.add(worker);
+        byRack.computeIfAbsent(worker.rack(), _ -> new ArrayList<>()).add(worker);
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  /** One of the holders; any worker if there are none. */
+  @Nullable Worker among(List<String> holders, Task task, Lane lane) {
+    return holders.isEmpty()
+        ? anywhere(task, lane)
+        : leastLoaded(roster.findAll(holders).stream(), task, lane);
+  }
+
+  @Nullable Worker inRacksOf(List<Worker> holders, Task task, Lane lane) {
+    Stream<String> racks = holders.stream().map(Worker::rack).distinct();
+    return leastLoaded(
+        racks.flatMap(rack -> byRack.getOrDefault(rack, List.of()).stream()), task, lane);
+  }
+
+  @Nullable Worker anywhere(Task task, Lane lane) {
+    all.removeIf(worker -> !worker.hasRoom(Lane.SLOT));
+    return leastLoaded(all.stream(), task, lane);
+  }
+
+  private static @Nullable Worker leastLoaded(Stream<Worker> workers, Task task, Lane lane) {
+    return workers
+        .filter(worker -> worker.hasRoom(lane) && task.suits(worker))
+        .min(Comparator.comparingLong(Worker::load))
+        .orElse(null);
+  }
+}

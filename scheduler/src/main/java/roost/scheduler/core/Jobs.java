@@ -1,0 +1,155 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.plan.Plan;
+import roost.wire.proto.Failure;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.TaskResult;
+
+/** The running jobs, from submission through planning to their end. */
+final class Jobs {
+  /** How long a new scheduler waits for workers, which may hold finished work, to attach. */
+  private static final long GATHERING_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** What a worker said of a job that had no plan yet. It stands only while its session does. */
+  private record Deferred(Worker worker, long session, Consumer<Job> step) {}
+
+  private record Unplanned(JobRecord record, long since, List<Deferred> deferred) {}
+
+  private final Context context;
+  private final Roster roster;
+  private final SortedMap<Long, Unplanned> unplanned = new TreeMap<>();
+  private final SortedMap<Long, Job> planned = new TreeMap<>();
+
+  Jobs(Context context, Roster roster) {
+    this.context = context;
+    this.roster = roster;
+  }
+
+  Collection<Job> planned() {
+    return planned.values();
+  }
+
+  List<Long> ids() {
+    List<Long> ids = new ArrayList<>(planned.keySet());
+    ids.addAll(unplanned.keySet());
+    return ids;
+  }
+
+  Job of(Attempt attempt) {
+    return Objects.requireNonNull(planned.get(attempt.id.getJob()));
+  }
+
+  void changed(JobRecord record) {
+    long id = record.getId();
+    if (record.getState() != JobState.RUNNING) {
+      remove(id);
+    } else if (!planned.containsKey(id) && !unplanned.containsKey(id)) {
+      unplanned.put(id, new Unplanned(record, context.now(), new ArrayList<>()));
+      context.act(new Action.PlanJob(record));
+    }
+  }
+
+  private void remove(long id) {
+    Unplanned early = unplanned.remove(id);
+    if (early != null) {
+      early.deferred.stream()
+          .map(Deferred::worker)
+          .distinct()
+          .forEach(worker -> context.send(worker, SchedulerOrder.newBuilder().setForgetJob(id)));
+    }
+    Job job = planned.remove(id);
+    if (job != null) {
+      job.stop();
+      job.briefings.dismissAll();
+      context.act(new Action.Release(job.plan));
+    }
+  }
+
+  void planned(long id, Plan plan, List<TaskResult> recorded) {
+    if (unplanned.containsKey(id)) {
+      admit(id, plan, job -> job.inherit(recorded));
+    } else {
+      context.act(new Action.Release(plan));
+    }
+  }
+
+  void planFailed(long id, Failure failure) {
+    Consumer<Job> fail = job -> job.fail(failure.getCode(), failure.getMessage());
+    if (unplanned.containsKey(id)) {
+      admit(id, Plan.empty(), fail);
+    } else {
+      update(id, fail);
+    }
+  }
+
+  private void admit(long id, Plan plan, Consumer<Job> firstStep) {
+    Unplanned early = Objects.requireNonNull(unplanned.remove(id));
+    Job job =
+        new Job(
+            context, roster, early.record, plan, new Tally((context.now() - early.since) / 1e9));
+    planned.put(id, job);
+    firstStep.accept(job);
+    for (Deferred deferred : early.deferred) {
+      if (deferred.worker.session() == deferred.session) {
+        deferred.step.accept(job);
+      }
+    }
+    startIfGathered(job);
+    job.advance();
+  }
+
+  /** Starts a job as soon as no further worker is expected that could have a part of it. */
+  void startIfGathered(Job job) {
+    if (job.started() || job.recorder.ending()) {
+      return;
+    }
+    if (context.now() >= GATHERING_NANOS || job.partsDone() || holdersAttached(job)) {
+      job.start();
+    }
+  }
+
+  private boolean holdersAttached(Job job) {
+    return !roster.live().isEmpty()
+        && job.maps.tasks.stream()
+            .map(job::placeOf)
+            .allMatch(holders -> roster.findAll(holders).size() == holders.size());
+  }
+
+  /** Applies a step to a job if it is planned, and lets the job move on. */
+  void update(long id, Consumer<Job> step) {
+    Job job = planned.get(id);
+    if (job != null) {
+      step.accept(job);
+      job.advance();
+    }
+  }
+
+  /** Like {@link #update}, but keeps the step for later if the job is still being planned. */
+  void updateOncePlanned(long id, Worker from, Consumer<Job> step) {
+    Unplanned early = unplanned.get(id);
+    if (early != null) {
+      early.deferred.add(new Deferred(from, from.session(), step));
+    }
+    update(id, step);
+  }
+
+  @Nullable JobReport report(long id) {
+    Job job = planned.get(id);
+    if (job != null) {
+      return Reports.ofRunning(job, roster);
+    }
+    return unplanned.containsKey(id) ? JobReport.newBuilder().addWaiting("Planning").build() : null;
+  }
+}

@@ -1,0 +1,82 @@
+package roost.scheduler.core;
+
+import java.util.OptionalLong;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Phase;
+import roost.wire.proto.TaskResult;
+
+/** Decides what the end of an attempt means for its task and its job. */
+final class Outcomes {
+  private static final int MOST_TRIES = 4;
+
+  private final Context context;
+
+  Outcomes(Context context) {
+    this.context = context;
+  }
+
+  void ended(Job job, Worker worker, AttemptEnded ended) {
+    job.tally.ended(ended);
+    // One that was killed or written off is no longer known, and its result can never count.
+    Attempt attempt = worker.find(ended.getAttempt());
+    if (attempt != null) {
+      job.tally.log(ended, worker);
+      if (ended.hasResult()) {
+        succeeded(job, attempt, ended.getResult().toBuilder().setAttempt(attempt.id).build());
+      } else {
+        failed(job, attempt, ended);
+      }
+    }
+  }
+
+  private void succeeded(Job job, Attempt attempt, TaskResult result) {
+    Stage stage = attempt.stage;
+    Task task = attempt.task;
+    OptionalLong digest = job.sources.digest();
+    if (task.phase == Phase.REDUCE
+        && digest.isPresent()
+        && digest.getAsLong() != result.getDigest()) {
+      stage.abandon(attempt);
+      return;
+    }
+    stage.finish(attempt);
+    if (task.phase == Phase.MAP && task.wasDone) {
+      job.tally.mapRerun();
+    }
+    if (job.records(stage)) {
+      stage.accept(task, result);
+      job.recorder.record(task);
+    } else if (task.phase == Phase.MAP) {
+      acceptMap(job, task, attempt.worker, result);
+    } else {
+      stage.accept(task, result);
+    }
+  }
+
+  /** Takes a map's output as the one that reducers read. */
+  void acceptMap(Job job, Task task, Worker holder, TaskResult result) {
+    job.maps.accept(task, result);
+    job.sources.set(task.index, result.getDigest(), holder);
+    if (job.maps.complete()) {
+      job.briefings.announceOutputs();
+      job.reduces.running().forEach(reducer -> reducer.restartClock(context.now()));
+    }
+  }
+
+  private static void failed(Job job, Attempt attempt, AttemptEnded ended) {
+    Task task = attempt.task;
+    task.avoided.add(attempt.worker.name());
+    switch (ended.getFailure().getBlame()) {
+      case INPUT -> job.fail(ErrorCode.INTERNAL, Reports.messageOf(ended));
+      case CLUSTER -> attempt.stage.backOff(attempt, Reports.messageOf(ended));
+      case TASK, UNRECOGNIZED -> {
+        if (++task.ownFailures < MOST_TRIES) {
+          attempt.stage.abandon(attempt);
+        } else {
+          job.fail(ErrorCode.INTERNAL, Reports.failure(attempt, ended));
+        }
+      }
+    }
+  }
+}

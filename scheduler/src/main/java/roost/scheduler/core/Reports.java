@@ -1,0 +1,108 @@
+package roost.scheduler.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.TaskResult;
+
+/** Words and figures about a job, for its user. All of them are bounded. */
+final class Reports {
+  private static final int MOST_LINES = 10;
+  private static final int MOST_LINE_CHARS = 500;
+  private static final int MOST_MESSAGE_CHARS = 4 << 10;
+  private static final int MOST_LOG_CHARS = 2 << 10;
+
+  private Reports() {}
+
+  static JobReport.Builder of(Job job) {
+    JobReport.Builder report =
+        job.tally
+            .report()
+            .setMaps(job.maps.tasks.size())
+            .setReduces(job.reduces.tasks.size())
+            .setMapsDone(job.partsDone() ? job.maps.tasks.size() : job.maps.done())
+            .setReducesDone(job.reduces.done())
+            .setAttemptsRunning(job.attemptsRunning())
+            .addAllCounters(job.counters());
+    if (job.finisher.complete()) {
+      job.finisher.results().stream().map(TaskResult::getSummary).forEach(report::setSummary);
+    }
+    return report;
+  }
+
+  static JobReport ofRunning(Job job, Roster roster) {
+    List<String> statuses =
+        job.stages.stream()
+            .flatMap(stage -> stage.running().stream())
+            .filter(attempt -> !attempt.status().isEmpty())
+            .limit(MOST_LINES)
+            .map(each -> line(each.task + " on " + each.worker.name() + ": " + each.status()))
+            .toList();
+    return of(job).addAllWaiting(waiting(job, roster)).addAllStatuses(statuses).build();
+  }
+
+  private static List<String> waiting(Job job, Roster roster) {
+    if (roster.live().isEmpty()) {
+      return List.of("No worker is attached to the scheduler");
+    }
+    if (!job.started() && !job.recorder.ending()) {
+      return List.of("Workers are attaching to a new scheduler");
+    }
+    List<String> reasons = new ArrayList<>();
+    for (Stage stage : job.stages) {
+      int forSlots = 0;
+      for (Backlog.Site site : stage.backlog.sites()) {
+        if (site.holders.isEmpty() || !roster.findAll(site.holders).isEmpty()) {
+          forSlots += site.tasks.size();
+        } else if (reasons.size() < MOST_LINES) {
+          reasons.add(
+              "%s: no holder of its data is live; start one of %s"
+                  .formatted(site.tasks.first(), String.join(", ", site.holders)));
+        }
+      }
+      stage.backingOff().entrySet().stream()
+          .limit(MOST_LINES)
+          .forEach(
+              e -> reasons.add(line(e.getKey() + " will try again: " + e.getValue().reason())));
+      if (forSlots > 0) {
+        String phase = stage.tasks.getFirst().phase.name().toLowerCase(Locale.ROOT);
+        reasons.add("Waiting for a free slot: %d of the %s tasks".formatted(forSlots, phase));
+      }
+    }
+    if (job.reducersWait() && !job.maps.complete() && !job.partsDone()) {
+      reasons.add(
+          "Maps to run again for the reducers: " + (job.maps.tasks.size() - job.maps.done()));
+    }
+    return reasons;
+  }
+
+  /** The job's error, when a task has failed for the last time. */
+  static String failure(Attempt attempt, AttemptEnded last) {
+    Task task = attempt.task;
+    String log = tail(last.getLog().strip(), MOST_LOG_CHARS);
+    return "Task %s failed %d times, last on %s: %s"
+            .formatted(task, task.ownFailures, attempt.worker.name(), messageOf(last))
+        + (task.input == null || task.input.label().isEmpty()
+            ? ""
+            : "\nIts input: " + task.input.label())
+        + (log.isEmpty() ? "" : "\nThe end of its log:\n" + log);
+  }
+
+  static String messageOf(AttemptEnded ended) {
+    return head(ended.getFailure().getMessage(), MOST_MESSAGE_CHARS);
+  }
+
+  private static String line(String text) {
+    return head(text, MOST_LINE_CHARS);
+  }
+
+  static String head(String text, int chars) {
+    return text.length() <= chars ? text : text.substring(0, chars) + "...";
+  }
+
+  static String tail(String text, int chars) {
+    return text.length() <= chars ? text : "..." + text.substring(text.length() - chars);
+  }
+}

@@ -1,0 +1,118 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.Attach;
+
+/** Which workers are alive, on which sessions, and which of them may be able to take a task. */
+final class Roster {
+  private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long REATTACH_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Context context;
+  private final SortedMap<String, Worker> inNameOrder = new TreeMap<>();
+  private final Map<String, Worker> byName = new HashMap<>();
+  private final Map<Long, Worker> bySession = new HashMap<>();
+  private final Set<Worker> woken = new LinkedHashSet<>();
+
+  Roster(Context context) {
+    this.context = context;
+  }
+
+  /** Returns null if the session is refused. */
+  @Nullable Worker attach(long session, Attach attach) {
+    Worker worker =
+        byName.computeIfAbsent(attach.getWorker().getName(), _ -> new Worker(attach.getWorker()));
+    if (attach.getEpoch() > context.epoch || attach.getIncarnation() < worker.incarnation) {
+      context.act(new Action.Drop(session));
+      return null;
+    }
+    drop(worker);
+    worker.attach(session, attach);
+    inNameOrder.put(worker.name(), worker);
+    bySession.put(session, worker);
+    wake(worker);
+    return heard(session);
+  }
+
+  /** Returns the session's worker, or null if the session is no longer its current one. */
+  @Nullable Worker heard(long session) {
+    Worker worker = bySession.get(session);
+    if (worker != null) {
+      worker.deadline = context.now() + SILENCE_NANOS;
+    }
+    return worker;
+  }
+
+  void detach(long session) {
+    Worker worker = bySession.remove(session);
+    if (worker != null) {
+      worker.detach();
+      worker.deadline = Math.min(worker.deadline, context.now() + REATTACH_NANOS);
+    }
+  }
+
+  /** Gives up the workers whose time has run out, and returns them. */
+  List<Worker> expire() {
+    List<Worker> lost = new ArrayList<>();
+    for (Worker worker : inNameOrder.values()) {
+      if (worker.deadline <= context.now()) {
+        drop(worker);
+        worker.live = false;
+        lost.add(worker);
+      }
+    }
+    lost.forEach(worker -> inNameOrder.remove(worker.name()));
+    return lost;
+  }
+
+  private void drop(Worker worker) {
+    if (worker.attached()) {
+      bySession.remove(worker.session());
+      context.act(new Action.Drop(worker.session()));
+      worker.detach();
+    }
+  }
+
+  /** The worker of this name, if it is live. */
+  @Nullable Worker find(String name) {
+    Worker worker = byName.get(name);
+    return worker != null && worker.live ? worker : null;
+  }
+
+  /** Those of these workers that are live. */
+  List<Worker> findAll(List<String> names) {
+    return names.stream().map(byName::get).filter(worker -> worker != null && worker.live).toList();
+  }
+
+  /** In name order. */
+  Collection<Worker> live() {
+    return inNameOrder.values();
+  }
+
+  /** Notes that a worker has new room, or that there is new work for it. */
+  void wake(@Nullable Worker worker) {
+    if (worker != null) {
+      woken.add(worker);
+    }
+  }
+
+  void wakeAll() {
+    woken.addAll(live());
+  }
+
+  List<Worker> takeWoken() {
+    List<Worker> taken = List.copyOf(woken);
+    taken.forEach(woken::remove);
+    return taken;
+  }
+}

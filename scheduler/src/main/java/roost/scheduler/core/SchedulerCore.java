@@ -1,0 +1,157 @@
+package roost.scheduler.core;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.Attach;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.OutputsPushed;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.WorkerEvent;
+
+/**
+ * The scheduler of one epoch. It routes each event to the owner of the state concerned, and then
+ * fills whatever room that made. The caller carries out the returned actions in order.
+ *
+ * <p>Every job that the log holds as running must be announced before the first attach, because
+ * workers are told to forget all others.
+ */
+public final class SchedulerCore {
+  private static final int TICKS_PER_REFILING = 10;
+
+  private final Context context;
+  private final Roster roster;
+  private final Jobs jobs;
+  private final Outcomes outcomes;
+  private final Reconciler reconciler;
+  private final Launcher launcher;
+  private final Dispatcher dispatcher;
+  private final Spillover spillover;
+  private final Stragglers stragglers;
+  private long ticks;
+
+  /**
+   * Starts with no jobs and no workers.
+   *
+   * @param firstAttempt above the number of any attempt that this epoch has launched before
+   * @param locator gives a group's holders now, without I/O
+   */
+  public SchedulerCore(
+      long epoch, int firstAttempt, long nowNanos, IntFunction<GroupLocation> locator) {
+    context = new Context(epoch, nowNanos, locator);
+    roster = new Roster(context);
+    jobs = new Jobs(context, roster);
+    outcomes = new Outcomes(context);
+    reconciler = new Reconciler(context, outcomes);
+    launcher = new Launcher(context, firstAttempt);
+    dispatcher = new Dispatcher(roster, jobs, launcher);
+    spillover = new Spillover(roster, launcher);
+    stragglers = new Stragglers(context, launcher);
+  }
+
+  public List<Action> on(Event event, long nowNanos) {
+    context.advanceTo(nowNanos);
+    switch (event) {
+      case Event.Tick _ -> tick();
+      case Event.JobChanged e -> jobs.changed(e.job());
+      case Event.Planned e -> jobs.planned(e.job(), e.plan(), e.recorded());
+      case Event.PlanFailed e -> jobs.planFailed(e.job(), e.failure());
+      case Event.Replied e -> jobs.update(e.job(), job -> job.recorder.replied(e.reply()));
+      case Event.Attached e -> attached(e.session(), e.attach());
+      case Event.Heard e -> heard(e.session(), e.event());
+      case Event.Detached e -> roster.detach(e.session());
+    }
+    dispatcher.dispatch();
+    return context.takeActions();
+  }
+
+  /** Null unless the job is running here. */
+  public @Nullable JobReport report(long job) {
+    return jobs.report(job);
+  }
+
+  /** The number that the next attempt will get. */
+  public int nextAttempt() {
+    return launcher.nextNumber();
+  }
+
+  private void attached(long session, Attach attach) {
+    Worker worker = roster.attach(session, attach);
+    if (worker == null) {
+      return;
+    }
+    List<Long> running = jobs.ids();
+    for (long job : attach.getJobsList()) {
+      if (!running.contains(job)) {
+        context.send(worker, SchedulerOrder.newBuilder().setForgetJob(job));
+      }
+    }
+    for (long id : running) {
+      jobs.updateOncePlanned(id, worker, job -> reconciler.reconcile(job, worker, attach));
+    }
+  }
+
+  private void heard(long session, WorkerEvent event) {
+    Worker worker = roster.heard(session);
+    if (worker == null) {
+      return;
+    }
+    switch (event.getKindCase()) {
+      case ENDED ->
+          jobs.updateOncePlanned(
+              event.getEnded().getAttempt().getJob(),
+              worker,
+              job -> outcomes.ended(job, worker, event.getEnded()));
+      case PROGRESS -> {
+        Attempt attempt = worker.find(event.getProgress().getAttempt());
+        if (attempt != null) {
+          attempt.progress(event.getProgress(), context.now());
+        }
+      }
+      case USAGE ->
+          jobs.update(event.getUsage().getJob(), job -> job.tally.add(event.getUsage().getUsage()));
+      case OUTPUTS_MISSING ->
+          jobs.update(
+              event.getOutputsMissing().getJob(),
+              job -> job.losses.outputsMissing(worker, event.getOutputsMissing()));
+      case OUTPUTS_PUSHED -> {
+        OutputsPushed pushed = event.getOutputsPushed();
+        jobs.updateOncePlanned(
+            pushed.getJob(), worker, job -> job.sources.notePushed(worker, pushed));
+      }
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  private void tick() {
+    ticks++;
+    List<Worker> lost = roster.expire();
+    for (Job job : jobs.planned()) {
+      lost.forEach(job.losses::workerLost);
+      jobs.startIfGathered(job);
+      for (Stage stage : job.stages) {
+        stage.endBackOffs();
+        if ((ticks + job.id) % TICKS_PER_REFILING == 0) {
+          stage.backlog.refile();
+        }
+      }
+      job.advance();
+      job.briefings.announceOutputsIfDue();
+    }
+    dispatcher.dispatch();
+    useIdleSlots();
+  }
+
+  private void useIdleSlots() {
+    IdleWorkers idle = new IdleWorkers(roster);
+    for (Job job : jobs.planned()) {
+      for (Stage stage : job.stages) {
+        if (!idle.isEmpty()) {
+          spillover.spill(job, stage, idle);
+          stragglers.backUp(job, stage, idle);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.TaskResult;
+
+/**
+ * The tasks of one phase of a job, and their attempts. Once it is open, each task is in exactly one
+ * state: in the backlog, backing off, running, or done.
+ */
+final class Stage {
+  private static final long FIRST_BACK_OFF_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MOST_DOUBLINGS = 6;
+
+  /** A task that waits out a failure of the cluster. */
+  record BackOff(long until, String reason) {}
+
+  final List<Task> tasks;
+  final Backlog backlog;
+  final Counters counters = new Counters();
+  private final Context context;
+  private final Roster roster;
+  private final Set<Attempt> running = new LinkedHashSet<>();
+  private final Map<Task, BackOff> backingOff = new LinkedHashMap<>();
+  private boolean open;
+  private long openedAt;
+  private int done;
+  private double timedNanos;
+  private double timedCost;
+
+  Stage(Context context, Roster roster, List<Task> tasks, Function<Task, List<String>> holdersOf) {
+    this.context = context;
+    this.roster = roster;
+    this.tasks = tasks;
+    this.backlog = new Backlog(roster, holdersOf);
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  long nanosOpen() {
+    return context.now() - openedAt;
+  }
+
+  /** Lets its tasks run, or stops them. Results stay. Attempts may be adopted while it is shut. */
+  void setOpen(boolean wanted) {
+    if (open != wanted) {
+      open = wanted;
+      if (open) {
+        openedAt = context.now();
+        tasks.forEach(this::requeue);
+      } else {
+        killAll();
+        tasks.forEach(backlog::remove);
+        backingOff.clear();
+      }
+    }
+  }
+
+  int done() {
+    return done;
+  }
+
+  boolean complete() {
+    return done == tasks.size();
+  }
+
+  /** One for each task, in order. The stage must be complete. */
+  List<TaskResult> results() {
+    return tasks.stream().map(task -> Objects.requireNonNull(task.result)).toList();
+  }
+
+  Collection<Attempt> running() {
+    return running;
+  }
+
+  Map<Task, BackOff> backingOff() {
+    return backingOff;
+  }
+
+  /** What a unit of cost has taken the finished attempts; 0 if there are none. */
+  double nanosPerCost() {
+    return timedCost == 0 ? 0 : timedNanos / timedCost;
+  }
+
+  Attempt start(AttemptId id, Task task, Worker worker, Lane lane) {
+    Attempt attempt = new Attempt(id, this, task, worker, lane, context.now());
+    backlog.remove(task);
+    backingOff.remove(task);
+    task.attempts.add(attempt);
+    running.add(attempt);
+    worker.add(attempt);
+    return attempt;
+  }
+
+  /** Takes a finished attempt off its worker. Its result is then accepted, or its task requeued. */
+  void finish(Attempt attempt) {
+    // One that began under an earlier scheduler has run for longer than its clock says.
+    if (attempt.id.getEpoch() == context.epoch) {
+      timedNanos += (double) attempt.elapsed(context.now());
+      timedCost += attempt.task.cost * attempt.timedShare();
+    }
+    remove(attempt);
+  }
+
+  /** Takes an attempt off its worker, and lets its task run again at once. */
+  void abandon(Attempt attempt) {
+    remove(attempt);
+    requeue(attempt.task);
+  }
+
+  void kill(Attempt attempt) {
+    context.send(attempt.worker, SchedulerOrder.newBuilder().setKill(attempt.id));
+    abandon(attempt);
+  }
+
+  void killAll() {
+    List.copyOf(running).forEach(this::kill);
+  }
+
+  /** Like {@link #abandon}, but the task waits longer each time. */
+  void backOff(Attempt attempt, String reason) {
+    remove(attempt);
+    Task task = attempt.task;
+    int failures = task.clusterFailures++;
+    if (open && task.attempts.isEmpty() && failures > 0) {
+      long pause = FIRST_BACK_OFF_NANOS << Math.min(failures - 1, MOST_DOUBLINGS);
+      backingOff.put(task, new BackOff(context.now() + pause, reason));
+    }
+    requeue(task);
+  }
+
+  void endBackOffs() {
+    for (Task task : new ArrayList<>(backingOff.keySet())) {
+      if (Objects.requireNonNull(backingOff.get(task)).until <= context.now()) {
+        backingOff.remove(task);
+        requeue(task);
+      }
+    }
+  }
+
+  /** Makes this the task's one result, and kills its other attempts. */
+  void accept(Task task, TaskResult result) {
+    if (task.done()) {
+      throw new IllegalStateException(task + " has a result already");
+    }
+    task.result = result;
+    task.wasDone = true;
+    done++;
+    counters.add(result.getCountersList());
+    backlog.remove(task);
+    backingOff.remove(task);
+    List.copyOf(task.attempts).forEach(this::kill);
+  }
+
+  /** Takes a task's result back, so that it runs again. */
+  void undo(Task task) {
+    if (task.result != null) {
+      counters.subtract(task.result.getCountersList());
+      task.result = null;
+      done--;
+      requeue(task);
+    }
+  }
+
+  void requeue(Task task) {
+    if (open && !task.done() && task.attempts.isEmpty() && !backingOff.containsKey(task)) {
+      backlog.add(task);
+    }
+  }
+
+  private void remove(Attempt attempt) {
+    attempt.task.attempts.remove(attempt);
+    running.remove(attempt);
+    attempt.worker.remove(attempt, context.now());
+    roster.wake(attempt.worker);
+  }
+}

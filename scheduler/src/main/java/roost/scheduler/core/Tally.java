@@ -1,0 +1,126 @@
+package roost.scheduler.core;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongBinaryOperator;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.AttemptLog;
+import roost.wire.proto.Handover;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.Locality;
+import roost.wire.proto.Usage;
+
+/** What a job's attempts have used and logged, whether or not their results count. */
+final class Tally {
+  private static final int MOST_FAILURE_LOGS = 20;
+  private static final int MOST_OTHER_LOGS = 40;
+  private static final int MOST_LOG_CHARS = 8 << 10;
+
+  private final double planSeconds;
+
+  /** Workers repeat an end after attaching again; only the first one is counted. */
+  private final Set<AttemptId> unaccounted = new HashSet<>();
+
+  private final Deque<AttemptLog> failureLogs = new ArrayDeque<>();
+  private final Deque<AttemptLog> otherLogs = new ArrayDeque<>();
+  private Usage usage = Usage.getDefaultInstance();
+  private boolean handedOver;
+  private int mapsRerun;
+  private int attemptsFailed;
+
+  Tally(double planSeconds) {
+    this.planSeconds = planSeconds;
+  }
+
+  void expect(AttemptId attempt) {
+    unaccounted.add(attempt);
+  }
+
+  void ended(AttemptEnded ended) {
+    if (unaccounted.remove(ended.getAttempt())) {
+      add(ended.getUsage());
+    }
+  }
+
+  void add(Usage more) {
+    usage = combine(usage, more, Long::sum);
+  }
+
+  /** Counts a map that ended under an earlier scheduler, unless that one handed its totals over. */
+  void addEarlierMap(Usage used) {
+    if (!handedOver) {
+      add(used);
+    }
+  }
+
+  void mapRerun() {
+    mapsRerun++;
+  }
+
+  void log(AttemptEnded ended, Worker worker) {
+    boolean failed = !ended.hasResult();
+    if (failed) {
+      attemptsFailed++;
+    } else if (ended.getLog().isEmpty()) {
+      return;
+    }
+    Deque<AttemptLog> logs = failed ? failureLogs : otherLogs;
+    logs.addLast(
+        AttemptLog.newBuilder()
+            .setAttempt(ended.getAttempt())
+            .setWorker(worker.name())
+            .setError(Reports.head(ended.getFailure().getMessage(), MOST_LOG_CHARS))
+            .setText(Reports.tail(ended.getLog(), MOST_LOG_CHARS))
+            .build());
+    if (logs.size() > (failed ? MOST_FAILURE_LOGS : MOST_OTHER_LOGS)) {
+      logs.removeFirst();
+    }
+  }
+
+  Handover.Builder handover() {
+    return Handover.newBuilder()
+        .setUsage(usage)
+        .setMapsRerun(mapsRerun)
+        .setAttemptsFailed(attemptsFailed);
+  }
+
+  /** Every figure only grows, so the largest is the latest. */
+  void inherit(Handover handover) {
+    handedOver |= handover.hasUsage();
+    usage = combine(usage, handover.getUsage(), Math::max);
+    mapsRerun = Math.max(mapsRerun, handover.getMapsRerun());
+    attemptsFailed = Math.max(attemptsFailed, handover.getAttemptsFailed());
+  }
+
+  JobReport.Builder report() {
+    List<AttemptLog> logs = new ArrayList<>(failureLogs);
+    logs.addAll(otherLogs);
+    return JobReport.newBuilder()
+        .setPlanSeconds(planSeconds)
+        .setMapsRerun(mapsRerun)
+        .setAttemptsFailed(attemptsFailed)
+        .setUsage(usage)
+        .addAllLogs(logs);
+  }
+
+  private static Usage combine(Usage a, Usage b, LongBinaryOperator with) {
+    return Usage.newBuilder()
+        .setInput(
+            Locality.newBuilder()
+                .setLocal(with.applyAsLong(a.getInput().getLocal(), b.getInput().getLocal()))
+                .setRack(with.applyAsLong(a.getInput().getRack(), b.getInput().getRack()))
+                .setRemote(with.applyAsLong(a.getInput().getRemote(), b.getInput().getRemote())))
+        .setCrossRackReference(
+            with.applyAsLong(a.getCrossRackReference(), b.getCrossRackReference()))
+        .setCrossRackShuffle(with.applyAsLong(a.getCrossRackShuffle(), b.getCrossRackShuffle()))
+        .setCrossRackOutput(with.applyAsLong(a.getCrossRackOutput(), b.getCrossRackOutput()))
+        .setMetadataCalls(with.applyAsLong(a.getMetadataCalls(), b.getMetadataCalls()))
+        .setShuffleBytes(with.applyAsLong(a.getShuffleBytes(), b.getShuffleBytes()))
+        .build();
+  }
+}

@@ -1,0 +1,60 @@
+package roost.scheduler.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.plan.PlannedTask;
+import roost.wire.proto.Phase;
+import roost.wire.proto.TaskResult;
+
+/** A unit of a job's work. It is waiting, running or done; its {@link Stage} moves it along. */
+final class Task {
+  static final Comparator<Task> LONGEST_FIRST =
+      (a, b) -> a.cost != b.cost ? Long.compare(b.cost, a.cost) : Integer.compare(a.index, b.index);
+
+  final Phase phase;
+  final int index;
+  final long cost;
+  final @Nullable PlannedTask input;
+  final List<Attempt> attempts = new ArrayList<>();
+
+  /** Names of workers on which it failed, and which it keeps off while it has a choice. */
+  final Set<String> avoided = new TreeSet<>();
+
+  /** The one result that counts. */
+  @Nullable TaskResult result;
+
+  boolean wasDone;
+  int ownFailures;
+  int clusterFailures;
+
+  Task(Phase phase, int index, long cost, @Nullable PlannedTask input) {
+    this.phase = phase;
+    this.index = index;
+    this.cost = cost;
+    this.input = input;
+  }
+
+  boolean done() {
+    return result != null;
+  }
+
+  int group() {
+    return input == null ? PlannedTask.NO_GROUP : input.group();
+  }
+
+  /** Whether a new attempt belongs on this worker. */
+  boolean suits(Worker worker) {
+    return !avoided.contains(worker.name())
+        && (attempts.isEmpty() || attempts.stream().noneMatch(each -> each.isOn(worker)));
+  }
+
+  @Override
+  public String toString() {
+    return phase == Phase.FINISH ? "finisher" : phase.name().toLowerCase(Locale.ROOT) + " " + index;
+  }
+}

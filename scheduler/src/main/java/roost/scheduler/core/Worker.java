@@ -1,0 +1,123 @@
+package roost.scheduler.core;
+
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.Attach;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.WorkerInfo;
+
+/** A worker, by name and over all its sessions, with the attempts that it is believed to run. */
+final class Worker {
+  private static final long NO_SESSION = -1;
+  private static final int EXPRESS_ROOM = 2;
+
+  private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private final SequencedSet<Attempt> queued = new LinkedHashSet<>();
+  private final Map<Lane, Integer> countByLane = new EnumMap<>(Lane.class);
+  private WorkerInfo info;
+  private int slots;
+  private long session = NO_SESSION;
+  private long load;
+
+  /** When it is given up, unless it is heard from first. */
+  long deadline;
+
+  /** False once it has been given up. It may be live and yet between two sessions. */
+  boolean live;
+
+  long incarnation;
+
+  Worker(WorkerInfo info) {
+    this.info = info;
+  }
+
+  void attach(long session, Attach attach) {
+    this.session = session;
+    info = attach.getWorker();
+    slots = Math.max(1, attach.getSlots());
+    incarnation = attach.getIncarnation();
+    live = true;
+  }
+
+  void detach() {
+    session = NO_SESSION;
+  }
+
+  boolean attached() {
+    return session != NO_SESSION;
+  }
+
+  long session() {
+    return session;
+  }
+
+  WorkerInfo info() {
+    return info;
+  }
+
+  String name() {
+    return info.getName();
+  }
+
+  String rack() {
+    return info.getRack();
+  }
+
+  int slots() {
+    return slots;
+  }
+
+  /** The summed cost of its attempts. */
+  long load() {
+    return load;
+  }
+
+  boolean hasRoom(Lane lane) {
+    return attached()
+        && countByLane.getOrDefault(lane, 0) < (lane == Lane.EXPRESS ? EXPRESS_ROOM : slots);
+  }
+
+  /** Whether it can take an attempt that waits there for a slot. */
+  boolean hasRoomInQueue() {
+    return attached() && queued.size() < Math.ceilDiv(slots, 2);
+  }
+
+  boolean isQueued(Attempt attempt) {
+    return queued.contains(attempt);
+  }
+
+  List<Attempt> attempts() {
+    return List.copyOf(attempts.values());
+  }
+
+  boolean runsAny(Predicate<Attempt> test) {
+    return attempts.values().stream().anyMatch(test);
+  }
+
+  @Nullable Attempt find(AttemptId id) {
+    return attempts.get(id);
+  }
+
+  void add(Attempt attempt) {
+    attempts.put(attempt.id, attempt);
+    load += attempt.task.cost;
+    if (countByLane.merge(attempt.lane, 1, Integer::sum) > slots && attempt.lane == Lane.SLOT) {
+      queued.add(attempt);
+    }
+  }
+
+  void remove(Attempt attempt, long now) {
+    attempts.remove(attempt.id);
+    load -= attempt.task.cost;
+    countByLane.merge(attempt.lane, -1, Integer::sum);
+    if (attempt.lane == Lane.SLOT && !queued.remove(attempt) && !queued.isEmpty()) {
+      queued.removeFirst().restartClock(now);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package roost.scheduler.plan;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import roost.wire.proto.InputSplit;
+
+/** A map or sample task: splits of one group, in block order. Immutable. */
+public final class PlannedTask {
+  /** The group of a task that has no stored bytes to be near. */
+  public static final int NO_GROUP = 0;
+
+  private final int group;
+  private final long cost;
+  private final String label;
+  private final Spool.Stored pieces;
+
+  PlannedTask(int group, long cost, String label, Spool.Stored pieces) {
+    this.label = label;
+    this.group = group;
+    this.cost = cost;
+    this.pieces = pieces;
+  }
+
+  static PlannedTask withoutInput(long cost) {
+    return new PlannedTask(NO_GROUP, cost, "", () -> ByteString.EMPTY);
+  }
+
+  public int group() {
+    return group;
+  }
+
+  /** Its bytes, and an allowance for each file. */
+  public long cost() {
+    return cost;
+  }
+
+  /** Names its first files, for people. */
+  public String label() {
+    return label;
+  }
+
+  /** Unpacks the splits. This may read the scratch folder, so the core never calls it. */
+  public List<InputSplit> splits() throws IOException {
+    List<InputSplit> splits = new ArrayList<>();
+    for (Piece piece : Piece.unpack(pieces.read())) {
+      splits.add(piece.toSplit());
+    }
+    return splits;
+  }
+}

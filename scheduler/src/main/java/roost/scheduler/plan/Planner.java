@@ -1,0 +1,156 @@
+package roost.scheduler.plan;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.NamedFile;
+
+/**
+ * Makes a job's plan: a pure function of its input, the groups of the input's blocks and its spec.
+ * A successor plans again and must get the same tasks, so memory and timing never affect it.
+ */
+public final class Planner {
+  private static final int MOST_MAPS = 1_000_000;
+  private static final int MOST_REDUCES = 100_000;
+
+  private static final int MAPS_PER_GROUP = 3;
+  private static final long SMALLEST_MAP = 4 << 20;
+  private static final int GROUPS_PER_REDUCE = 4;
+  private static final long SMALLEST_REDUCE = 32 << 20;
+
+  // A large input in a few groups still needs enough tasks to keep its holders' slots busy.
+  private static final int FEWEST_MAPS = 96;
+  private static final int FEWEST_REDUCES = 12;
+
+  /** Nothing is known of a task that reads no input, so it counts as a long one. */
+  private static final long UNKNOWN_COST = 1 << 30;
+
+  /** A walk of a job's pinned input, depth first in name order. */
+  public interface Input {
+    void walk(Consumer<NamedFile> files) throws IOException;
+  }
+
+  private final Path scratch;
+  private final long memoryBytes;
+
+  /** A planner that holds {@code memoryBytes} of splits in each of its two passes. */
+  public Planner(Path scratch, long memoryBytes) {
+    this.scratch = scratch;
+    this.memoryBytes = memoryBytes;
+  }
+
+  /** Whether the job's maps must wait for range boundaries. */
+  public static boolean needsBoundaries(JobRecord job, int reduces) {
+    return job.getSpec().getRangePartitioned() && reduces > 1 && !job.hasBoundaries();
+  }
+
+  public Plan plan(JobRecord job, Input input) throws IOException {
+    JobSpec spec = job.getSpec();
+    checkRange("maps", spec.hasMaps() ? spec.getMaps() : 1, 1, MOST_MAPS);
+    checkRange("reduces", spec.getReduces(), 0, MOST_REDUCES);
+    Spool tasks = new Spool(scratch, memoryBytes);
+    if (spec.getInput().isEmpty()) {
+      PlannedTask task = PlannedTask.withoutInput(UNKNOWN_COST);
+      List<PlannedTask> maps = Collections.nCopies(Math.max(1, spec.getMaps()), task);
+      return new Plan(maps, spec.hasReduces() ? spec.getReduces() : 1, Sample.NONE, tasks);
+    }
+    try (Spool pieces = new Spool(scratch, 0)) {
+      Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
+      walk(input, buckets);
+      return cut(job, buckets, tasks);
+    } catch (IOException | RuntimeException e) {
+      tasks.close();
+      throw e;
+    }
+  }
+
+  private static void walk(Input input, Buckets buckets) throws IOException {
+    try {
+      input.walk(
+          file -> {
+            try {
+              buckets.add(file);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static Plan cut(JobRecord job, Buckets input, Spool spool) throws IOException {
+    JobSpec spec = job.getSpec();
+    List<Bucket> buckets = input.all();
+    long cost = buckets.stream().mapToLong(Bucket::cost).sum();
+    long bytes = buckets.stream().mapToLong(Bucket::bytes).sum();
+    int maps = spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost);
+    int reduces = spec.hasReduces() ? spec.getReduces() : defaultReduces(input.groups(), bytes);
+    boolean sampled = needsBoundaries(job, reduces);
+
+    int[] counts = apportion(buckets, maps);
+    TaskCutter cutter = new TaskCutter(spool);
+    Sampler sampler = new Sampler(spool, spec.getSplittable(), bytes, reduces);
+    for (int i = 0; i < counts.length; i++) {
+      Bucket bucket = buckets.get(i);
+      List<Piece> pieces = bucket.drainSorted();
+      cutter.cut(bucket, pieces, counts[i], spec.getSplittable());
+      if (sampled) {
+        sampler.sample(bucket.group, pieces);
+      }
+    }
+    checkRange("maps", cutter.tasks().size(), 0, MOST_MAPS);
+    spool.flush();
+    return new Plan(cutter.tasks(), reduces, sampler.finish(), spool);
+  }
+
+  private static int defaultMaps(int groups, long cost) {
+    int wanted = Math.clamp((long) MAPS_PER_GROUP * groups, FEWEST_MAPS, MOST_MAPS);
+    return Math.clamp(cost / SMALLEST_MAP, 1, wanted);
+  }
+
+  private static int defaultReduces(int groups, long bytes) {
+    int wanted = Math.clamp(groups / GROUPS_PER_REDUCE, FEWEST_REDUCES, MOST_REDUCES);
+    return Math.clamp(bytes / SMALLEST_REDUCE, 1, wanted);
+  }
+
+  /** Gives each further task to the bucket whose tasks are the longest so far. */
+  private static int[] apportion(List<Bucket> buckets, int tasks) {
+    int[] counts = buckets.stream().mapToInt(Bucket::fewestTasks).toArray();
+    Queue<Integer> longestFirst =
+        new PriorityQueue<>(
+            Comparator.<Integer>comparingLong(i -> -buckets.get(i).cost() / counts[i])
+                .thenComparingInt(i -> i));
+    int left = tasks;
+    for (int i = 0; i < counts.length; i++) {
+      longestFirst.add(i);
+      left -= counts[i];
+    }
+    for (; left > 0 && !longestFirst.isEmpty(); left--) {
+      int bucket = longestFirst.remove();
+      counts[bucket]++;
+      longestFirst.add(bucket);
+    }
+    return counts;
+  }
+
+  private static void checkRange(String what, int count, int fewest, int most)
+      throws RoostException {
+    if (count < fewest || count > most) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "A job may have %,d to %,d %s, not %,d. Give another number with --%s."
+              .formatted(fewest, most, what, count, what));
+    }
+  }
+}

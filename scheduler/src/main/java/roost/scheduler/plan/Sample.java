@@ -1,0 +1,68 @@
+package roost.scheduler.plan;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.TaskResult;
+
+/**
+ * The tasks that sample a job's keys, and the way from their keys to range boundaries.
+ *
+ * @param hits for each window of each task in turn, how often it was drawn
+ */
+public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
+  static final Sample NONE = new Sample(List.of(), List.of());
+
+  /** A prefix of a key divides keys too, and keeps the job's record small. */
+  private static final int MOST_KEY_BYTES = 256;
+
+  private record WeightedKey(ByteString key, double weight) {}
+
+  /**
+   * Cuts the sampled keys into ranges of even weight. Each window stands for as many input bytes,
+   * however many keys it gave. Equal boundaries collapse, so there may be fewer ranges.
+   *
+   * @param results one for each task, in order
+   */
+  public Boundaries boundaries(List<TaskResult> results, int reduces) {
+    List<WeightedKey> keys = weigh(results);
+    keys.sort(
+        Comparator.comparing(WeightedKey::key, ByteString.unsignedLexicographicalComparator()));
+    double weightLeft = keys.stream().mapToDouble(WeightedKey::weight).sum();
+    Boundaries.Builder boundaries = Boundaries.newBuilder();
+    double inRange = 0;
+    ByteString previous = ByteString.EMPTY;
+    for (WeightedKey each : keys) {
+      int rangesLeft = reduces - boundaries.getKeysCount();
+      boolean full = inRange > 0 && inRange + each.weight / 2 >= weightLeft / rangesLeft;
+      if (rangesLeft > 1 && full && !each.key.equals(previous)) {
+        boundaries.addKeys(each.key);
+        weightLeft -= inRange;
+        inRange = 0;
+      }
+      inRange += each.weight;
+      previous = each.key;
+    }
+    return boundaries.build();
+  }
+
+  private List<WeightedKey> weigh(List<TaskResult> results) {
+    List<WeightedKey> weighted = new ArrayList<>();
+    Iterator<Integer> windows = hits.iterator();
+    for (TaskResult result : results) {
+      Iterator<ByteString> keys = result.getSampledKeysList().iterator();
+      for (int count : result.getKeysPerSplitList()) {
+        double weight = (double) windows.next() / count;
+        for (int i = 0; i < count; i++) {
+          ByteString key = keys.next();
+          weighted.add(
+              new WeightedKey(key.substring(0, Math.min(key.size(), MOST_KEY_BYTES)), weight));
+        }
+      }
+    }
+    return weighted;
+  }
+}
