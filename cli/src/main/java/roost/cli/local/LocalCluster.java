@@ -16,7 +16,7 @@ import roost.wire.rpc.Rpc;
 /** Starts, inspects and stops the processes of a local cluster. */
 final class LocalCluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(25);
-  private static final Duration START_PATIENCE = Duration.ofSeconds(120);
+  private static final Duration START_PATIENCE = Duration.ofMinutes(2);
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(3);
 
   private final ClusterFolder folder;

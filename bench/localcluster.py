@@ -1,0 +1,89 @@
+"""Drives a local Roost cluster through its command line, for the benchmarks."""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+CHECKOUT = Path(__file__).resolve().parent.parent
+THROTTLES = ("disk-mib-s", "disk-seek-ms", "uplink-mib-s")
+
+
+def add_cluster_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--roost", default=CHECKOUT / "bin/roost", help="the launcher of the version to measure")
+    parser.add_argument("--racks", type=int, default=4)
+    parser.add_argument("--workers-per-rack", type=int, default=3)
+    for throttle in THROTTLES:
+        parser.add_argument(f"--{throttle}", type=float, default=0)
+
+
+def throttle_flags(options: argparse.Namespace) -> list[str]:
+    """The throttles that were asked for, as flags of `cluster start`."""
+    values = {name: getattr(options, name.replace("-", "_")) for name in THROTTLES}
+    return [f"--{name}={value}" for name, value in values.items() if value]
+
+
+class Cluster:
+    """A context manager: starts unthrottled, and stops the nodes on the way out."""
+
+    def __init__(self, options: argparse.Namespace, folder: Path, *flags: str):
+        self.launcher = str(Path(options.roost).resolve())
+        self.folder = folder
+        self.flags = [f"--racks={options.racks}", f"--workers-per-rack={options.workers_per_rack}", *flags]
+        self.env = dict(os.environ, ROOST_CONF=str(folder / "client.conf"))
+
+    def __enter__(self) -> "Cluster":
+        try:
+            self.start(*self.flags)
+        except BaseException:
+            self.stop()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def start(self, *flags: str) -> None:
+        self.run("cluster", "start", "--dir", self.folder, *flags)
+
+    def stop(self) -> None:
+        self.run("cluster", "stop", "--dir", self.folder)
+
+    def restart(self, *flags: str) -> None:
+        self.stop()
+        self.start(*flags)
+
+    def run(self, *args: object) -> str:
+        """Returns the command's output, or exits with its messages."""
+        done = subprocess.run([self.launcher, *map(str, args)], env=self.env, capture_output=True, text=True)
+        if done.returncode:
+            sys.exit(f"roost {' '.join(map(str, args))} exited with {done.returncode}:\n{done.stderr}")
+        return done.stdout
+
+    def timed(self, *args: object) -> tuple[float, str]:
+        """The command's wall time, the start of its JVM included, and its output."""
+        start = time.monotonic()
+        output = self.run(*args)
+        return time.monotonic() - start, output
+
+    def nodes(self) -> list[dict]:
+        return json.loads(self.run("cluster", "status", "--dir", self.folder, "--json"))["nodes"]
+
+
+def signal_machine(pid: int, number: signal.Signals) -> None:
+    """Signals a node and all that it started, as if that happened to its machine."""
+    try:
+        tasks = list(Path(f"/proc/{pid}/task").iterdir())
+        children = [int(child) for task in tasks for child in (task / "children").read_text().split()]
+    except (FileNotFoundError, ProcessLookupError):
+        children = []
+    for child in children:
+        signal_machine(child, number)
+    try:
+        os.kill(pid, number)
+    except ProcessLookupError:
+        pass
