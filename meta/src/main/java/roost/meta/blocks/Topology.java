@@ -23,7 +23,8 @@ import roost.wire.proto.WorkerInfo;
  * machine updates it after each command, and any thread may read it.
  */
 public final class Topology {
-  private final NavigableMap<String, WorkerRecord> workers = new ConcurrentSkipListMap<>();
+  private final Map<String, WorkerRecord> workers = new ConcurrentHashMap<>();
+  private final NavigableMap<String, WorkerInfo> workersInOrder = new ConcurrentSkipListMap<>();
   private final NavigableMap<Integer, GroupRecord> groups = new ConcurrentSkipListMap<>();
   private final Map<String, Set<Integer>> groupsByMember = new ConcurrentHashMap<>();
 
@@ -43,8 +44,8 @@ public final class Topology {
   }
 
   /** In name order. */
-  public Collection<WorkerRecord> workers() {
-    return workers.values();
+  public Collection<WorkerInfo> workers() {
+    return workersInOrder.values();
   }
 
   public @Nullable WorkerRecord findWorker(String name) {
@@ -81,6 +82,7 @@ public final class Topology {
 
   void put(WorkerRecord worker) {
     workers.put(worker.getInfo().getName(), worker);
+    workersInOrder.put(worker.getInfo().getName(), worker.getInfo());
   }
 
   void put(GroupRecord group) {

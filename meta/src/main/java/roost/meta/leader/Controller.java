@@ -127,7 +127,7 @@ public final class Controller {
   public WorkerList workers() {
     readClock();
     WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(settings.blockSize);
-    for (WorkerInfo worker : roster.workers()) {
+    for (WorkerInfo worker : topology.workers()) {
       String name = worker.getName();
       list.addWorkers(
           WorkerState.newBuilder()

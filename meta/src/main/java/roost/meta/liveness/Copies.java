@@ -1,13 +1,16 @@
 package roost.meta.liveness;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.proto.Health;
+import roost.wire.proto.WorkerInfo;
 
 /** Counts good copies: those on distinct live machines that are known to hold the bytes. */
 public final class Copies {
@@ -49,11 +52,17 @@ public final class Copies {
   }
 
   public long machines(List<String> workers) {
-    return workers.stream().map(name -> topology.info(name).getMachine()).distinct().count();
+    return distinct(workers, WorkerInfo::getMachine);
   }
 
   public long racks(List<String> workers) {
-    return workers.stream().map(name -> topology.info(name).getRack()).distinct().count();
+    return distinct(workers, WorkerInfo::getRack);
+  }
+
+  private int distinct(List<String> workers, Function<WorkerInfo, String> label) {
+    Set<String> labels = new HashSet<>();
+    workers.forEach(worker -> labels.add(label.apply(topology.info(worker))));
+    return labels.size();
   }
 
   private static void count(Health.Builder health, long blocks, long copies) {

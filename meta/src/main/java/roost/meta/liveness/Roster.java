@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
-import roost.meta.stored.WorkerRecord;
 import roost.wire.Frames;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.WorkerInfo;
@@ -64,7 +63,7 @@ public final class Roster {
     this.reserveBytes = reserveBytes;
     this.lastInheritedGroup = topology.lastGroupId();
     this.lastReadingMillis = monotonicMillis;
-    topology.workers().forEach(worker -> contact(worker.getInfo().getName()));
+    topology.workers().forEach(worker -> contact(worker.getName()));
   }
 
   public void advance(long monotonicMillis) {
@@ -116,7 +115,7 @@ public final class Roster {
 
   /** Whether some worker has yet to report, and has been expected for less than this long. */
   public boolean awaitsAny(long withinMillis) {
-    return workers().stream()
+    return topology.workers().stream()
         .map(WorkerInfo::getName)
         .anyMatch(name -> status(name) == Status.AWAITED && quietMillis(name) < withinMillis);
   }
@@ -125,13 +124,8 @@ public final class Roster {
     return isLive(worker) && freeBytes(worker) >= reserveBytes;
   }
 
-  /** Every registered worker, in name order. */
-  public List<WorkerInfo> workers() {
-    return topology.workers().stream().map(WorkerRecord::getInfo).toList();
-  }
-
   public List<WorkerInfo> workersTakingData() {
-    return workers().stream().filter(worker -> takesData(worker.getName())).toList();
+    return topology.workers().stream().filter(worker -> takesData(worker.getName())).toList();
   }
 
   public long reserveBytes() {

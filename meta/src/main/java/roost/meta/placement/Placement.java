@@ -85,7 +85,7 @@ public final class Placement {
 
   private Pool pool() {
     long racks =
-        roster.workers().stream()
+        topology.workers().stream()
             .filter(worker -> roster.status(worker.getName()) != Roster.Status.SILENT)
             .map(WorkerInfo::getRack)
             .distinct()
@@ -197,7 +197,7 @@ public final class Placement {
 
   private RoostException refusal(String head, Pool pool) {
     List<String> live =
-        roster.workers().stream().map(WorkerInfo::getName).filter(roster::isLive).toList();
+        topology.workers().stream().map(WorkerInfo::getName).filter(roster::isLive).toList();
     List<String> roomy = pool.candidates.workers().stream().map(WorkerInfo::getName).toList();
     String need;
     if (copies.machines(roomy) < Groups.COPIES) {

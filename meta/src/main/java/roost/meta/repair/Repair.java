@@ -65,7 +65,7 @@ public final class Repair {
     this.delayMillis = delay.toMillis();
     this.random = random;
     this.targets = new Candidates(roster.workersTakingData());
-    roster.workers().stream()
+    topology.workers().stream()
         .collect(Collectors.groupingBy(WorkerInfo::getRack))
         .forEach(
             (rack, workers) -> {
@@ -125,7 +125,7 @@ public final class Repair {
   /** Looks after a move. Returns false if it needs another target. */
   private boolean follow(GroupRecord group) {
     String joiner = group.getJoining();
-    // Read first: a report from a later incarnation must not pass for this one's, nor the reverse.
+    // Read before the report, so that a restart in between voids the swap.
     long incarnation = roster.incarnation(joiner);
     List<String> holders = group.getHoldersList();
     if (group.getLiveBlocks() == 0
