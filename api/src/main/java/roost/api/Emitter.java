@@ -2,7 +2,10 @@ package roost.api;
 
 import java.io.IOException;
 
-/** Takes a mapper's pairs. It copies them, so the mapper may reuse its objects. */
+/**
+ * Takes a mapper's pairs. It copies them, so the mapper may reuse its objects. Any thread may use
+ * it, one at a time, until the mapper has finished.
+ */
 public interface Emitter<K, V> {
   void emit(K key, V value) throws IOException;
 

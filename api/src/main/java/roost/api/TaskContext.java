@@ -20,6 +20,11 @@ public interface TaskContext {
   /** How many tasks this one's phase has. */
   int tasks();
 
+  /** The paths of the files that this task reads all or part of, in reading order. */
+  default List<String> inputs() {
+    return List.of();
+  }
+
   /** The names of the job's references and attached files. */
   List<String> referenceNames();
 
@@ -28,7 +33,8 @@ public interface TaskContext {
 
   /**
    * Builds a value once per machine and job, such as a parsed reference. Tasks on other threads
-   * share it.
+   * share it. A {@link BadInputException} from the builder reaches them all; after any other
+   * failure, the next caller builds again.
    */
   <T> T shared(Class<T> type, Builder<T> builder) throws IOException;
 

@@ -1,0 +1,153 @@
+package roost.runner;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import roost.runner.attempt.Attempt;
+import roost.runner.attempt.Machine;
+import roost.runner.attempt.RunningJob;
+import roost.runner.task.Tasks;
+import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.AttemptProgress;
+import roost.wire.proto.Launch;
+import roost.wire.proto.RunnerAttach;
+import roost.wire.proto.RunnerJob;
+import roost.wire.proto.RunnerOrder;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.rpc.Exchange;
+
+/**
+ * A runner's session with its worker. One thread takes orders, each attempt has a thread, and one
+ * more sends all events: an attempt's thread may be interrupted, which would break the session.
+ */
+final class Runner {
+  private static final long REPORT_NANOS = Duration.ofMillis(400).toNanos();
+  // A paused worker is still this runner's worker. Only the end of stdin says otherwise.
+  private static final Duration FOREVER = Duration.ofDays(365);
+
+  private final long id;
+  private final Machine machine;
+  private final Runnable halt;
+  private final JobClasses classes;
+  private final Tasks tasks = new Tasks();
+  private final Map<Long, RunningJob> jobs = new HashMap<>();
+  private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
+  private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
+
+  private record Ending(AttemptEnded event, boolean outOfMemory) {}
+
+  Runner(long id, Machine machine, Runnable halt) {
+    this.id = id;
+    this.machine = machine;
+    this.halt = halt;
+    classes = new JobClasses(machine.folder().scratch().resolve("runner-jars"));
+  }
+
+  /** Takes orders until the session breaks. */
+  void serve() throws IOException {
+    RunnerAttach attach = RunnerAttach.newBuilder().setRunner(id).build();
+    try (Exchange session =
+        machine.rpc().open(machine.workerAddress(), RunnerMethods.ATTACH, attach, FOREVER)) {
+      Thread.ofPlatform().daemon().name("reporter").start(() -> report(session));
+      while (true) {
+        obey(session.receive(RunnerOrder.parser()));
+      }
+    }
+  }
+
+  /** What the running attempts have logged. */
+  String logs() {
+    return attempts.values().stream().map(a -> a.log().text()).collect(Collectors.joining());
+  }
+
+  private void obey(RunnerOrder order) {
+    switch (order.getKindCase()) {
+      case JOB -> setUp(order.getJob());
+      case RUN -> start(order.getRun());
+      case KILL -> {
+        Attempt attempt = attempts.get(order.getKill());
+        if (attempt != null) {
+          attempt.kill();
+        }
+      }
+      case FORGET_JOB -> {
+        jobs.remove(order.getForgetJob());
+        attempts.values().stream()
+            .filter(attempt -> attempt.id().getJob() == order.getForgetJob())
+            .forEach(Attempt::kill);
+      }
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  private void setUp(RunnerJob setup) {
+    jobs.computeIfAbsent(setup.getJob().getId(), _ -> new RunningJob(setup, classes::load))
+        .update(setup);
+  }
+
+  private void start(Launch launch) {
+    RunningJob job = jobs.get(launch.getAttempt().getJob());
+    Attempt attempt =
+        new Attempt(machine, Objects.requireNonNull(job, "A run came before its job"), launch);
+    attempts.put(attempt.id(), attempt);
+    Thread.ofPlatform()
+        .daemon()
+        .name(attempt.name())
+        .uncaughtExceptionHandler((_, e) -> giveUp(e))
+        .start(
+            () -> {
+              AttemptEnded ended = attempt.run(tasks::run);
+              attempts.remove(attempt.id());
+              endings.add(new Ending(ended, attempt.ranOutOfMemory()));
+            });
+  }
+
+  private void report(Exchange session) {
+    try {
+      long due = System.nanoTime() + REPORT_NANOS;
+      while (true) {
+        Ending ending = endings.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (ending != null) {
+          session.send(WorkerEvent.newBuilder().setEnded(ending.event()).build());
+          if (ending.outOfMemory()) {
+            // Any other thread may have been hit as well.
+            halt.run();
+          }
+        }
+        if (System.nanoTime() - due >= 0) {
+          reportProgress(session);
+          due = System.nanoTime() + REPORT_NANOS;
+        }
+      }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      giveUp(e);
+    }
+  }
+
+  private void reportProgress(Exchange session) throws IOException {
+    session.send(WorkerEvent.getDefaultInstance());
+    for (Attempt attempt : attempts.values()) {
+      AttemptProgress.Builder progress = attempt.progress().takeIfAdvanced();
+      if (progress != null) {
+        session.send(WorkerEvent.newBuilder().setProgress(progress.setAttempt(attempt.id())).build());
+      }
+    }
+  }
+
+  private void giveUp(Throwable cause) {
+    try {
+      System.err.println("The runner cannot go on: " + cause);
+    } finally {
+      halt.run();
+    }
+  }
+}

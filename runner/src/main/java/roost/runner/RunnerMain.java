@@ -1,0 +1,101 @@
+package roost.runner;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import roost.client.RoostClient;
+import roost.runner.attempt.LogTail;
+import roost.runner.attempt.Machine;
+import roost.throttle.Throttle;
+import roost.wire.MetaClient;
+import roost.wire.WorkerFolder;
+import roost.wire.proto.RunnerConfig;
+import roost.wire.rpc.Rpc;
+
+/** The process that a worker starts to run attempts. It lives until its standard input closes. */
+public final class RunnerMain {
+  private static final Duration TERM_GRACE = Duration.ofMillis(200);
+
+  private RunnerMain() {}
+
+  public static void main(String[] args) {
+    var stderr = System.err;
+    try {
+      serve();
+    } catch (IOException | RuntimeException | Error e) {
+      e.printStackTrace(stderr);
+    } finally {
+      halt(1);
+    }
+  }
+
+  private static void serve() throws IOException {
+    InputStream lifeline = System.in;
+    RunnerConfig config = RunnerConfig.parseDelimitedFrom(lifeline);
+    if (config == null) {
+      throw new IOException("A runner is started by a worker, which writes its settings to stdin");
+    }
+    System.setIn(InputStream.nullInputStream());
+    Thread.ofPlatform().daemon().name("lifeline").start(() -> haltAfter(lifeline));
+
+    var stderr = System.err;
+    Runner runner = new Runner(config.getRunner(), machine(config), () -> halt(3));
+    LogTail.captureStandardStreams();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  // A task has called System.exit. The worker reports what is printed here.
+                  stderr.print(runner.logs());
+                  killDescendants();
+                }));
+    runner.serve();
+  }
+
+  private static Machine machine(RunnerConfig config) throws IOException {
+    WorkerFolder folder = new WorkerFolder(Path.of(config.getWorkerFolder()));
+    String uplink = config.getUplinkFile();
+    Throttle throttle = Throttle.open(folder.diskBudget(), uplink.isEmpty() ? null : Path.of(uplink));
+    Rpc rpc = new Rpc(config.getSecret());
+    MetaClient meta = new MetaClient(rpc, config.getMetaAddressesList());
+    RoostClient client = RoostClient.onWorker(meta, config.getWorker(), folder, throttle);
+    return new Machine(client, rpc, config.getWorker().getAddress(), folder, throttle);
+  }
+
+  private static void haltAfter(InputStream lifeline) {
+    int status = 1;
+    try {
+      lifeline.transferTo(OutputStream.nullOutputStream());
+      status = 0;
+    } catch (IOException e) {
+      System.err.println("Lost the worker: " + e);
+    } finally {
+      halt(status);
+    }
+  }
+
+  /** Skips shutdown hooks, since one from a user's jar could hang. */
+  private static void halt(int status) {
+    try {
+      killDescendants();
+    } finally {
+      Runtime.getRuntime().halt(status);
+    }
+  }
+
+  /** Asks first, so that a child can end processes of its own that are no longer descendants. */
+  private static void killDescendants() {
+    List<ProcessHandle> descendants = ProcessHandle.current().descendants().toList();
+    descendants.forEach(ProcessHandle::destroy);
+    CompletableFuture.allOf(
+            descendants.stream().map(ProcessHandle::onExit).toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, TERM_GRACE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    descendants.forEach(ProcessHandle::destroyForcibly);
+  }
+}

@@ -1,0 +1,249 @@
+package roost.runner.attempt;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import roost.api.PerTask;
+import roost.api.Pipeline;
+import roost.api.TaskContext;
+import roost.client.ReadMeter;
+import roost.runner.sort.SpillSpace;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.Launch;
+import roost.wire.proto.TaskResult;
+import roost.wire.proto.Usage;
+
+/**
+ * One try at a task. It runs on one thread, releases all that it took however it ends, and never
+ * succeeds after a cluster fault. {@link #kill} may come from any thread.
+ */
+public final class Attempt {
+  /** What an attempt of some phase does. */
+  public interface Work {
+    void run(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException;
+  }
+
+  private final Machine machine;
+  private final RunningJob job;
+  private final Launch launch;
+  private final ClusterFaults faults = new ClusterFaults();
+  private final Progress progress = new Progress();
+  private final LogTail log = new LogTail();
+  private final ReadMeter inputBytes = new ReadMeter();
+  private final TaskResult.Builder result = TaskResult.newBuilder();
+  private final Usage.Builder usage = Usage.newBuilder();
+  private final Deque<AutoCloseable> jobObjects = new ArrayDeque<>();
+  private final Scratch scratch;
+  private final OutputFiles outputFiles;
+  private AttemptContext context;
+  private List<InputSplit> splits = List.of();
+  private String place = "";
+  private boolean ranOutOfMemory;
+  private @Nullable Thread thread;
+  private volatile boolean killed;
+
+  public Attempt(Machine machine, RunningJob job, Launch launch) {
+    this.machine = machine;
+    this.job = job;
+    this.launch = launch;
+    Path folder = Path.of(job.setup().getScratchFolder(), name());
+    scratch = new Scratch(folder, machine.throttle(), faults, progress);
+    outputFiles = new OutputFiles(machine.client(), faults, progress);
+    context = new AttemptContext(this, List.of());
+  }
+
+  public AttemptEnded run(Work work) {
+    log.captureThisThread();
+    AttemptEnded.Builder ended = AttemptEnded.newBuilder().setAttempt(id());
+    try {
+      interruptOnKill(Thread.currentThread());
+      progress.step();
+      Pipeline<?, ?, ?> pipeline = job.enter(faults);
+      selectInput(pipeline);
+      work.run(this, pipeline);
+      closeJobObjects();
+      ended.setResult(finish());
+    } catch (Throwable e) {
+      ended.setFailure(judge(e));
+    }
+    progress.stop();
+    interruptOnKill(null);
+    Thread.interrupted();
+    while (!jobObjects.isEmpty()) {
+      release(jobObjects.pop());
+    }
+    release(outputFiles);
+    release(scratch);
+    usage
+        .setInput(inputBytes.total())
+        .setCrossRackReference(context.openedBytes.total().getRemote())
+        .setCrossRackOutput(outputFiles.crossRackBytes())
+        .setMetadataCalls(context.opens.get());
+    return ended.setUsage(usage).setLog(log.text()).build();
+  }
+
+  public synchronized void kill() {
+    killed = true;
+    progress.stop();
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+
+  private synchronized void interruptOnKill(@Nullable Thread thread) {
+    this.thread = thread;
+  }
+
+  private void selectInput(Pipeline<?, ?, ?> pipeline) {
+    String root = job.setup().getJob().getSpec().getInput();
+    InputSelection selection = InputSelection.of(launch.getSplitsList(), root, pipeline.input());
+    splits = selection.accepted();
+    context = new AttemptContext(this, selection.paths());
+    if (launch.getSplitsCount() > 0) {
+      context.count(TaskContext.FILES_READ, selection.filesRead());
+      context.count(TaskContext.FILES_SKIPPED, selection.filesSkipped());
+    }
+  }
+
+  private TaskResult finish() throws IOException {
+    faults.check();
+    if (context.writesParts() && outputFiles.isEmpty()) {
+      context.output();
+    }
+    result.addAllFiles(outputFiles.finish());
+    faults.check();
+    return result
+        .setAttempt(id())
+        .addAllCounters(context.counters.toList())
+        .setNote(context.note)
+        .build();
+  }
+
+  private AttemptFailure judge(Throwable error) {
+    ranOutOfMemory = Verdict.find(error, OutOfMemoryError.class) != null;
+    if (killed) {
+      return Verdict.failure(Blame.CLUSTER, "The attempt was stopped");
+    }
+    AttemptFailure failure = Verdict.of(error, faults.first(), place);
+    if (failure.getBlame() == Blame.TASK && !Verdict.speaksForItself(error)) {
+      StringWriter trace = new StringWriter();
+      error.printStackTrace(new PrintWriter(trace));
+      log.line(LogTail.shorten(trace.toString().strip(), LogTail.KEPT_BYTES / 2));
+    }
+    return failure;
+  }
+
+  private void release(AutoCloseable resource) {
+    try {
+      resource.close();
+    } catch (Exception e) {
+      log.line("Cleaning up failed: " + e);
+    }
+  }
+
+  /** Makes one of the job's objects, to be closed before the attempt's output is. */
+  public <T> T create(PerTask<T> factory) throws IOException {
+    T object = factory.create(context);
+    if (object instanceof AutoCloseable closeable) {
+      jobObjects.push(closeable);
+    }
+    return object;
+  }
+
+  /** Closes the objects made so far. */
+  public void closeJobObjects() throws IOException {
+    while (!jobObjects.isEmpty()) {
+      try {
+        jobObjects.pop().close();
+      } catch (Exception e) {
+        throw new IOException("Closing one of the job's objects failed: " + e, e);
+      }
+    }
+  }
+
+  /** Says what the task is reading, for the message of a failure. */
+  public void reading(String place) {
+    this.place = place;
+  }
+
+  public String name() {
+    AttemptId id = id();
+    String phase = id.getPhase().name().toLowerCase(Locale.ROOT);
+    return phase + "-" + id.getTask() + "-" + id.getEpoch() + "-" + id.getNumber();
+  }
+
+  public AttemptId id() {
+    return launch.getAttempt();
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  public RunningJob job() {
+    return job;
+  }
+
+  public Launch launch() {
+    return launch;
+  }
+
+  /** The launch's splits, without those of files that the input format does not accept. */
+  public List<InputSplit> splits() {
+    return splits;
+  }
+
+  public TaskContext context() {
+    return context;
+  }
+
+  public ClusterFaults faults() {
+    return faults;
+  }
+
+  public Progress progress() {
+    return progress;
+  }
+
+  public LogTail log() {
+    return log;
+  }
+
+  public ReadMeter inputBytes() {
+    return inputBytes;
+  }
+
+  public SpillSpace spillSpace() {
+    return scratch;
+  }
+
+  Path workFolder() throws IOException {
+    return scratch.workFolder();
+  }
+
+  public OutputFiles outputFiles() {
+    return outputFiles;
+  }
+
+  public TaskResult.Builder result() {
+    return result;
+  }
+
+  public Usage.Builder usage() {
+    return usage;
+  }
+
+  public boolean ranOutOfMemory() {
+    return ranOutOfMemory;
+  }
+}

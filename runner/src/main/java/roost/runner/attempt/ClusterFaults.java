@@ -1,0 +1,115 @@
+package roost.runner.attempt;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers the first failure of storage, a local disk or the shuffle that an attempt met. A job's
+ * code may wrap or swallow the exception; the attempt still fails, and is not blamed. Thread-safe.
+ */
+public final class ClusterFaults {
+  /** I/O with a result. */
+  public interface Call<T> {
+    T call() throws IOException;
+  }
+
+  /** I/O without one. */
+  public interface Action {
+    void run() throws IOException;
+  }
+
+  private final AtomicReference<@Nullable IOException> first = new AtomicReference<>();
+
+  public IOException record(IOException fault) {
+    first.compareAndSet(null, fault);
+    return fault;
+  }
+
+  @Nullable IOException first() {
+    return first.get();
+  }
+
+  /** Throws the first fault, if there was one. */
+  public void check() throws IOException {
+    IOException fault = first();
+    if (fault != null) {
+      throw fault;
+    }
+  }
+
+  public <T> T call(Call<T> call) throws IOException {
+    try {
+      return call.call();
+    } catch (IOException e) {
+      throw record(e);
+    }
+  }
+
+  public void run(Action action) throws IOException {
+    try {
+      action.run();
+    } catch (IOException e) {
+      throw record(e);
+    }
+  }
+
+  /** Hears of the bytes that pass through a stream. */
+  interface Meter {
+    void passed(int bytes) throws IOException;
+  }
+
+  InputStream watch(InputStream in, Meter meter) {
+    return new InputStream() {
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+      }
+
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        int read = call(() -> in.read(into, offset, length));
+        meter.passed(Math.max(read, 0));
+        return read;
+      }
+
+      @Override
+      public long skip(long count) throws IOException {
+        return call(() -> in.skip(count));
+      }
+
+      @Override
+      public int available() throws IOException {
+        return call(in::available);
+      }
+
+      @Override
+      public void close() throws IOException {
+        run(in::close);
+      }
+    };
+  }
+
+  OutputStream watch(OutputStream out, Meter meter) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        run(() -> out.write(bytes, offset, length));
+        meter.passed(length);
+      }
+
+      @Override
+      public void close() throws IOException {
+        run(out::close);
+      }
+    };
+  }
+}

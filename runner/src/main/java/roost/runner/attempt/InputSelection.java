@@ -1,0 +1,34 @@
+package roost.runner.attempt;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import roost.api.InputFormat;
+import roost.wire.proto.InputSplit;
+
+/** The splits that an input format accepts. A file is counted only at its first split. */
+record InputSelection(
+    List<InputSplit> accepted, List<String> paths, long filesRead, long filesSkipped) {
+
+  static InputSelection of(List<InputSplit> splits, String root, InputFormat<?> format) {
+    String folder = (root + "/").replaceAll("/+", "/");
+    List<InputSplit> accepted = new ArrayList<>();
+    Set<String> paths = new LinkedHashSet<>();
+    long read = 0;
+    long skipped = 0;
+    for (InputSplit split : splits) {
+      String path = split.getFile().getPath();
+      int below = path.startsWith(folder) ? folder.length() : path.lastIndexOf('/') + 1;
+      int first = split.getStart() == 0 ? 1 : 0;
+      if (format.accepts(path.substring(below))) {
+        accepted.add(split);
+        paths.add(path);
+        read += first;
+      } else {
+        skipped += first;
+      }
+    }
+    return new InputSelection(accepted, List.copyOf(paths), read, skipped);
+  }
+}

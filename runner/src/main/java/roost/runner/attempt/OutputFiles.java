@@ -1,0 +1,106 @@
+package roost.runner.attempt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import roost.client.RoostClient;
+import roost.client.Upload;
+import roost.wire.proto.NamedFile;
+
+/** The files that an attempt adds to its job's output. Nobody sees them until the job commits. */
+public final class OutputFiles implements Closeable {
+  private static final String PART = "part-";
+  private static final int MOST_FILES = 1000;
+  private static final int MOST_NAME_BYTES = 255;
+
+  private final RoostClient client;
+  private final ClusterFaults faults;
+  private final Progress progress;
+  private final Map<String, PartStream> files = new LinkedHashMap<>();
+  private @Nullable Upload upload;
+
+  OutputFiles(RoostClient client, ClusterFaults faults, Progress progress) {
+    this.client = client;
+    this.faults = faults;
+    this.progress = progress;
+  }
+
+  /** All of a job's parts have as many digits, so that name order is task order. */
+  static String partName(int task, int tasks) {
+    String number = Integer.toString(task);
+    int digits = Math.max(5, Integer.toString(tasks - 1).length());
+    return PART + "0".repeat(digits - number.length()) + number;
+  }
+
+  /** Refuses a path that would leave the job's output, or could clash with a task's part. */
+  static String checkPath(String path) {
+    for (String name : path.split("/", -1)) {
+      if (name.isEmpty()
+          || name.equals(".")
+          || name.equals("..")
+          || name.indexOf('\0') >= 0
+          || name.getBytes(UTF_8).length > MOST_NAME_BYTES
+          || name.matches(PART + "[0-9]{5,}")) {
+        throw new IllegalArgumentException(
+            ("Cannot write \"%s\" in the job's output. Use a relative path with names of 1 to %d"
+                    + " bytes, other than \".\", \"..\" and those of parts.")
+                .formatted(LogTail.shorten(path, 300), MOST_NAME_BYTES));
+      }
+    }
+    return path;
+  }
+
+  /** Starts a file of the job's own naming. */
+  public synchronized OutputStream create(String path) throws IOException {
+    if (files.containsKey(checkPath(path))) {
+      throw new IllegalArgumentException("The job's output already has a file " + path);
+    }
+    return open(path);
+  }
+
+  synchronized OutputStream open(String path) throws IOException {
+    PartStream file = files.get(path);
+    if (file == null) {
+      if (files.size() == MOST_FILES) {
+        throw new IllegalStateException("A task may write " + MOST_FILES + " files at most");
+      }
+      if (upload == null) {
+        upload = client.upload();
+      }
+      Upload target = upload;
+      OutputStream stored = faults.call(() -> target.create(path));
+      file = new PartStream(faults.watch(stored, _ -> progress.step()), progress);
+      files.put(path, file);
+    }
+    return file;
+  }
+
+  synchronized boolean isEmpty() {
+    return files.isEmpty();
+  }
+
+  /** Closes the files, and returns them once they are synced. */
+  synchronized List<NamedFile> finish() throws IOException {
+    for (PartStream file : files.values()) {
+      file.close();
+    }
+    return upload == null ? List.of() : faults.call(upload::finish);
+  }
+
+  synchronized long crossRackBytes() {
+    return upload == null ? 0 : upload.crossRackBytes();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (upload != null) {
+      upload.close();
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package roost.runner.attempt;
+
+import java.io.InterruptedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.AttemptProgress;
+
+/** Whether an attempt is getting anywhere, and whether it may go on. Thread-safe. */
+public final class Progress {
+  private static final int MOST_STATUS_CHARS = 500;
+
+  private final AtomicBoolean advanced = new AtomicBoolean();
+  private volatile float fraction;
+  private volatile String status = "";
+  private volatile boolean stopped;
+
+  /** Notes a step, or throws if the attempt has been stopped. Cheap enough for every record. */
+  public void step() throws InterruptedIOException {
+    if (stopped) {
+      throw new InterruptedIOException("The attempt has been stopped");
+    }
+    advance();
+  }
+
+  public void reached(double fraction) {
+    this.fraction = (float) Math.clamp(fraction, 0, 1);
+  }
+
+  public void advance() {
+    advanced.setOpaque(true);
+  }
+
+  void status(String text) {
+    status = LogTail.shorten(text, MOST_STATUS_CHARS);
+    advance();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Null if nothing has happened since the last call, so that a hung attempt times out. */
+  public AttemptProgress.@Nullable Builder takeIfAdvanced() {
+    return advanced.getAndSet(false)
+        ? AttemptProgress.newBuilder().setFraction(fraction).setStatus(status)
+        : null;
+  }
+}

@@ -1,0 +1,88 @@
+package roost.runner.attempt;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
+import roost.api.Job;
+import roost.api.Pipeline;
+import roost.api.TaskContext;
+import roost.wire.proto.RunnerJob;
+
+/** What one job's attempts share within a runner. Thread-safe. */
+public final class RunningJob {
+  /** Makes the job's object. */
+  public interface Loader {
+    Job load(RunnerJob setup) throws IOException;
+  }
+
+  private record Definition(Pipeline<?, ?, ?> pipeline, @Nullable ClassLoader classLoader) {}
+
+  private final Loader loader;
+  private final Map<Class<?>, Once> shared = new ConcurrentHashMap<>();
+  private volatile RunnerJob setup;
+
+  public RunningJob(RunnerJob setup, Loader loader) {
+    this.setup = setup;
+    this.loader = loader;
+  }
+
+  public void update(RunnerJob setup) {
+    this.setup = setup;
+  }
+
+  public RunnerJob setup() {
+    return setup;
+  }
+
+  /** Defines the job on first use, and lends its class loader to the calling thread. */
+  Pipeline<?, ?, ?> enter(ClusterFaults faults) throws IOException {
+    Definition definition =
+        shared(
+            Definition.class,
+            () -> {
+              Job job = faults.call(() -> loader.load(setup));
+              List<String> args = List.copyOf(setup.getJob().getSpec().getArgsList());
+              return new Definition(job.define(args), job.getClass().getClassLoader());
+            });
+    Thread.currentThread().setContextClassLoader(definition.classLoader());
+    return definition.pipeline();
+  }
+
+  <T> T shared(Class<T> type, TaskContext.Builder<T> builder) throws IOException {
+    return type.cast(shared.computeIfAbsent(type, _ -> new Once()).get(builder));
+  }
+
+  /** Remembers only bad input. Other failures may be the building attempt's own, such as a kill. */
+  private static final class Once {
+    private final ReentrantLock building = new ReentrantLock();
+    private @Nullable Object value;
+    private @Nullable BadInputException badInput;
+
+    Object get(TaskContext.Builder<?> builder) throws IOException {
+      try {
+        building.lockInterruptibly();
+      } catch (InterruptedException e) {
+        throw new InterruptedIOException("Interrupted while another task built a shared value");
+      }
+      try {
+        if (badInput != null) {
+          throw badInput;
+        }
+        if (value == null) {
+          value = builder.build();
+        }
+        return value;
+      } catch (BadInputException e) {
+        badInput = e;
+        throw e;
+      } finally {
+        building.unlock();
+      }
+    }
+  }
+}

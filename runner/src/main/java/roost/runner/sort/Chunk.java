@@ -1,0 +1,38 @@
+package roost.runner.sort;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes a part of a sorted run, on disk or in the shuffle. Joined together, a partition's
+ * chunks are its records, each as two varint lengths, a key and a value.
+ *
+ * @param checksum the CRC32C of the chunk's bytes
+ */
+public record Chunk(int partition, int length, int checksum) {
+  static final int MOST_BYTES = 256 << 10;
+
+  /** Takes a run's chunks in order. */
+  @FunctionalInterface
+  public interface Sink {
+    /** The bytes are the first {@link Chunk#length} of the array, and valid during the call. */
+    void write(Chunk chunk, byte[] bytes) throws IOException;
+  }
+
+  /** Gives a run's chunks in order. */
+  public interface Source {
+    /** Returns null after the last chunk. */
+    @Nullable Chunk next() throws IOException;
+
+    /** Fills the buffer with the chunk that was last returned. */
+    void read(ByteBuffer into) throws IOException;
+  }
+
+  static int checksum(byte[] array, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(array, offset, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,103 @@
+package roost.runner.sort;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/** Verifies chunks and decodes their records. */
+public final class RunReader extends RecordCursor {
+  private static final int USUAL_BUFFER_BYTES = 2 * Chunk.MOST_BYTES;
+
+  private final Chunk.Source source;
+  private final String name;
+  private byte[] buffer = {};
+  private byte[] spare = {};
+  private int position;
+  private int limit;
+  private int parsed;
+  private boolean bufferHoldsLastRecord;
+
+  /** The name says in errors what was being read. */
+  public RunReader(Chunk.Source source, String name) {
+    this.source = source;
+    this.name = name;
+  }
+
+  @Override
+  public boolean next() throws IOException {
+    while (true) {
+      parsed = position;
+      int keyLength = parseLength();
+      int valueLength = parseLength();
+      int recordBytes = valueLength < 0 ? 0 : keyLength + valueLength;
+      if (valueLength >= 0 && recordBytes <= limit - parsed) {
+        key.set(buffer, parsed, keyLength);
+        value.set(buffer, parsed + keyLength, valueLength);
+        position = parsed + recordBytes;
+        bufferHoldsLastRecord = true;
+        return true;
+      }
+      if (!readChunk(recordBytes)) {
+        return false;
+      }
+    }
+  }
+
+  /** Returns -1 if the buffer ends first. */
+  private int parseLength() throws RoostException {
+    int length = 0;
+    for (int shift = 0; parsed < limit; shift += 7) {
+      byte next = buffer[parsed++];
+      length |= (next & 0x7f) << shift;
+      if (length < 0 || length > SortLimits.RECORD_BYTES) {
+        throw corrupt("a record has an impossible length");
+      }
+      if (next >= 0) {
+        return length;
+      }
+    }
+    return -1;
+  }
+
+  private boolean readChunk(int recordBytes) throws IOException {
+    Chunk chunk = source.next();
+    if (position < limit && (chunk == null || chunk.partition() != partition)) {
+      throw corrupt("it ends inside a record");
+    }
+    if (chunk == null) {
+      return false;
+    }
+    if (chunk.length() <= 0 || chunk.length() > Chunk.MOST_BYTES) {
+      throw corrupt("a chunk has an impossible length");
+    }
+    if (bufferHoldsLastRecord || chunk.length() > buffer.length - limit) {
+      moveRest(RunWriter.MOST_HEADER_BYTES + recordBytes + chunk.length());
+    }
+    source.read(ByteBuffer.wrap(buffer, limit, chunk.length()));
+    if (Chunk.checksum(buffer, limit, chunk.length()) != chunk.checksum()) {
+      throw corrupt("a checksum does not match");
+    }
+    limit += chunk.length();
+    partition = chunk.partition();
+    return true;
+  }
+
+  /** Starts another buffer with the unparsed bytes, and leaves the last record where it is. */
+  private void moveRest(int capacity) {
+    boolean reuse = bufferHoldsLastRecord && spare.length >= capacity;
+    byte[] target = reuse ? spare : new byte[capacity + Math.min(capacity, Chunk.MOST_BYTES / 2)];
+    System.arraycopy(buffer, position, target, 0, limit - position);
+    if (bufferHoldsLastRecord) {
+      spare = buffer.length <= USUAL_BUFFER_BYTES ? buffer : new byte[0];
+    }
+    buffer = target;
+    limit -= position;
+    position = 0;
+    bufferHoldsLastRecord = false;
+  }
+
+  private RoostException corrupt(String why) {
+    return new RoostException(ErrorCode.CORRUPT, name + " is damaged: " + why);
+  }
+}

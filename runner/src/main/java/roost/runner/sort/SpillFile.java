@@ -1,0 +1,89 @@
+package roost.runner.sort;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/** A sorted run on disk: written once, then read once. */
+final class SpillFile implements Closeable {
+  private static final int IO_BYTES = 1 << 20;
+
+  /** Passes a run's records on. */
+  interface Run {
+    void writeTo(RecordSink sink) throws IOException;
+  }
+
+  private final SpillSpace space;
+  private final int id;
+  private long chunksLeft;
+  private int largestRecord;
+  private @Nullable DataInputStream input;
+
+  SpillFile(SpillSpace space, int id, Run run) throws IOException {
+    this.space = space;
+    this.id = id;
+    try (var out = new DataOutputStream(new BufferedOutputStream(space.create(id), IO_BYTES))) {
+      RunWriter writer =
+          new RunWriter(
+              (chunk, bytes) -> {
+                out.writeInt(chunk.partition());
+                out.writeInt(chunk.length());
+                // Ties the partition to the bytes, so that damage to either shows.
+                out.writeInt(chunk.checksum() ^ chunk.partition());
+                out.write(bytes, 0, chunk.length());
+                chunksLeft++;
+              });
+      run.writeTo(writer);
+      writer.flush();
+      largestRecord = writer.largestRecord();
+    }
+  }
+
+  /** The memory that reading it takes. */
+  long weight() {
+    return IO_BYTES + 2L * (Chunk.MOST_BYTES + largestRecord);
+  }
+
+  RecordCursor open() throws IOException {
+    DataInputStream in = new DataInputStream(new BufferedInputStream(space.open(id), IO_BYTES));
+    input = in;
+    Chunk.Source chunks =
+        new Chunk.Source() {
+          @Override
+          public @Nullable Chunk next() throws IOException {
+            if (chunksLeft == 0) {
+              return null;
+            }
+            chunksLeft--;
+            ByteBuffer header = ByteBuffer.allocate(3 * Integer.BYTES);
+            read(header);
+            int partition = header.getInt();
+            return new Chunk(partition, header.getInt(), header.getInt() ^ partition);
+          }
+
+          @Override
+          public void read(ByteBuffer into) throws IOException {
+            if (in.readNBytes(into.array(), into.position(), into.remaining()) < into.remaining()) {
+              throw new RoostException(ErrorCode.CORRUPT, "A spill file is damaged: it ends early");
+            }
+          }
+        };
+    return new RunReader(chunks, "A spill file");
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (input != null) {
+      input.close();
+      input = null;
+    }
+    space.delete(id);
+  }
+}

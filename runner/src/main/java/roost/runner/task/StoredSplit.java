@@ -1,0 +1,54 @@
+package roost.runner.task;
+
+import java.io.IOException;
+import java.util.Objects;
+import roost.api.Split;
+import roost.client.FileReader;
+import roost.runner.attempt.ClusterFaults;
+import roost.wire.proto.InputSplit;
+
+/** A split whose bytes come from the block store. */
+record StoredSplit(InputSplit split, FileReader reader, ClusterFaults faults, Listener listener)
+    implements Split {
+
+  /** Hears of each read. */
+  interface Listener {
+    void read(long position, int bytes) throws IOException;
+  }
+
+  @Override
+  public String path() {
+    return split.getFile().getPath();
+  }
+
+  @Override
+  public long fileIndex() {
+    return split.getFileIndex();
+  }
+
+  @Override
+  public long fileSize() {
+    return split.getFile().getData().getSize();
+  }
+
+  @Override
+  public long start() {
+    return split.getStart();
+  }
+
+  @Override
+  public long end() {
+    return split.getEnd();
+  }
+
+  @Override
+  public int read(long position, byte[] into, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, into.length);
+    if (position < 0) {
+      throw new IllegalArgumentException("Cannot read " + path() + " at position " + position);
+    }
+    int read = faults.call(() -> reader.read(position, into, offset, length));
+    listener.read(position, read);
+    return read;
+  }
+}
