@@ -31,7 +31,9 @@ final class JobClasses {
     return JobLoader.instantiate(loader, spec.getJobClass());
   }
 
-  /** The staged jar goes with its job, so the loader gets a link of its own, named by process id. */
+  /**
+   * The staged jar goes with its job, so the loader gets a link of its own, named by process id.
+   */
   private synchronized JobLoader jarLoader(Path staged) throws IOException {
     if (jarLoader == null) {
       Path own = Files.createDirectories(jarFolder).resolve("" + ProcessHandle.current().pid());

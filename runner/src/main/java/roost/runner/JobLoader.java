@@ -53,7 +53,8 @@ public final class JobLoader extends URLClassLoader {
       throw new IllegalArgumentException("Cannot construct " + className + ": " + e.getCause(), e);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(
-          className + " must be a public class with a public constructor that takes no arguments", e);
+          className + " must be a public class with a public constructor that takes no arguments",
+          e);
     } catch (LinkageError e) {
       throw new IllegalArgumentException(
           "Cannot load %s: %s. Build for Java %d or older, with the job's libraries in its jar."

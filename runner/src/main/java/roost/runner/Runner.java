@@ -138,7 +138,8 @@ final class Runner {
     for (Attempt attempt : attempts.values()) {
       AttemptProgress.Builder progress = attempt.progress().takeIfAdvanced();
       if (progress != null) {
-        session.send(WorkerEvent.newBuilder().setProgress(progress.setAttempt(attempt.id())).build());
+        session.send(
+            WorkerEvent.newBuilder().setProgress(progress.setAttempt(attempt.id())).build());
       }
     }
   }

@@ -27,7 +27,8 @@ final class Verdict {
     if (badInput != null) {
       return failure(Blame.INPUT, String.valueOf(badInput.getMessage()));
     }
-    return failure(Blame.TASK, describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
+    return failure(
+        Blame.TASK, describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
   }
 
   static AttemptFailure failure(Blame blame, String message) {

@@ -88,7 +88,8 @@ public final class ExternalSorter implements RecordSink, Closeable {
 
   private void checkAccepting() {
     if (!accepting) {
-      throw new IllegalStateException("The sort has ended, or has lost records to an earlier error");
+      throw new IllegalStateException(
+          "The sort has ended, or has lost records to an earlier error");
     }
   }
 

@@ -34,7 +34,9 @@ final class RecordArena {
     int keyStart = used + HEADER_BYTES;
     int end = keyStart + key.length() + value.length();
     if (end > data.length) {
-      data = Arrays.copyOf(data, Math.max(end, (int) Math.min(mostBytes, (long) data.length * GROWTH)));
+      data =
+          Arrays.copyOf(
+              data, Math.max(end, (int) Math.min(mostBytes, (long) data.length * GROWTH)));
     }
     if (count == starts.length) {
       starts = Arrays.copyOf(starts, count * 4);

@@ -20,7 +20,8 @@ final class KeySample {
     if (seen++ % stride != 0) {
       return;
     }
-    kept.add(ByteString.copyFrom(key.array(), key.offset(), Math.min(key.length(), MOST_KEY_BYTES)));
+    kept.add(
+        ByteString.copyFrom(key.array(), key.offset(), Math.min(key.length(), MOST_KEY_BYTES)));
     if (kept.size() == 2 * KEYS) {
       kept = keys();
       stride *= 2;

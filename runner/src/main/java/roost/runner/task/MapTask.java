@@ -30,7 +30,10 @@ final class MapTask {
             ? null
             : new Combining<>(attempt.create(pipeline.combiner()), pipeline, attempt.progress());
     try (ExternalSorter sorter = new ExternalSorter(buffer, attempt.spillSpace(), combining)) {
-      map(attempt, pipeline, new SortingEmitter<>(pipeline, partitions, sorter, attempt.progress()));
+      map(
+          attempt,
+          pipeline,
+          new SortingEmitter<>(pipeline, partitions, sorter, attempt.progress()));
       attempt.faults().check();
       Shuffle.send(attempt, sorter);
     }
@@ -69,7 +72,8 @@ final class MapTask {
     List<InputSplit> splits = attempt.splits();
     List<FileRange> ranges =
         splits.stream()
-            .map(split -> new FileRange(split.getFile().getData(), split.getStart(), split.getEnd()))
+            .map(
+                split -> new FileRange(split.getFile().getData(), split.getStart(), split.getEnd()))
             .toList();
     double total = Math.max(1, splits.stream().mapToLong(MapTask::length).sum());
     Progress progress = attempt.progress();
@@ -91,7 +95,8 @@ final class MapTask {
         long before = done;
         StoredSplit.Listener listener =
             (position, _) -> {
-              progress.reached((before + Math.clamp(position - split.getStart(), 0, length(split))) / total);
+              progress.reached(
+                  (before + Math.clamp(position - split.getStart(), 0, length(split))) / total);
               progress.step();
             };
         attempt.reading(split.getFile().getPath());

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Pipeline;
 import roost.client.FileReader;

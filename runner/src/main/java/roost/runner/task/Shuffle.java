@@ -33,7 +33,15 @@ final class Shuffle {
     try (Exchange exchange =
         attempt
             .faults()
-            .call(() -> machine.rpc().open(machine.workerAddress(), RunnerMethods.PUT_MAP_OUTPUT, request, PATIENCE))) {
+            .call(
+                () ->
+                    machine
+                        .rpc()
+                        .open(
+                            machine.workerAddress(),
+                            RunnerMethods.PUT_MAP_OUTPUT,
+                            request,
+                            PATIENCE))) {
       Sender sender = new Sender(attempt, exchange);
       RunWriter writer = new RunWriter(sender);
       sorter.drainTo(writer);
@@ -52,7 +60,9 @@ final class Shuffle {
             .setDigest(attempt.launch().getDigest())
             .build();
     try (Exchange exchange =
-        machine.rpc().open(machine.workerAddress(), RunnerMethods.READ_PARTITION, request, PATIENCE)) {
+        machine
+            .rpc()
+            .open(machine.workerAddress(), RunnerMethods.READ_PARTITION, request, PATIENCE)) {
       RunReader records = new RunReader(new Receiver(attempt, exchange), "A map's output");
       long count = 0;
       for (; records.next(); count++) {
@@ -102,7 +112,11 @@ final class Shuffle {
 
     void finish() throws IOException {
       exchange.send(
-          Piece.newBuilder().setMap(attempt.id().getTask()).setLast(true).setDigest(digest).build());
+          Piece.newBuilder()
+              .setMap(attempt.id().getTask())
+              .setLast(true)
+              .setDigest(digest)
+              .build());
       exchange.receive(Empty.parser());
       exchange.finish();
       attempt.result().setDigest(digest);

@@ -43,7 +43,9 @@ public final class Tasks {
     void run(SortBuffer buffer) throws IOException;
   }
 
-  /** A failed attempt's buffer is dropped, since a thread of the job's may still be writing to it. */
+  /**
+   * A failed attempt's buffer is dropped, since a thread of the job's may still be writing to it.
+   */
   private void withBuffer(Sorting sorting) throws IOException {
     SoftReference<SortBuffer> kept = idle.poll();
     SortBuffer buffer = kept == null ? null : kept.get();

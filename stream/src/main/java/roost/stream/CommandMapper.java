@@ -1,0 +1,108 @@
+package roost.stream;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.api.Emitter;
+import roost.api.Mapper;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.formats.LineChunks;
+
+/** Feeds a task's input to the mapper command. A task without input runs none. */
+final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
+  private static final int FILES_NAMED = 3;
+
+  private final StreamSpec spec;
+  private final TaskContext context;
+  private final Shell shell;
+  private final LineChunks lines = new LineChunks();
+  private @Nullable RunningCommand command;
+
+  CommandMapper(StreamSpec spec, TaskContext context) throws IOException {
+    this.spec = spec;
+    this.context = context;
+    shell = new Shell(spec, context, "mapper");
+  }
+
+  @Override
+  public void map(Split split, Emitter<Bytes, Bytes> out) throws IOException {
+    switch (spec.feed()) {
+      case LINES -> feed(split, command != null ? command : start(context.inputs(), null, out));
+      case LINES_PER_FILE -> {
+        feed(split, start(List.of(split.path()), null, out));
+        finish(out);
+      }
+      case WHOLE_FILES -> {
+        Path copy = copyToLocal(split);
+        start(List.of(split.path()), copy, out).finish();
+        Files.deleteIfExists(copy);
+      }
+    }
+  }
+
+  @Override
+  public void finish(Emitter<Bytes, Bytes> out) throws IOException {
+    if (command != null) {
+      command.finish();
+    }
+  }
+
+  private RunningCommand start(List<String> paths, @Nullable Path copy, Emitter<Bytes, Bytes> out)
+      throws IOException {
+    ProcessBuilder process =
+        shell.prepare(
+            spec.mapper(),
+            copy == null ? List.of() : List.of(copy.toString()),
+            paths.size() == 1 ? paths.getFirst() : null);
+    if (copy != null) {
+      process.redirectInput(copy.toFile());
+    }
+    RunningCommand.Consumer stdout =
+        spec.mapOnly() ? in -> Lines.copy(in, context.output()) : in -> Lines.emit(in, out);
+    command = shell.start(process, spec.mapper(), describe(paths), stdout);
+    return command;
+  }
+
+  private static String describe(List<String> paths) {
+    String named = String.join(", ", paths.subList(0, Math.min(FILES_NAMED, paths.size())));
+    return paths.size() <= FILES_NAMED
+        ? named
+        : "%s and %d more files (--per-file shows which one fails)"
+            .formatted(named, paths.size() - FILES_NAMED);
+  }
+
+  private void feed(Split split, RunningCommand target) throws IOException {
+    if (target.wantsInput()) {
+      lines.open(split);
+      while (target.wantsInput() && lines.next()) {
+        target.stdin().write(lines.array(), lines.start(), lines.end() - lines.start());
+      }
+    }
+  }
+
+  /** Keeps the file's name, from which tools tell its format. */
+  private Path copyToLocal(Split split) throws IOException {
+    Path folder = Files.createDirectories(shell.folder().resolve(".roost-input"));
+    Path copy = folder.resolve(split.path().substring(split.path().lastIndexOf('/') + 1));
+    byte[] buffer = new byte[Math.clamp(split.fileSize(), 1, 1 << 18)];
+    try (OutputStream file = Files.newOutputStream(copy)) {
+      for (long position = 0; position < split.fileSize(); position += buffer.length) {
+        file.write(buffer, 0, split.read(position, buffer, 0, buffer.length));
+      }
+    }
+    return copy;
+  }
+
+  @Override
+  public void close() {
+    if (command != null) {
+      command.close();
+    }
+    lines.close();
+  }
+}

@@ -1,0 +1,47 @@
+package roost.stream;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.api.Reducer;
+import roost.api.TaskContext;
+
+/** Feeds a partition's sorted lines to the reducer command. An empty partition runs none. */
+final class CommandReducer implements Reducer<Bytes, Bytes>, AutoCloseable {
+  private final StreamSpec spec;
+  private final TaskContext context;
+  private @Nullable RunningCommand command;
+
+  CommandReducer(StreamSpec spec, TaskContext context) {
+    this.spec = spec;
+    this.context = context;
+  }
+
+  @Override
+  public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
+    if (command == null) {
+      Shell shell = new Shell(spec, context, "reducer");
+      ProcessBuilder process = shell.prepare(spec.reducer(), List.of(), null);
+      String input = "partition " + context.task() + " of the maps' output";
+      command = shell.start(process, spec.reducer(), input, in -> Lines.copy(in, context.output()));
+    }
+    if (command.wantsInput()) {
+      Lines.write(key, values, command.stdin());
+    }
+  }
+
+  @Override
+  public void finish() throws IOException {
+    if (command != null) {
+      command.finish();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (command != null) {
+      command.close();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package roost.stream;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * A command's process and all that it started, orphans included: those in its session, and those
+ * that left it but still hold the marker file that {@code supervise.sh} opened.
+ */
+final class ProcessFamily {
+  private static final int SESSION_FIELD = 3;
+
+  private final Path marker;
+  // Looking into every process of a busy machine would cost more than a short command does.
+  private final Set<String> examined = processIds();
+  private final Process leader;
+
+  ProcessFamily(ProcessBuilder builder, Path marker) throws IOException {
+    this.marker = marker;
+    leader = builder.start();
+  }
+
+  Process leader() {
+    return leader;
+  }
+
+  /** Kills them all, and goes on until none has had the time to start another. */
+  synchronized void kill() {
+    if (leader.isAlive()) {
+      var descendants = leader.descendants().toList();
+      leader.toHandle().destroyForcibly();
+      descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+    for (boolean found = true; found; ) {
+      found = false;
+      for (String pid : processIds()) {
+        if (examined.add(pid) && isMember(pid)) {
+          ProcessHandle.of(Long.parseLong(pid)).ifPresent(ProcessHandle::destroyForcibly);
+          found = true;
+        }
+      }
+    }
+  }
+
+  private boolean isMember(String pid) {
+    try (InputStream in = new FileInputStream("/proc/" + pid + "/stat")) {
+      String stat = new String(in.readNBytes(512), ISO_8859_1);
+      String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
+      return (fields.length > SESSION_FIELD && fields[SESSION_FIELD].equals("" + leader.pid()))
+          || Files.isSameFile(Path.of("/proc", pid, "fd", "200"), marker);
+    } catch (IOException e) {
+      return false; // It has ended, is another user's, or has no such descriptor.
+    }
+  }
+
+  private static Set<String> processIds() {
+    String[] names = new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)));
+    return new HashSet<>(Arrays.asList(Objects.requireNonNull(names, "/proc is not mounted")));
+  }
+}
