@@ -10,9 +10,6 @@ import roost.api.TaskContext;
 
 /** Runs the combiner command once for each sorted run of each partition. */
 final class CommandCombiner implements Combiner<Bytes, Bytes>, AutoCloseable {
-  // A combiner that sums in a hash table writes its keys in any order.
-  private static final String THEN_SORT = "{ %s\n} | LC_ALL=C sort -s -t '\t' -k1,1";
-
   private final String combiner;
   private final Shell shell;
   private final TaskContext context;
@@ -28,7 +25,9 @@ final class CommandCombiner implements Combiner<Bytes, Bytes>, AutoCloseable {
   public void combine(Bytes key, Iterable<Bytes> values, Emitter<Bytes, Bytes> out)
       throws IOException {
     if (command == null) {
-      ProcessBuilder process = shell.prepare(String.format(THEN_SORT, combiner), List.of(), null);
+      // A combiner that sums in a hash table writes its keys in any order.
+      String thenSort = "{ " + combiner + "\n} | LC_ALL=C sort -s -t '\t' -k1,1";
+      ProcessBuilder process = shell.prepare(thenSort, List.of(), null);
       String input = "the output of map " + context.task();
       command = shell.start(process, combiner, input, in -> Lines.emit(in, out));
     }

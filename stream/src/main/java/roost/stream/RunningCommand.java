@@ -36,7 +36,8 @@ final class RunningCommand implements AutoCloseable {
   private final AtomicReference<@Nullable Throwable> pipeFailure = new AtomicReference<>();
   private boolean ended;
 
-  RunningCommand(ProcessFamily processes, String description, Consumer stdout, TaskContext context) {
+  RunningCommand(
+      ProcessFamily processes, String description, Consumer stdout, TaskContext context) {
     this.processes = processes;
     this.description = description;
     this.context = context;

@@ -9,8 +9,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A command's stdin. A write to a pipe can't be interrupted, so the task hands its bytes to a thread
- * that runs {@link #pump}. What is written after the command has stopped reading is dropped.
+ * A command's stdin. A write to a pipe can't be interrupted, so the task hands its bytes to a
+ * thread that runs {@link #pump}. What is written after the command has stopped reading is dropped.
  */
 final class StdinFeed extends OutputStream {
   private static final int BUFFERS = 4;
