@@ -6,13 +6,17 @@ import roost.cli.cohorts.DemoCommand;
 import roost.cli.cohorts.GenerateCommand;
 import roost.cli.cohorts.VerifyCommand;
 import roost.cli.jobs.JobCommand;
+import roost.cli.jobs.RunCommand;
+import roost.cli.jobs.StreamCommand;
 import roost.cli.local.ClusterCommand;
+import roost.cli.nodes.MetaCommand;
 
 /**
  * The commands. Reading a command's options takes milliseconds, so only the one asked for loads.
  */
 final class Subcommands {
-  private static final List<String> NAMES = List.of("demo", "cluster", "job", "generate", "verify");
+  private static final List<String> NAMES =
+      List.of("demo", "cluster", "meta", "stream", "run", "job", "generate", "verify");
 
   private Subcommands() {}
 
@@ -28,6 +32,9 @@ final class Subcommands {
     return switch (name) {
       case "demo" -> DemoCommand.class;
       case "cluster" -> ClusterCommand.class;
+      case "meta" -> MetaCommand.class;
+      case "stream" -> StreamCommand.class;
+      case "run" -> RunCommand.class;
       case "job" -> JobCommand.class;
       case "generate" -> GenerateCommand.class;
       case "verify" -> VerifyCommand.class;
