@@ -1,0 +1,197 @@
+package roost.shuffle;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.FetchPlan.Fetch;
+import roost.shuffle.held.HeldPiece;
+import roost.shuffle.held.Holdings;
+import roost.shuffle.held.OutputId;
+import roost.wire.RoostException;
+import roost.wire.methods.ShuffleMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Exchange;
+
+/** Brings one job's reducer input to this worker, and lets readers wait for it. Thread-safe. */
+final class Fetcher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
+  private static final int FAN_IN = 16;
+  private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REEXAMINE = Duration.ofMillis(500);
+
+  /** The pieces of consecutive maps for one partition, up to but without {@code nextMap}. */
+  record Run(MapOutputs outputs, List<HeldPiece> pieces, int nextMap) {
+    boolean isLast() {
+      return nextMap == outputs.getMapDigestsCount();
+    }
+
+    OutputId outputOf(HeldPiece piece) {
+      return new OutputId(piece.map(), outputs.getMapDigests(piece.map()));
+    }
+  }
+
+  private final long job;
+  private final Site site;
+  private final Holdings holdings;
+  private final SliceStreams streams;
+  private final Consumer<WorkerEvent> scheduler;
+  private final FetchPlan plan;
+  private @Nullable MapOutputs outputs;
+  private @Nullable RoostException ownFailure;
+  private long examinedNanos = System.nanoTime();
+  private boolean closed;
+
+  Fetcher(
+      long job,
+      Site site,
+      Holdings holdings,
+      SliceStreams streams,
+      Consumer<WorkerEvent> scheduler) {
+    this.scheduler = scheduler;
+    this.job = job;
+    this.site = site;
+    this.holdings = holdings;
+    this.streams = streams;
+    this.plan = new FetchPlan(holdings::lacking, new Random());
+  }
+
+  synchronized void sources(MapOutputs latest) {
+    outputs = latest;
+    plan.sources(latest);
+    changed();
+  }
+
+  synchronized void want(BitSet partitions) {
+    plan.want(partitions);
+    startFetches();
+  }
+
+  /** Notes that slices have come, or have been found damaged. */
+  synchronized void holdingsChanged() {
+    plan.reexamine();
+    changed();
+  }
+
+  /** Returns as much of a partition as is here from {@code map} on, waiting while none is. */
+  synchronized Run awaitRun(int partition, long digest, int map, Pulse reader)
+      throws RoostException, InterruptedException {
+    RoostException earlierFailure = ownFailure;
+    Run run = run(partition, digest, map);
+    while (run.nextMap() == map && !run.isLast()) {
+      reader.check();
+      if (ownFailure != null && !ownFailure.equals(earlierFailure)) {
+        throw ownFailure;
+      }
+      if (System.nanoTime() - examinedNanos > REEXAMINE.toNanos()) {
+        examinedNanos = System.nanoTime();
+        plan.reexamine();
+        startFetches();
+      }
+      wait(REEXAMINE.toMillis());
+      run = run(partition, digest, map);
+    }
+    return run;
+  }
+
+  private Run run(int partition, long digest, int from) throws RoostException {
+    if (closed || outputs == null || outputs.getDigest() != digest) {
+      throw new RoostException(
+          ErrorCode.FENCED,
+          closed
+              ? "The job has ended"
+              : "A map ran again and gave other bytes than this reducer's");
+    }
+    List<HeldPiece> pieces = new ArrayList<>();
+    int map = from;
+    for (; map < outputs.getMapDigestsCount(); map++) {
+      var slice = holdings.slice(new OutputId(map, outputs.getMapDigests(map)), partition);
+      if (slice == null) {
+        break;
+      }
+      pieces.addAll(slice);
+    }
+    return new Run(outputs, pieces, map);
+  }
+
+  private void changed() {
+    startFetches();
+    notifyAll();
+  }
+
+  private void startFetches() {
+    while (!closed && plan.running() < FAN_IN) {
+      Fetch fetch = plan.next(System.nanoTime());
+      if (fetch == null) {
+        return;
+      }
+      Thread.startVirtualThread(() -> carryOut(fetch));
+    }
+  }
+
+  private void carryOut(Fetch fetch) {
+    List<OutputId> failed = fetch.slices().outputs();
+    RoostException noRoom = null;
+    try {
+      failed = fetchFrom(fetch.source(), fetch.slices());
+    } catch (RoostException e) {
+      noRoom = e;
+    } catch (InterruptedException | RuntimeException e) {
+      LOG.error("Job {}: a fetch from {} broke off", job, fetch.source().getName(), e);
+    }
+    List<Integer> missing = ended(fetch, failed, noRoom);
+    if (!missing.isEmpty()) {
+      OutputsMissing.Builder report = OutputsMissing.newBuilder().setJob(job).addAllMaps(missing);
+      report.setSource(fetch.source().getName());
+      scheduler.accept(WorkerEvent.newBuilder().setOutputsMissing(report).build());
+    }
+  }
+
+  /**
+   * Returns the outputs that the peer did not deliver.
+   *
+   * @throws RoostException if this worker has no room, which is not the peer's fault
+   */
+  private List<OutputId> fetchFrom(WorkerInfo peer, Slices slices)
+      throws RoostException, InterruptedException {
+    var request = slices.toMessage(job, site.self().getRack());
+    try (Exchange exchange =
+        site.rpc().open(peer.getAddress(), ShuffleMethods.FETCH, request, SOURCE_TIMEOUT)) {
+      List<OutputId> failed = streams.receive(exchange, slices, peer.getRack());
+      exchange.finish();
+      return failed;
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      LOG.warn("Job {}: cannot fetch map output from {}: {}", job, peer.getName(), e.getMessage());
+      return slices.outputs();
+    }
+  }
+
+  /** Returns the maps to report. */
+  private synchronized List<Integer> ended(
+      Fetch fetch, List<OutputId> failed, @Nullable RoostException noRoom) {
+    List<Integer> missing = plan.ended(fetch, failed, System.nanoTime());
+    if (noRoom != null) {
+      ownFailure = noRoom;
+    }
+    changed();
+    return closed || noRoom != null ? List.of() : missing;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+}

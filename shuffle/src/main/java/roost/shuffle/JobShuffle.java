@@ -1,0 +1,172 @@
+package roost.shuffle;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import roost.shuffle.held.HeldPiece;
+import roost.shuffle.held.Holdings;
+import roost.shuffle.held.OutputId;
+import roost.shuffle.held.Parcel;
+import roost.shuffle.held.PieceReader;
+import roost.shuffle.held.PieceStore;
+import roost.wire.RoostException;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobSetup;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.PartitionHome;
+import roost.wire.proto.Piece;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.rpc.Exchange;
+
+/** One job's shuffle on one worker. Thread-safe, and its public methods don't wait for I/O. */
+public final class JobShuffle implements AutoCloseable {
+  private final Site site;
+  private final PieceStore.Space space;
+  private final Holdings holdings;
+  private final SliceStreams streams;
+  private final Fetcher fetcher;
+  private final Runnable onClose;
+  private volatile BitSet allPartitions = new BitSet();
+  private volatile BitSet homedHere = new BitSet();
+
+  JobShuffle(long job, Site site, Consumer<WorkerEvent> scheduler, Runnable onClose) {
+    this.site = site;
+    this.onClose = onClose;
+    space = site.store().newSpace();
+    holdings = new Holdings(space);
+    streams = new SliceStreams(site, space, holdings);
+    fetcher = new Fetcher(job, site, holdings, streams, scheduler);
+  }
+
+  public void setUp(JobSetup setup) {
+    BitSet all = new BitSet();
+    all.set(0, setup.getReduces());
+    allPartitions = all;
+    BitSet here = new BitSet();
+    for (PartitionHome home : setup.getHomesList()) {
+      if (home.getWorker().getName().equals(site.self().getName())) {
+        home.getPartitionsList().forEach(here::set);
+      }
+    }
+    homedHere = here;
+  }
+
+  public void sources(MapOutputs outputs) {
+    fetcher.sources(outputs);
+  }
+
+  /** Starts to fetch a partition, and with it all the others whose home is here. */
+  public void expect(int partition) {
+    BitSet partitions = (BitSet) homedHere.clone();
+    partitions.set(partition);
+    fetcher.want(partitions);
+  }
+
+  public List<Integer> homePartitions() {
+    return homedHere.stream().boxed().toList();
+  }
+
+  /** Whether all of a map's output is here. */
+  public boolean holds(int map, long digest) {
+    return holdings.lacking(new OutputId(map, digest), allPartitions).isEmpty();
+  }
+
+  /** Returns the bytes received from other racks since the last call. */
+  public long takeCrossRackBytes() {
+    return streams.takeCrossRackBytes();
+  }
+
+  SliceStreams streams() {
+    return streams;
+  }
+
+  /** Takes a map's output from its runner. */
+  void put(int map, Exchange runner) throws RoostException, InterruptedException {
+    List<HeldPiece> pieces = new ArrayList<>();
+    try {
+      Piece header = runner.receive(Piece.parser());
+      for (; !header.getLast(); header = runner.receive(Piece.parser())) {
+        byte[] payload = runner.readPayload();
+        HeldPiece piece = new HeldPiece(map, header.getPartition(), header.getChecksum(), payload);
+        check(piece, payload, pieces.isEmpty() ? 0 : pieces.getLast().partition());
+        space.hold(piece);
+        pieces.add(piece);
+      }
+      OutputId output = new OutputId(map, header.getDigest());
+      holdings.add(new Parcel(output, allPartitions, List.copyOf(pieces)));
+      pieces.clear();
+    } finally {
+      space.release(pieces);
+    }
+    runner.send(Empty.getDefaultInstance());
+    fetcher.holdingsChanged();
+  }
+
+  private void check(HeldPiece piece, byte[] payload, int lowestPartition) throws RoostException {
+    if (piece.partition() < lowestPartition || !allPartitions.get(piece.partition())) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "Map %d sent partition %d out of order or range"
+              .formatted(piece.map(), piece.partition()));
+    }
+    if (!piece.matches(ByteBuffer.wrap(payload))) {
+      throw damaged(piece);
+    }
+  }
+
+  /** Gives a reducer its input, in map order. */
+  void read(int partition, long digest, Exchange runner)
+      throws RoostException, InterruptedException {
+    expect(partition);
+    try (Pulse pulse = Pulse.start(runner, Piece.getDefaultInstance())) {
+      int map = 0;
+      Fetcher.Run run;
+      do {
+        run = fetcher.awaitRun(partition, digest, map, pulse);
+        map = send(run, runner);
+      } while (map < run.outputs().getMapDigestsCount());
+    }
+    runner.send(Piece.newBuilder().setLast(true).setDigest(digest).build());
+  }
+
+  /** Returns the first map that was not sent. */
+  private int send(Fetcher.Run run, Exchange runner) throws RoostException {
+    List<HeldPiece> pieces = run.pieces();
+    PieceReader reader = site.store().reader(pieces);
+    for (int i = 0; i < pieces.size(); i++) {
+      HeldPiece piece = pieces.get(i);
+      ByteBuffer payload = reader.read(i);
+      if (payload == null) {
+        holdings.discard(run.outputOf(piece), piece);
+        fetcher.holdingsChanged();
+        // Another copy may be cut into other pieces, so a slice can't be resumed midway.
+        if (i > 0 && pieces.get(i - 1).map() == piece.map()) {
+          throw damaged(piece);
+        }
+        return piece.map();
+      }
+      Piece.Builder header = Piece.newBuilder().setMap(piece.map());
+      runner.send(
+          header.setPartition(piece.partition()).setChecksum(piece.checksum()).build(), payload);
+    }
+    return run.nextMap();
+  }
+
+  private RoostException damaged(HeldPiece piece) {
+    return new RoostException(
+        ErrorCode.CORRUPT,
+        "The output of map %d for partition %d failed its checksum on %s"
+            .formatted(piece.map(), piece.partition(), site.self().getName()));
+  }
+
+  /** Drops all that is held for the job, and ends its streams. */
+  @Override
+  public void close() {
+    onClose.run();
+    fetcher.close();
+    Thread.startVirtualThread(space::close);
+  }
+}

@@ -1,0 +1,50 @@
+package roost.shuffle.held;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A part of one map's output for one partition. It starts in memory, and may move to a spill. */
+public final class HeldPiece {
+  private final int map;
+  private final int partition;
+  private final int length;
+  private final int checksum;
+
+  /** Set before {@link #bytes} is cleared, so a piece with neither has been released. */
+  @Nullable SpillFile spill;
+
+  long offset;
+  volatile byte @Nullable [] bytes;
+
+  public HeldPiece(int map, int partition, int checksum, byte[] bytes) {
+    this.map = map;
+    this.partition = partition;
+    this.length = bytes.length;
+    this.checksum = checksum;
+    this.bytes = bytes;
+  }
+
+  public int map() {
+    return map;
+  }
+
+  public int partition() {
+    return partition;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  public int checksum() {
+    return checksum;
+  }
+
+  /** Whether the buffer's remaining bytes are this piece's. */
+  public boolean matches(ByteBuffer payload) {
+    CRC32C crc = new CRC32C();
+    crc.update(payload.duplicate());
+    return (int) crc.getValue() == checksum;
+  }
+}

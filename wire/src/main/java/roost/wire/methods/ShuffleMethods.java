@@ -1,0 +1,14 @@
+package roost.wire.methods;
+
+import roost.wire.proto.PieceBatch;
+import roost.wire.proto.SliceSet;
+import roost.wire.rpc.Method;
+
+/** What a worker serves to other workers about map output. Ids 80 to 99. */
+public final class ShuffleMethods {
+  /** A stream. */
+  public static final Method<SliceSet, PieceBatch> FETCH =
+      new Method<>(80, SliceSet::parser, PieceBatch::parser);
+
+  private ShuffleMethods() {}
+}
