@@ -1,0 +1,45 @@
+package roost.worker;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.throttle.Throttle;
+
+/**
+ * What a worker needs in order to start.
+ *
+ * @param listen the {@code host:port} to bind
+ * @param advertise the {@code host:port} that other nodes use; empty for the bound address
+ * @param slots how many tasks run at once
+ * @param uplinkFile holds the uplink budget that the rack's workers share, if there is one
+ * @param runnerCommand the whole command line that starts a runner JVM
+ */
+public record WorkerConfig(
+    String name,
+    String rack,
+    String machine,
+    Path folder,
+    String listen,
+    String advertise,
+    List<String> metaAddresses,
+    String secret,
+    int slots,
+    Throttle.Limits limits,
+    @Nullable Path uplinkFile,
+    List<String> runnerCommand) {
+
+  public WorkerConfig {
+    if (slots < 1) {
+      throw new IllegalArgumentException("A worker needs at least one slot, but got " + slots);
+    }
+    metaAddresses = List.copyOf(metaAddresses);
+    runnerCommand = List.copyOf(runnerCommand);
+  }
+
+  /** Leaves the secret out. */
+  @Override
+  public String toString() {
+    return "worker %s in rack %s on machine %s: folder %s, address %s, %d slots, %s"
+        .formatted(name, rack, machine, folder, listen, slots, limits);
+  }
+}

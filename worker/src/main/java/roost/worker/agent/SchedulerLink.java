@@ -1,0 +1,128 @@
+package roost.worker.agent;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.wire.RoostException;
+import roost.wire.methods.SchedulerMethods;
+import roost.wire.proto.Attach;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+import roost.worker.runners.Outbox;
+
+/**
+ * Keeps one session with the scheduler. While there is none, a thread for each metadata member
+ * tries that member, so one that is paused or cut off delays nothing.
+ */
+public final class SchedulerLink implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SchedulerLink.class);
+  private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MEAN_PAUSE_MILLIS = 200;
+
+  /** The worker's side. One session's calls come in order, and sessions don't overlap. */
+  public interface Agent {
+    /** All that the worker holds, apart from the epoch. */
+    Attach.Builder state();
+
+    void attached(Outbox<WorkerEvent> session);
+
+    void onOrder(SchedulerOrder order);
+
+    void detached();
+  }
+
+  private final Rpc rpc;
+  private final Agent agent;
+  private final List<Thread> threads;
+  private volatile long epoch;
+  private long sessions;
+  private boolean attached;
+
+  public SchedulerLink(Rpc rpc, List<String> members, Agent agent) {
+    this.rpc = rpc;
+    this.agent = agent;
+    threads = members.stream().map(m -> Thread.ofVirtual().unstarted(() -> keepTrying(m))).toList();
+    threads.forEach(Thread::start);
+  }
+
+  private void keepTrying(String member) {
+    try {
+      while (true) {
+        try {
+          attach(member, awaitDetached());
+        } catch (RoostException e) {
+          LOG.debug("No scheduler at {}: {}", member, e.getMessage());
+        } catch (RuntimeException e) {
+          LOG.error("The session with the scheduler at {} failed", member, e);
+        }
+        Thread.sleep(
+            MEAN_PAUSE_MILLIS / 2 + ThreadLocalRandom.current().nextInt(MEAN_PAUSE_MILLIS));
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void attach(String member, long sessionsBefore) throws RoostException {
+    Attach request = agent.state().setEpoch(epoch).build();
+    try (Exchange exchange = rpc.open(member, SchedulerMethods.ATTACH, request, ATTACH_TIMEOUT)) {
+      SchedulerOrder order = exchange.receive(SchedulerOrder.parser());
+      if (claim(sessionsBefore, order.getEpoch())) {
+        LOG.info("Attached to the scheduler at {}, epoch {}", member, order.getEpoch());
+        converse(exchange, order);
+      }
+    }
+  }
+
+  private void converse(Exchange exchange, SchedulerOrder first) {
+    try {
+      Outbox<WorkerEvent> events = new Outbox<>(WorkerEvent.getDefaultInstance());
+      exchange.timeout(SILENCE_TIMEOUT);
+      events.drainTo(exchange);
+      agent.attached(events);
+      for (SchedulerOrder order = first;
+          order.getEpoch() >= epoch;
+          order = exchange.receive(SchedulerOrder.parser())) {
+        epoch = order.getEpoch();
+        agent.onOrder(order);
+      }
+    } catch (RoostException e) {
+      LOG.info("Lost the scheduler: {}", e.getMessage());
+    } finally {
+      agent.detached();
+      release();
+    }
+  }
+
+  private synchronized long awaitDetached() throws InterruptedException {
+    while (attached) {
+      wait();
+    }
+    return sessions;
+  }
+
+  /** Refuses a deposed scheduler, and one that was told a state from before another session. */
+  private synchronized boolean claim(long sessionsBefore, long offeredEpoch) {
+    if (sessions != sessionsBefore || offeredEpoch < epoch) {
+      return false;
+    }
+    sessions++;
+    attached = true;
+    return true;
+  }
+
+  private synchronized void release() {
+    attached = false;
+    notifyAll();
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

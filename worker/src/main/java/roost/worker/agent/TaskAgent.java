@@ -1,0 +1,317 @@
+package roost.worker.agent;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.Shuffle;
+import roost.wire.proto.Attach;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.JobSetup;
+import roost.wire.proto.JobUsage;
+import roost.wire.proto.Launch;
+import roost.wire.proto.Phase;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.Usage;
+import roost.wire.proto.WorkerEvent;
+import roost.worker.agent.HostedJob.Staged;
+import roost.worker.runners.Outbox;
+import roost.worker.runners.Runner;
+import roost.worker.runners.Supervisor;
+import roost.worker.staging.StagingCache;
+
+/**
+ * Carries out the scheduler's orders through staging, the runners and the shuffle, and reports
+ * back. Work goes on while no scheduler is attached. One lock guards it, and is never held for I/O.
+ */
+public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskAgent.class);
+
+  /** Reads bytes that many machines want, and returns how many crossed racks for this read. */
+  public interface SharedReader {
+    long read(FileData file, List<GroupLocation> locations, long position, byte[] into)
+        throws IOException;
+  }
+
+  private final Attach identity;
+  private final Path jobsFolder;
+  private final Shuffle shuffle;
+  private final StagingCache cache;
+  private final SharedReader reader;
+  private final Supervisor supervisor;
+  private final Map<Long, HostedJob> jobs = new ConcurrentSkipListMap<>();
+  private final List<HostedJob> toRemove = new ArrayList<>();
+  private @Nullable Outbox<WorkerEvent> session;
+  private long jobsHosted;
+  private boolean closed;
+
+  /** {@code identity} holds the worker, its incarnation and its slots. */
+  public TaskAgent(
+      Attach identity,
+      Path jobsFolder,
+      Shuffle shuffle,
+      StagingCache cache,
+      SharedReader reader,
+      Function<Runner.Listener, Runner> runners) {
+    this.identity = identity;
+    this.jobsFolder = jobsFolder;
+    this.shuffle = shuffle;
+    this.cache = cache;
+    this.reader = reader;
+    supervisor = new Supervisor(identity.getSlots(), () -> runners.apply(this), this::onEnded);
+  }
+
+  @Override
+  public synchronized Attach.Builder state() {
+    Attach.Builder state = identity.toBuilder().addAllRunning(supervisor.attempts());
+    jobs.values().forEach(job -> job.describe(state));
+    return state;
+  }
+
+  @Override
+  public synchronized void attached(Outbox<WorkerEvent> newSession) {
+    session = newSession;
+    for (HostedJob job : jobs.values()) {
+      reportUsage(job);
+      job.outcomes.forNewSession().forEach(this::report);
+      job.outcomes.takeUnsent();
+    }
+  }
+
+  @Override
+  public synchronized void detached() {
+    session = null;
+  }
+
+  @Override
+  public synchronized void onOrder(SchedulerOrder order) {
+    if (closed) {
+      return;
+    }
+    switch (order.getKindCase()) {
+      case SETUP -> setUp(order.getSetup());
+      case LAUNCH -> launch(order.getLaunch());
+      case KILL -> supervisor.kill(order.getKill());
+      case MAP_OUTPUTS ->
+          job(order.getMapOutputs().getJob()).shuffle.sources(order.getMapOutputs());
+      case FORGET_JOB -> forget(order.getForgetJob());
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  private void setUp(JobSetup setup) {
+    HostedJob job = jobs.get(setup.getJob().getId());
+    if (job == null) {
+      long id = setup.getJob().getId();
+      job =
+          new HostedJob(
+              setup, jobsFolder.resolve(id + "-" + ++jobsHosted), shuffle.open(id, this::send));
+      jobs.put(id, job);
+    }
+    job.setup = setup;
+    job.shuffle.setUp(setup);
+    prepare(job);
+  }
+
+  private void launch(Launch launch) {
+    HostedJob job = job(launch.getAttempt().getJob());
+    supervisor.launch(launch);
+    if (launch.getAttempt().getPhase() == Phase.REDUCE) {
+      job.shuffle.expect(launch.getAttempt().getTask());
+    }
+    if (job.staged == null) {
+      prepare(job);
+    }
+  }
+
+  private void forget(long id) {
+    HostedJob job = jobs.remove(id);
+    if (job != null) {
+      job.forgotten = true;
+      supervisor.forget(id);
+      job.shuffle.close();
+      job.unstage();
+      toRemove.add(job);
+    }
+  }
+
+  /** Admits the job if its files are here, and otherwise sees that they are on their way. */
+  private void prepare(HostedJob job) {
+    Staged staged = job.staged;
+    if (staged != null) {
+      supervisor.admit(job.runnable(staged));
+    } else if (!job.staging) {
+      job.staging = true;
+      Thread.startVirtualThread(() -> stage(job));
+    }
+  }
+
+  private void stage(HostedJob job) {
+    try {
+      onStaged(job, job.stage(cache, reader));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      onStagingFailed(job, e);
+    }
+  }
+
+  private synchronized void onStaged(HostedJob job, Staged staged) {
+    job.staging = false;
+    job.staged = staged;
+    if (job.forgotten) {
+      job.unstage();
+    } else {
+      prepare(job);
+      reportUsage(job);
+    }
+  }
+
+  /** The job's next launch tries again. */
+  private synchronized void onStagingFailed(HostedJob job, Exception cause) {
+    job.staging = false;
+    if (!job.forgotten) {
+      LOG.warn("Job {}: cannot stage its files: {}", job.id, cause.toString());
+      supervisor.fail(job.id, Blame.CLUSTER, "Cannot copy the job's files to the worker: " + cause);
+    }
+  }
+
+  @Override
+  public void onEvent(Runner runner, WorkerEvent event) {
+    if (event.hasProgress()) {
+      onProgress(runner, event);
+    } else if (event.hasEnded()) {
+      HostedJob job = jobs.get(event.getEnded().getAttempt().getJob());
+      Staged staged = job == null ? null : job.staged;
+      Optional<String> changed = staged == null ? Optional.empty() : staged.folder().changedFile();
+      onRunnerEnded(runner, event.getEnded(), changed);
+    }
+  }
+
+  private synchronized void onProgress(Runner runner, WorkerEvent event) {
+    if (supervisor.progressed(runner, event.getProgress().getAttempt())) {
+      send(event);
+    }
+  }
+
+  private synchronized void onRunnerEnded(
+      Runner runner, AttemptEnded ended, Optional<String> changedFile) {
+    AttemptId attempt = ended.getAttempt();
+    HostedJob job = jobs.get(attempt.getJob());
+    if (changedFile.isPresent() && job != null && supervisor.progressed(runner, attempt)) {
+      supervisor.spoil(
+          attempt,
+          "The staged file %s changed while the task ran. Tasks must not change references or attachments"
+              .formatted(changedFile.get()));
+      job.unstage();
+      prepare(job);
+    } else {
+      supervisor.ended(runner, ended);
+    }
+  }
+
+  @Override
+  public synchronized void onExit(Runner runner, String cause, String output) {
+    supervisor.exited(runner, cause, output);
+  }
+
+  private void onEnded(AttemptEnded ended) {
+    HostedJob job = jobs.get(ended.getAttempt().getJob());
+    if (job == null) {
+      report(ended);
+      return;
+    }
+    job.outcomes.add(
+        ended, ended.getAttempt().getPhase() == Phase.MAP && job.setup.getReduces() > 0);
+    if (session != null) {
+      // First, since this end may be the job's last.
+      reportUsage(job);
+      job.outcomes.takeUnsent().forEach(this::report);
+    }
+  }
+
+  /** Tells the scheduler, if one is attached. */
+  private synchronized void send(WorkerEvent event) {
+    if (session != null) {
+      session.add(event);
+    }
+  }
+
+  private void report(AttemptEnded ended) {
+    send(WorkerEvent.newBuilder().setEnded(ended).build());
+  }
+
+  private void reportUsage(HostedJob job) {
+    Usage usage = session == null ? Usage.getDefaultInstance() : job.takeUsage();
+    if (usage.getSerializedSize() > 0) {
+      send(
+          WorkerEvent.newBuilder()
+              .setUsage(JobUsage.newBuilder().setJob(job.id).setUsage(usage))
+              .build());
+    }
+  }
+
+  /** The blocks that hold results which may not have been committed yet. */
+  public synchronized Set<Long> blocksToKeep() {
+    Set<Long> blocks = new LinkedHashSet<>();
+    jobs.values().forEach(job -> blocks.addAll(job.outcomes.blocksToKeep()));
+    return blocks;
+  }
+
+  /** Call once a second. */
+  public synchronized void tick() {
+    if (closed) {
+      return;
+    }
+    supervisor.tick();
+    if (session != null) {
+      for (HostedJob job : jobs.values()) {
+        reportUsage(job);
+        job.outcomes.age();
+      }
+    }
+  }
+
+  /** Removes the folders of ended jobs that nothing uses any more. */
+  public void removeFolders() throws IOException {
+    for (HostedJob job : takeRemovable()) {
+      FileUtils.deleteDirectory(job.folder.toFile());
+    }
+  }
+
+  private synchronized List<HostedJob> takeRemovable() {
+    List<HostedJob> removable = new ArrayList<>(toRemove);
+    removable.removeIf(
+        job -> job.staging || supervisor.attempts().stream().anyMatch(a -> a.getJob() == job.id));
+    toRemove.removeAll(removable);
+    return removable;
+  }
+
+  /** An order for an unknown job breaks the session, and the next one starts from known state. */
+  private HostedJob job(long id) {
+    HostedJob job = jobs.get(id);
+    if (job == null) {
+      throw new IllegalStateException("The scheduler has not set up job " + id);
+    }
+    return job;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    session = null;
+    List.copyOf(jobs.keySet()).forEach(this::forget);
+  }
+}

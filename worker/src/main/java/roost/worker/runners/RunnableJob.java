@@ -1,0 +1,23 @@
+package roost.worker.runners;
+
+import roost.wire.proto.RunnerJob;
+
+/**
+ * A job whose files are staged.
+ *
+ * @param description each runner gets a folder of its own inside its scratch folder
+ * @param code a hash of the job's jar, or {@link #BUILT_IN}
+ */
+public record RunnableJob(RunnerJob description, String code) {
+  public static final String BUILT_IN = "";
+  private static final int DEFAULT_TIMEOUT_SECONDS = 600;
+
+  long id() {
+    return description.getJob().getId();
+  }
+
+  int timeoutSeconds() {
+    int seconds = description.getJob().getSpec().getTaskTimeoutSeconds();
+    return seconds > 0 ? seconds : DEFAULT_TIMEOUT_SECONDS;
+  }
+}

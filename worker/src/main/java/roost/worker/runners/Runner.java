@@ -1,0 +1,25 @@
+package roost.worker.runners;
+
+import roost.wire.proto.RunnerOrder;
+import roost.wire.proto.WorkerEvent;
+
+/** A process that runs attempts. No method waits. */
+public interface Runner {
+  long id();
+
+  /** Whether it has come up. Orders may be sent before. */
+  boolean attached();
+
+  void send(RunnerOrder order);
+
+  /** Ends it, with every process that it started. */
+  void kill();
+
+  /** Hears from runners, on any thread. */
+  interface Listener {
+    void onEvent(Runner runner, WorkerEvent event);
+
+    /** The last call for a runner. {@code output} is the end of its stdout and stderr. */
+    void onExit(Runner runner, String cause, String output);
+  }
+}

@@ -1,0 +1,130 @@
+package roost.worker.runners;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import roost.wire.proto.RunnerJob;
+import roost.wire.proto.RunnerOrder;
+
+/**
+ * Decides which runners exist. Attempts with the same code share one, unless they must run alone.
+ * One for built-in jobs is always kept warm, and a few others for a while. Not thread-safe.
+ */
+final class RunnerPool {
+  private static final int MOST_SPARE = 4;
+  private static final int SPARE_SECONDS = 300;
+  private static final int START_SECONDS = 120;
+  private static final int SECONDS_BETWEEN_WARM_STARTS = 5;
+
+  private static final class Use {
+    final String code;
+    final Map<Long, RunnableJob> jobs = new HashMap<>();
+    int attempts;
+    boolean exclusive;
+    int idleSeconds;
+    int ageSeconds;
+
+    Use(String code) {
+      this.code = code;
+    }
+  }
+
+  private final Supplier<Runner> starter;
+  private final Map<Runner, Use> runners = new LinkedHashMap<>();
+  private int secondsSinceWarmStart = SECONDS_BETWEEN_WARM_STARTS;
+
+  RunnerPool(Supplier<Runner> starter) {
+    this.starter = starter;
+  }
+
+  /** Returns a runner that knows the job, for one attempt. */
+  Runner take(RunnableJob job, boolean alone) {
+    Map.Entry<Runner, Use> chosen =
+        runners.entrySet().stream()
+            .filter(entry -> entry.getValue().code.equals(job.code()))
+            .filter(
+                entry -> entry.getValue().attempts == 0 || !(alone || entry.getValue().exclusive))
+            .findFirst()
+            .orElseGet(() -> start(job.code()));
+    Runner runner = chosen.getKey();
+    Use use = chosen.getValue();
+    use.attempts++;
+    use.exclusive = alone;
+    use.idleSeconds = 0;
+    if (!job.equals(use.jobs.put(job.id(), job))) {
+      RunnerJob.Builder description = job.description().toBuilder();
+      description.setScratchFolder(description.getScratchFolder() + "/" + runner.id());
+      runner.send(RunnerOrder.newBuilder().setJob(description).build());
+    }
+    return runner;
+  }
+
+  void giveBack(Runner runner) {
+    Use use = runners.get(runner);
+    if (use != null) {
+      use.attempts--;
+    }
+  }
+
+  /** Kills a runner, if it still lives, and stops using it. */
+  void remove(Runner runner) {
+    runners.remove(runner);
+    runner.kill();
+  }
+
+  List<Runner> knowing(long job) {
+    return runners.entrySet().stream()
+        .filter(entry -> entry.getValue().jobs.containsKey(job))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  void forget(long job) {
+    runners.forEach(
+        (runner, use) -> {
+          if (use.jobs.remove(job) != null) {
+            runner.send(RunnerOrder.newBuilder().setForgetJob(job).build());
+          }
+        });
+  }
+
+  /** Call once a second. */
+  void tick() {
+    runners.forEach(
+        (runner, use) -> {
+          use.idleSeconds += use.attempts == 0 ? 1 : 0;
+          if (++use.ageSeconds > START_SECONDS && !runner.attached()) {
+            runner.kill();
+          }
+        });
+    Use warm =
+        runners.values().stream()
+            .filter(use -> use.code.equals(RunnableJob.BUILT_IN))
+            .findFirst()
+            .orElse(null);
+    List<Map.Entry<Runner, Use>> spare =
+        runners.entrySet().stream()
+            .filter(entry -> entry.getValue().attempts == 0 && !entry.getValue().equals(warm))
+            .sorted(Comparator.comparingInt(entry -> entry.getValue().idleSeconds))
+            .map(Map.Entry::copyOf)
+            .toList();
+    for (int i = 0; i < spare.size(); i++) {
+      if (i >= MOST_SPARE || spare.get(i).getValue().idleSeconds > SPARE_SECONDS) {
+        remove(spare.get(i).getKey());
+      }
+    }
+    if (++secondsSinceWarmStart > SECONDS_BETWEEN_WARM_STARTS && warm == null) {
+      secondsSinceWarmStart = 0;
+      start(RunnableJob.BUILT_IN);
+    }
+  }
+
+  private Map.Entry<Runner, Use> start(String code) {
+    Map.Entry<Runner, Use> started = Map.entry(starter.get(), new Use(code));
+    runners.put(started.getKey(), started.getValue());
+    return started;
+  }
+}

@@ -1,0 +1,135 @@
+package roost.worker.runners;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.wire.RoostException;
+import roost.wire.proto.RunnerConfig;
+import roost.wire.proto.RunnerOrder;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.rpc.Exchange;
+
+/**
+ * A runner JVM, in a process group of its own.
+ *
+ * <p>Its standard input passes through a guard, which kills the group when that input closes. The
+ * kernel closes it when the worker dies, so nothing outlives a worker, however hung the runner is.
+ */
+final class RunnerProcess implements Runner {
+  private static final Logger LOG = LoggerFactory.getLogger(RunnerProcess.class);
+  private static final List<String> GUARD =
+      List.of("setsid", "bash", "-c", "exec \"$@\" < <(cat; kill -KILL 0)", "roost-runner-guard");
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration EXIT_WAIT = Duration.ofSeconds(1);
+  private static final int TAIL_BYTES = 4096;
+
+  private final RunnerConfig config;
+  private final Listener listener;
+  private final Outbox<RunnerOrder> orders = new Outbox<>(RunnerOrder.getDefaultInstance());
+  private final CompletableFuture<String> ending = new CompletableFuture<>();
+  private volatile boolean attached;
+  private volatile byte[] tail = {};
+
+  RunnerProcess(RunnerConfig config, Listener listener) {
+    this.config = config;
+    this.listener = listener;
+  }
+
+  @Override
+  public long id() {
+    return config.getRunner();
+  }
+
+  @Override
+  public boolean attached() {
+    return attached;
+  }
+
+  @Override
+  public void send(RunnerOrder order) {
+    orders.add(order);
+  }
+
+  @Override
+  public void kill() {
+    ending.complete("was stopped by its worker");
+  }
+
+  /** Starts the process, and returns once it is gone and the listener knows. */
+  void live(List<String> command) {
+    List<String> guarded = new ArrayList<>(GUARD);
+    guarded.addAll(command);
+    String cause;
+    try {
+      cause = supervise(new ProcessBuilder(guarded).redirectErrorStream(true).start());
+    } catch (IOException | InterruptedException e) {
+      cause = "could not be run (" + e + ")";
+    }
+    String output = new String(tail, UTF_8);
+    LOG.info("Runner {} {}. {}", id(), cause, output.strip());
+    listener.onExit(this, cause, output);
+  }
+
+  private String supervise(Process process) throws IOException, InterruptedException {
+    Thread drainer =
+        Thread.ofPlatform().daemon().name("runner-output").start(() -> keepTail(process));
+    var _ = process.onExit().thenRun(() -> ending.complete(exitCause(process)));
+    String cause;
+    List<ProcessHandle> family;
+    try (var input = process.getOutputStream()) {
+      config.writeDelimitedTo(input);
+      input.flush();
+      cause = ending.join();
+      family = process.descendants().toList();
+    }
+    // The guard goes first. Then come those who left its group.
+    process.waitFor(EXIT_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    process.toHandle().destroyForcibly();
+    family.forEach(ProcessHandle::destroyForcibly);
+    drainer.join(EXIT_WAIT);
+    return cause;
+  }
+
+  private static String exitCause(Process process) {
+    return "exited with code " + process.exitValue();
+  }
+
+  private void keepTail(Process process) {
+    byte[] buffer = new byte[2 * TAIL_BYTES];
+    try (InputStream output = process.getInputStream()) {
+      for (int read; (read = output.read(buffer, tail.length, TAIL_BYTES)) >= 0; ) {
+        int end = tail.length + read;
+        tail = Arrays.copyOfRange(buffer, Math.max(0, end - TAIL_BYTES), end);
+        System.arraycopy(tail, 0, buffer, 0, tail.length);
+      }
+    } catch (IOException e) {
+      LOG.debug("Runner {}'s output broke off: {}", id(), e.toString());
+    }
+  }
+
+  /** Holds the runner's session. The runner does not outlive it. */
+  void converse(Exchange session) throws RoostException {
+    attached = true;
+    session.timeout(SILENCE_TIMEOUT);
+    orders.drainTo(session);
+    try (session) {
+      while (true) {
+        listener.onEvent(this, session.receive(WorkerEvent.parser()));
+      }
+    } finally {
+      // If it is exiting, its exit code says more.
+      var _ =
+          ending.completeOnTimeout(
+              "stopped answering", EXIT_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+}

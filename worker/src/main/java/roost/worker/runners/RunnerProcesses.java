@@ -1,0 +1,60 @@
+package roost.worker.runners;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import roost.wire.RoostException;
+import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.RunnerAttach;
+import roost.wire.proto.RunnerConfig;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.RpcServer;
+
+/** Starts runner JVMs, and joins each to the session that it opens. */
+public final class RunnerProcesses implements AutoCloseable {
+  private final List<String> command;
+  private final RunnerConfig template;
+  private final Map<Long, RunnerProcess> live = new ConcurrentHashMap<>();
+  private final ExecutorService lives = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Starts from the clock, so that a dying runner of an earlier start matches no id. */
+  private final AtomicLong ids = new AtomicLong(System.currentTimeMillis());
+
+  public RunnerProcesses(List<String> command, RunnerConfig template, RpcServer server) {
+    this.command = command;
+    this.template = template;
+    server.stream(RunnerMethods.ATTACH, this::attach);
+  }
+
+  public Runner start(Runner.Listener listener) {
+    long id = ids.incrementAndGet();
+    RunnerProcess runner = new RunnerProcess(template.toBuilder().setRunner(id).build(), listener);
+    live.put(id, runner);
+    lives.execute(
+        () -> {
+          runner.live(command);
+          live.remove(id);
+        });
+    return runner;
+  }
+
+  private void attach(RunnerAttach request, Exchange session) throws RoostException {
+    RunnerProcess runner = live.get(request.getRunner());
+    if (runner == null || runner.attached()) {
+      throw new RoostException(
+          ErrorCode.FENCED, "This worker is not waiting for runner " + request.getRunner());
+    }
+    runner.converse(session);
+  }
+
+  /** Kills the runners, and waits until they are gone. */
+  @Override
+  public void close() {
+    live.values().forEach(Runner::kill);
+    lives.close();
+  }
+}

@@ -1,0 +1,256 @@
+package roost.worker.runners;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Launch;
+import roost.wire.proto.Phase;
+import roost.wire.proto.RunnerOrder;
+
+/**
+ * Takes attempts from launch to end: slots, kills, timeouts and blame. It does no I/O and is not
+ * thread-safe. Time is counted in ticks, so that a pause of the worker is not held against tasks.
+ *
+ * <p>Every launch ends exactly once. A task is blamed for a runner's death only if it was alone in
+ * it. Attempts that shared it start again here under the same ids, each alone, so the innocent use
+ * up no try and the guilty one can't hide.
+ */
+public final class Supervisor {
+  private static final int KILL_GRACE_SECONDS = 5;
+  private static final int MOST_ALONE = 2;
+  private static final int MOST_STARTS = 4;
+
+  private static final class Attempt {
+    final Launch launch;
+    @Nullable Runner runner;
+    boolean alone;
+    int starts;
+    int timeoutSeconds;
+    int quietSeconds;
+
+    /** Set once it has been told to stop. */
+    @Nullable AttemptFailure verdict;
+
+    Attempt(Launch launch) {
+      this.launch = launch;
+    }
+
+    AttemptId id() {
+      return launch.getAttempt();
+    }
+
+    long job() {
+      return id().getJob();
+    }
+
+    boolean reduces() {
+      return id().getPhase() == Phase.REDUCE;
+    }
+  }
+
+  private final int slots;
+  private final RunnerPool pool;
+  private final Consumer<AttemptEnded> ends;
+  private final Map<Long, RunnableJob> runnable = new HashMap<>();
+  private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+
+  public Supervisor(int slots, Supplier<Runner> starter, Consumer<AttemptEnded> ends) {
+    this.slots = slots;
+    this.pool = new RunnerPool(starter);
+    this.ends = ends;
+  }
+
+  /** Running or queued. */
+  public List<AttemptId> attempts() {
+    return List.copyOf(attempts.keySet());
+  }
+
+  /** Lets a job's attempts start. */
+  public void admit(RunnableJob job) {
+    runnable.put(job.id(), job);
+    startWhatFits();
+  }
+
+  public void launch(Launch launch) {
+    attempts.putIfAbsent(launch.getAttempt(), new Attempt(launch));
+    startWhatFits();
+  }
+
+  public void kill(AttemptId id) {
+    Attempt attempt = attempts.get(id);
+    if (attempt != null) {
+      stop(attempt, Blame.CLUSTER, "Killed by the scheduler");
+    }
+  }
+
+  /** Ends all of a job's attempts. */
+  public void fail(long job, Blame blame, String message) {
+    select(attempt -> attempt.job() == job).forEach(attempt -> stop(attempt, blame, message));
+  }
+
+  public void forget(long job) {
+    runnable.remove(job);
+    fail(job, Blame.CLUSTER, "The job has ended");
+    pool.forget(job);
+  }
+
+  /**
+   * Fails an attempt after which the job's staged files were found changed. Runners may have parsed
+   * those, so they go, and the job's other attempts start again once it is admitted anew.
+   */
+  public void spoil(AttemptId id, String message) {
+    runnable.remove(id.getJob());
+    Attempt attempt = attempts.get(id);
+    if (attempt != null) {
+      end(attempt, failure(Blame.TASK, message), "");
+    }
+    pool.knowing(id.getJob()).forEach(this::replace);
+  }
+
+  /** Returns whether the attempt is running in this runner. */
+  public boolean progressed(Runner runner, AttemptId id) {
+    Attempt attempt = runningIn(runner, id);
+    if (attempt != null && attempt.verdict == null) {
+      attempt.quietSeconds = 0;
+    }
+    return attempt != null;
+  }
+
+  public void ended(Runner runner, AttemptEnded ended) {
+    Attempt attempt = runningIn(runner, ended.getAttempt());
+    if (attempt != null) {
+      AttemptFailure verdict = attempt.verdict;
+      end(attempt, verdict == null ? ended : ended.toBuilder().setFailure(verdict).build());
+      startWhatFits();
+    }
+  }
+
+  public void exited(Runner runner, String cause, String output) {
+    List<Attempt> victims = select(attempt -> runner.equals(attempt.runner));
+    if (!runner.attached()) {
+      String message = "The runner " + cause + " before it was ready. " + output.strip();
+      victims.forEach(victim -> end(victim, failure(Blame.CLUSTER, message), output));
+    } else if (victims.size() == 1 && victims.getFirst().verdict == null) {
+      String message = "The task's JVM " + cause + ". " + lastLine(output);
+      end(victims.getFirst(), failure(Blame.TASK, message.strip()), output);
+    } else {
+      victims.forEach(victim -> victim.alone = true);
+    }
+    replace(runner);
+  }
+
+  /** Call once a second. */
+  public void tick() {
+    pool.tick();
+    for (Attempt attempt : select(_ -> true)) {
+      Runner runner = attempt.runner;
+      if (runner == null || !runner.attached()) {
+        continue;
+      }
+      attempt.quietSeconds++;
+      if (attempt.verdict != null && attempt.quietSeconds > KILL_GRACE_SECONDS) {
+        replace(runner);
+      } else if (attempt.verdict == null && attempt.quietSeconds > attempt.timeoutSeconds) {
+        stop(
+            attempt,
+            Blame.TASK,
+            "The task made no progress for %d seconds. If it needs longer, raise --task-timeout"
+                .formatted(attempt.timeoutSeconds));
+      }
+    }
+  }
+
+  private void stop(Attempt attempt, Blame blame, String message) {
+    if (attempt.runner == null) {
+      end(attempt, failure(blame, message), "");
+    } else if (attempt.verdict == null) {
+      attempt.verdict = failure(blame, message);
+      attempt.quietSeconds = 0;
+      attempt.runner.send(RunnerOrder.newBuilder().setKill(attempt.id()).build());
+    }
+  }
+
+  /** Gives up a runner. Its attempts that were told to stop end, and the others start again. */
+  private void replace(Runner runner) {
+    pool.remove(runner);
+    for (Attempt attempt : select(candidate -> runner.equals(candidate.runner))) {
+      if (attempt.verdict != null) {
+        end(attempt, attempt.verdict, "");
+      } else if (attempt.starts == MOST_STARTS) {
+        end(attempt, failure(Blame.CLUSTER, "Other tasks kept taking its runner down"), "");
+      }
+      attempt.runner = null;
+    }
+    startWhatFits();
+  }
+
+  private void startWhatFits() {
+    for (Attempt attempt : select(candidate -> candidate.runner == null)) {
+      RunnableJob job = runnable.get(attempt.job());
+      if (job != null && fits(attempt)) {
+        Runner runner = pool.take(job, attempt.alone);
+        attempt.runner = runner;
+        attempt.starts++;
+        attempt.quietSeconds = 0;
+        attempt.timeoutSeconds = job.timeoutSeconds();
+        runner.send(RunnerOrder.newBuilder().setRun(attempt.launch).build());
+      }
+    }
+  }
+
+  /** A job's reducers may be waiting for its maps, so they never hold those up. */
+  private boolean fits(Attempt candidate) {
+    int slotsTaken = 0;
+    int alone = 0;
+    for (Attempt other : attempts.values()) {
+      if (other.runner != null) {
+        boolean yields = other.reduces() && !candidate.reduces() && other.job() == candidate.job();
+        slotsTaken += yields || other.launch.getAtOnce() ? 0 : 1;
+        alone += other.alone && other.reduces() == candidate.reduces() ? 1 : 0;
+      }
+    }
+    return (candidate.launch.getAtOnce() || slotsTaken < slots)
+        && (!candidate.alone || alone < MOST_ALONE);
+  }
+
+  private void end(Attempt attempt, AttemptFailure failure, String log) {
+    AttemptEnded.Builder ended = AttemptEnded.newBuilder().setAttempt(attempt.id());
+    end(attempt, ended.setFailure(failure).setLog(log).build());
+  }
+
+  private void end(Attempt attempt, AttemptEnded ended) {
+    attempts.remove(attempt.id());
+    if (attempt.runner != null) {
+      pool.giveBack(attempt.runner);
+      attempt.runner = null;
+    }
+    ends.accept(ended);
+  }
+
+  private @Nullable Attempt runningIn(Runner runner, AttemptId id) {
+    Attempt attempt = attempts.get(id);
+    return attempt != null && runner.equals(attempt.runner) ? attempt : null;
+  }
+
+  private List<Attempt> select(Predicate<Attempt> test) {
+    return attempts.values().stream().filter(test).toList();
+  }
+
+  private static AttemptFailure failure(Blame blame, String message) {
+    return AttemptFailure.newBuilder().setBlame(blame).setMessage(message).build();
+  }
+
+  private static String lastLine(String output) {
+    String text = output.strip();
+    return text.substring(text.lastIndexOf('\n') + 1);
+  }
+}

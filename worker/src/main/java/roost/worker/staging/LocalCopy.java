@@ -1,0 +1,135 @@
+package roost.worker.staging;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import roost.throttle.Throttle;
+import roost.wire.proto.FileData;
+import roost.wire.proto.Traffic;
+
+/** A read-only local file with a stored file's bytes, and the checksums to tell if it still is. */
+final class LocalCopy {
+  private static final int CHUNK_BYTES = 4 << 20;
+  private static final int SMALL_BYTES = 1 << 20;
+
+  /** A time in the past, so that any write shows. */
+  private static final FileTime UNTOUCHED = FileTime.from(Instant.parse("2020-01-01T00:00:00Z"));
+
+  private final FileData data;
+  private final Path path;
+  private final Throttle throttle;
+  private final int[] checksums;
+  private volatile boolean spoiled;
+
+  LocalCopy(FileData data, Path path, Throttle throttle) {
+    this.data = data;
+    this.path = path;
+    this.throttle = throttle;
+    this.checksums = new int[Math.toIntExact(Math.ceilDiv(data.getSize(), CHUNK_BYTES))];
+  }
+
+  Path path() {
+    return path;
+  }
+
+  /**
+   * Fills the file.
+   *
+   * @param rotation picks the first chunk, so that machines spread over the holders and caches
+   * @param transfers bounds the chunks under way on this machine
+   */
+  void download(FileSource source, int rotation, Semaphore transfers)
+      throws IOException, InterruptedException {
+    int chunks = checksums.length;
+    try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
+      InParallel.forEach(
+          IntStream.range(0, chunks)
+              .mapToObj(i -> Math.floorMod((long) rotation + i, chunks))
+              .toList(),
+          transfers,
+          chunk -> downloadChunk(source, chunk, file));
+    }
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("r-xr-xr-x"));
+    Files.setLastModifiedTime(path, UNTOUCHED);
+  }
+
+  private void downloadChunk(FileSource source, int chunk, FileChannel file) throws IOException {
+    long position = (long) chunk * CHUNK_BYTES;
+    ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, data.getSize() - position));
+    source.read(data, position, bytes.array());
+    checksums[chunk] = checksum(bytes.array());
+    charge(position, bytes.remaining());
+    while (bytes.hasRemaining()) {
+      file.write(bytes, position + bytes.position());
+    }
+  }
+
+  /** Reads the whole file, for a job that would reuse it. */
+  boolean verify() {
+    if (!looksUntouched(path) || !hasItsBytes(path, true)) {
+      spoiled = true;
+    }
+    return !spoiled;
+  }
+
+  /** A check of a link to the file that is cheap enough to follow every attempt. */
+  boolean stillIntact(Path link) {
+    return !spoiled
+        && looksUntouched(link)
+        && (data.getSize() > SMALL_BYTES || hasItsBytes(link, false));
+  }
+
+  private boolean looksUntouched(Path file) {
+    try {
+      var attributes = Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
+      return attributes.size() == data.getSize() && attributes.lastModifiedTime().equals(UNTOUCHED);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private boolean hasItsBytes(Path file, boolean charged) {
+    try (InputStream in = Files.newInputStream(file)) {
+      for (int chunk = 0; chunk < checksums.length; chunk++) {
+        byte[] bytes = in.readNBytes(CHUNK_BYTES);
+        if (charged) {
+          charge((long) chunk * CHUNK_BYTES, bytes.length);
+        }
+        if (checksum(bytes) != checksums[chunk]) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void charge(long position, int bytes) {
+    throttle.disk(
+        Traffic.FOREGROUND,
+        Long.MIN_VALUE + Integer.toUnsignedLong(path.hashCode()),
+        position,
+        bytes);
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+}
