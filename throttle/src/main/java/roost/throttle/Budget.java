@@ -77,6 +77,10 @@ final class Budget {
     return book(traffic, bytes, 0, now);
   }
 
+  boolean isWanted(long now) {
+    return get(WANTED_UNTIL) > now;
+  }
+
   private long book(Traffic traffic, long bytes, long seekNanos, long now) {
     double nanosPerByte = Double.longBitsToDouble(get(NANOS_PER_BYTE));
     long cost = seekNanos + (long) (bytes * nanosPerByte);
@@ -87,7 +91,7 @@ final class Budget {
       advance(WANTED_UNTIL, end - cost, DEMAND_FACTOR * load, end + LONGEST_DEMAND_NANOS);
       return end;
     }
-    if (get(WANTED_UNTIL) <= now) {
+    if (!isWanted(now)) {
       return end;
     }
     boolean urgent = traffic == Traffic.URGENT_REPAIR;

@@ -105,6 +105,11 @@ public final class Throttle {
     return bookTransfer(inbound, traffic, bytes);
   }
 
+  /** Whether foreground work wants the disk, so that work that can wait should. */
+  public boolean diskIsWanted() {
+    return disk != null && disk.isWanted(System.nanoTime());
+  }
+
   /** Waits until {@link System#nanoTime} reaches the end of a booking. */
   public static void awaitTime(long end) {
     for (long left = end - System.nanoTime();

@@ -21,6 +21,11 @@ public record WorkerFolder(Path root) {
     return root.resolve("disk.budget");
   }
 
+  /** How far the scrubber has got. */
+  public Path scrubCursor() {
+    return root.resolve("scrub.cursor");
+  }
+
   /** Recomputable data, which is cleared at each start. */
   public Path scratch() {
     return root.resolve("scratch");

@@ -1,0 +1,201 @@
+package roost.store;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.client.read.HolderReader;
+import roost.store.cache.FetchService;
+import roost.store.disk.Disk;
+import roost.store.disk.Site;
+import roost.store.read.ReadService;
+import roost.store.reconcile.Reconciler;
+import roost.store.write.WriteService;
+import roost.throttle.Throttle;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.RegisterWorker;
+import roost.wire.proto.Registration;
+import roost.wire.proto.Reply;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Nonces;
+import roost.wire.rpc.RpcServer;
+
+/** A worker's blocks: joins the cluster, and wires up writes, reads, the cache and repair. */
+public final class BlockStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
+  private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FIRST_SCRUB = Duration.ofSeconds(30);
+  private static final Duration BETWEEN_SCRUBS = Duration.ofMinutes(10);
+
+  private interface Chore {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Site site;
+  private final long incarnation;
+  private final FileStore volume;
+  private final Heartbeats heartbeats;
+  private final Reconciler reconciler;
+  private final WriteService writes;
+  private final ReadService reads;
+  private final FetchService fetches;
+  private final ExecutorService chores = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** A platform thread, so that busy connections can't make this worker look dead. */
+  private final Thread heartbeatThread;
+
+  private volatile long freeBytes;
+
+  private BlockStore(Site site, Registration registration, MetaClient meta) throws IOException {
+    this.site = site;
+    incarnation = registration.getIncarnation();
+    volume = Files.getFileStore(site.folder().root());
+    HolderReader holders = new HolderReader(meta.rpc(), site.throttle());
+    heartbeats = new Heartbeats(meta, this::report, this::obey);
+    reconciler =
+        new Reconciler(site, registration.getClusterId(), meta, holders, heartbeats::hurry);
+    writes = new WriteService(site, meta, incarnation);
+    reads = new ReadService(site, reconciler::suspect);
+    fetches = new FetchService(site, meta, reads, holders);
+    heartbeatThread = Thread.ofPlatform().daemon().name("heartbeat").unstarted(heartbeats::run);
+  }
+
+  /** Waits for the metadata service, however long that takes, and adds handlers to the server. */
+  public static BlockStore start(
+      WorkerInfo self, FolderClaim claim, RpcServer server, MetaClient meta, Throttle throttle)
+      throws IOException {
+    return start(new Site(self, claim.folder(), new Disk(), throttle), claim, server, meta);
+  }
+
+  static BlockStore start(Site site, FolderClaim claim, RpcServer server, MetaClient meta)
+      throws IOException {
+    Registration registration = register(site.self(), claim.clusterId(), meta);
+    claim.join(registration.getClusterId());
+    BlockStore store = new BlockStore(site, registration, meta);
+    store.serveOn(server);
+    return store;
+  }
+
+  /** Counts this worker's starts. */
+  public long incarnation() {
+    return incarnation;
+  }
+
+  /** Completes if another process takes this worker's name. The node must then stop. */
+  public CompletableFuture<RoostException> fenced() {
+    return heartbeats.fenced();
+  }
+
+  /** Verifies the blocks that the scrubber has not yet reached in its current pass. */
+  void scrub() throws IOException, InterruptedException {
+    reconciler.scrub();
+  }
+
+  private static Registration register(WorkerInfo self, String clusterId, MetaClient meta)
+      throws IOException {
+    RegisterWorker register =
+        RegisterWorker.newBuilder().setWorker(self).setClusterId(clusterId).build();
+    // One command id for all tries: a first one that landed late would fence this very process.
+    Command command =
+        Command.newBuilder()
+            .setId(ByteString.copyFrom(Nonces.next()))
+            .setRegisterWorker(register)
+            .build();
+    while (true) {
+      Reply reply;
+      try {
+        reply = meta.call(MetaMethods.MUTATE, command);
+      } catch (RoostException e) {
+        if (e.code() != ErrorCode.UNAVAILABLE) {
+          throw e;
+        }
+        LOG.warn("Still waiting to register: {}", e.getMessage());
+        LockSupport.parkNanos(CHORE_INTERVAL.toNanos());
+        continue;
+      }
+      if (reply.hasFailure()) {
+        throw new RoostException(reply.getFailure());
+      }
+      return reply.getRegistration();
+    }
+  }
+
+  private void serveOn(RpcServer server) throws IOException {
+    writes.serveOn(server);
+    reads.serveOn(server);
+    fetches.serveOn(server);
+    server.handle(
+        StoreMethods.REPORT_DAMAGE,
+        report -> {
+          reconciler.suspect(report.getBlock(), report.getOffset());
+          return Empty.getDefaultInstance();
+        });
+    measureFreeSpace();
+    heartbeats.beat();
+    reconciler.adoptFolders();
+    heartbeatThread.start();
+    repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
+    repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
+    repeat(FIRST_SCRUB, BETWEEN_SCRUBS, this::scrub);
+  }
+
+  private void measureFreeSpace() throws IOException {
+    freeBytes = site.disk().call(volume::getUsableSpace);
+  }
+
+  private Heartbeat report() {
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setWorker(site.self().getName())
+            .setIncarnation(incarnation)
+            .setFreeBytes(freeBytes)
+            .addAllOpenBlocks(writes.openBlocks());
+    reconciler.report(heartbeat);
+    return heartbeat.build();
+  }
+
+  private void obey(HeartbeatReply reply) {
+    reconciler.assign(reply.getAssignmentsList(), writes::groupChanged);
+  }
+
+  private void repeat(Duration first, Duration pause, Chore chore) {
+    chores.execute(
+        () -> {
+          try {
+            for (Thread.sleep(first); ; Thread.sleep(pause)) {
+              try {
+                chore.run();
+              } catch (IOException | RuntimeException e) {
+                LOG.warn("Background work failed, and will run again: {}", e.toString());
+              }
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
+  }
+
+  /** Stops the background work. Sessions end when the caller closes its server. */
+  @Override
+  public void close() {
+    heartbeatThread.interrupt();
+    chores.shutdownNow();
+    reconciler.close();
+    chores.close();
+  }
+}

@@ -1,0 +1,131 @@
+package roost.store.cache;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import roost.store.disk.BlockFile;
+import roost.store.disk.BufferPool;
+import roost.store.disk.Disk;
+import roost.store.disk.ReadPacer;
+import roost.store.disk.Site;
+import roost.store.read.ReadStream;
+import roost.store.read.ReadStream.Origin;
+import roost.wire.proto.Traffic;
+
+/**
+ * One chunk in the cache: loading, in memory or on disk. Readers copy it out a piece at a time, so
+ * a slow one pins no memory.
+ */
+final class CachedChunk {
+  private final Site site;
+  private final Chunk chunk;
+  private final Path file;
+  private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+  private final AtomicLong bytesServed = new AtomicLong();
+  private volatile Origin origin = Origin.LOCAL;
+  private long bytesReported;
+  private volatile byte @Nullable [] memory;
+  private volatile boolean shared;
+  private volatile long lastUsed;
+
+  CachedChunk(Site site, Chunk chunk, Path file) {
+    this.site = site;
+    this.chunk = chunk;
+    this.file = file;
+  }
+
+  Chunk chunk() {
+    return chunk;
+  }
+
+  CompletableFuture<Boolean> loaded() {
+    return loaded;
+  }
+
+  long lastUsed() {
+    return lastUsed;
+  }
+
+  void use(boolean asShared, long now) {
+    lastUsed = now;
+    if (asShared) {
+      shared = true;
+    }
+  }
+
+  void fill(byte[] frames, Origin cameFrom) {
+    memory = frames;
+    origin = cameFrom;
+    loaded.complete(true);
+  }
+
+  /** A chunk that one reader has passed through is not worth a write to the disk. */
+  boolean isSpent() {
+    return !shared && bytesServed.get() == chunk.size();
+  }
+
+  void send(ReadStream stream) throws IOException, InterruptedException {
+    long start = stream.position();
+    ReadPacer pacer =
+        new ReadPacer(site.throttle(), Traffic.FOREGROUND, fileId(), start, stream.end());
+    boolean forOwnRack = !site.isAcrossRacksFrom(stream.request().getRack());
+    stream.sendFrom(
+        this::read,
+        stream.end(),
+        offset -> memory == null ? pacer.readyAt(offset) : System.nanoTime(),
+        forOwnRack ? reportJourney(stream) : Origin.LOCAL);
+    bytesServed.addAndGet(stream.end() - start);
+  }
+
+  /** The chunk came here once, so only its first readers count the trip, up to its size. */
+  private synchronized Origin reportJourney(ReadStream stream) {
+    boolean first = bytesReported < chunk.size();
+    bytesReported += stream.end() - stream.position();
+    return first ? origin : Origin.LOCAL;
+  }
+
+  void moveToDisk() throws IOException {
+    byte[] frames = memory;
+    if (frames == null) {
+      return;
+    }
+    site.throttle().disk(Traffic.FOREGROUND, fileId(), chunk.start(), frames.length);
+    site.disk().run(() -> Files.createDirectories(file.resolveSibling("")));
+    try (BlockFile out = site.disk().open(file, CREATE, WRITE)) {
+      // In pieces, since each disk thread keeps a direct buffer as large as its largest write.
+      for (int at = 0; at < frames.length; at += BufferPool.BUFFER_BYTES) {
+        int length = Math.min(BufferPool.BUFFER_BYTES, frames.length - at);
+        Disk.await(out.startWrite(ByteBuffer.wrap(frames, at, length), at));
+      }
+    }
+    memory = null;
+  }
+
+  void deleteFile() throws IOException {
+    site.disk().run(() -> Files.deleteIfExists(file));
+  }
+
+  private void read(ByteBuffer into, long offset) throws IOException {
+    int at = (int) (offset - chunk.start());
+    byte[] frames = memory;
+    if (frames != null) {
+      into.put(frames, at, Math.min(into.remaining(), frames.length - at));
+      return;
+    }
+    try (BlockFile in = site.disk().open(file, READ)) {
+      in.read(into, at);
+    }
+  }
+
+  private long fileId() {
+    return chunk.rank("cache");
+  }
+}

@@ -1,0 +1,178 @@
+package roost.store.cache;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.store.disk.Site;
+import roost.store.read.ReadStream.Origin;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * The chunks that this worker keeps for its rack: each loaded once however many ask, held in memory
+ * at first, and moved to disk when that fills or they fall idle. Thread-safe.
+ */
+final class ChunkCache {
+  private static final Logger LOG = LoggerFactory.getLogger(ChunkCache.class);
+  private static final Duration IDLE_IN_MEMORY = Duration.ofSeconds(30);
+  private static final Duration IDLE_ON_DISK = Duration.ofMinutes(10);
+  private static final int CONCURRENT_LOADS = 16;
+
+  /** Loads wait for other workers' loads, so a wait for room must end. */
+  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(5);
+
+  /** Fills a buffer with a chunk's verified frames, and says how far they came. */
+  interface Loader {
+    Origin load(ByteBuffer into) throws IOException, InterruptedException;
+  }
+
+  /** Chunks in order of last use. A tiny one counts as a frame, which bounds their number. */
+  private static final class Tier {
+    final SequencedSet<CachedChunk> chunks = new LinkedHashSet<>();
+    final long capacity;
+    final Duration idleLimit;
+    long bytes;
+
+    Tier(long capacity, Duration idleLimit) {
+      this.capacity = capacity;
+      this.idleLimit = idleLimit;
+    }
+
+    void add(CachedChunk entry) {
+      chunks.add(entry);
+      bytes += weight(entry);
+    }
+
+    void touch(CachedChunk entry) {
+      if (chunks.contains(entry)) {
+        chunks.addLast(entry);
+      }
+    }
+
+    void remove(CachedChunk entry) {
+      bytes -= chunks.remove(entry) ? weight(entry) : 0;
+    }
+
+    @Nullable CachedChunk takeSurplus(long now) {
+      if (chunks.isEmpty()) {
+        return null;
+      }
+      CachedChunk oldest = chunks.getFirst();
+      if (bytes <= capacity && now - oldest.lastUsed() <= idleLimit.toNanos()) {
+        return null;
+      }
+      remove(oldest);
+      return oldest;
+    }
+
+    private static long weight(CachedChunk entry) {
+      return Math.max(entry.chunk().size(), Frames.FULL_BYTES);
+    }
+  }
+
+  private final Site site;
+  private final Path folder;
+  private final Map<Chunk, CachedChunk> entries = new HashMap<>();
+  private final Tier memory;
+  private final Tier disk;
+  private final Semaphore loads = new Semaphore(CONCURRENT_LOADS, true);
+  private long filesNamed;
+
+  ChunkCache(Site site, long memoryBytes, long diskBytes) {
+    this.site = site;
+    folder = site.folder().scratch().resolve("cache");
+    memory = new Tier(memoryBytes, IDLE_IN_MEMORY);
+    disk = new Tier(diskBytes, IDLE_ON_DISK);
+  }
+
+  /** Returns at once. A load runs on its own thread, so it outlives the reader that started it. */
+  synchronized CachedChunk get(Chunk chunk, boolean shared, Loader loader) {
+    CachedChunk entry = entries.get(chunk);
+    if (entry == null) {
+      CachedChunk added = new CachedChunk(site, chunk, folder.resolve("" + filesNamed++));
+      entries.put(chunk, added);
+      Thread.startVirtualThread(() -> load(added, loader));
+      entry = added;
+    }
+    entry.use(shared, System.nanoTime());
+    memory.touch(entry);
+    disk.touch(entry);
+    return entry;
+  }
+
+  void discard(CachedChunk entry) {
+    synchronized (this) {
+      entries.remove(entry.chunk(), entry);
+      memory.remove(entry);
+      disk.remove(entry);
+    }
+    try {
+      entry.deleteFile();
+    } catch (IOException e) {
+      LOG.warn("Cannot delete a cached chunk: {}", e.toString());
+    }
+  }
+
+  /** Moves or drops the chunks that are idle or no longer fit. */
+  void trim(long now) {
+    for (CachedChunk entry = surplus(memory, now); entry != null; entry = surplus(memory, now)) {
+      if (entry.isSpent() || !spill(entry)) {
+        discard(entry);
+      }
+    }
+    for (CachedChunk entry = surplus(disk, now); entry != null; entry = surplus(disk, now)) {
+      discard(entry);
+    }
+  }
+
+  private synchronized @Nullable CachedChunk surplus(Tier tier, long now) {
+    return tier.takeSurplus(now);
+  }
+
+  private boolean spill(CachedChunk entry) {
+    try {
+      entry.moveToDisk();
+    } catch (IOException e) {
+      LOG.info("Cannot move a cached chunk to disk: {}", e.toString());
+      return false;
+    }
+    synchronized (this) {
+      disk.add(entry);
+    }
+    return true;
+  }
+
+  private void load(CachedChunk entry, Loader loader) {
+    try {
+      if (!loads.tryAcquire(WAIT_FOR_ROOM.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new RoostException(ErrorCode.UNAVAILABLE, "its cache is busy with other chunks");
+      }
+      try {
+        byte[] frames = new byte[entry.chunk().size()];
+        Origin origin = loader.load(ByteBuffer.wrap(frames));
+        synchronized (this) {
+          entry.fill(frames, origin);
+          memory.add(entry);
+        }
+        // Before the permit goes back, so that loads can't outrun the disk and fill the heap.
+        trim(System.nanoTime());
+      } finally {
+        loads.release();
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      discard(entry);
+      entry.loaded().completeExceptionally(e);
+    }
+  }
+}

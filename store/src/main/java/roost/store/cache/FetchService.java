@@ -1,0 +1,204 @@
+package roost.store.cache;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.client.read.HolderReader;
+import roost.client.read.HolderReader.Source;
+import roost.store.disk.Site;
+import roost.store.read.ReadService;
+import roost.store.read.ReadStream;
+import roost.store.read.ReadStream.Origin;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.ReadRequest;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
+
+/** Brings bytes to readers on this worker, and serves the chunks that it caches for its rack. */
+public final class FetchService {
+  private static final Logger LOG = LoggerFactory.getLogger(FetchService.class);
+  private static final long CACHE_MEMORY_BYTES = 32 << 20;
+  private static final long CACHE_DISK_BYTES = 8L << 30;
+  private static final int CONCURRENT_FETCHES = 32;
+  private static final int CHUNKS_AHEAD = 4;
+  private static final Duration HINT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Ends a cycle of waiting caches, which readers with different locations could bring about. */
+  private static final Duration LONGEST_LOAD = Duration.ofSeconds(30);
+
+  private final Site site;
+  private final Rpc rpc;
+  private final ReadService reads;
+  private final HolderReader holders;
+  private final Routes routes;
+  private final ChunkCache cache;
+  private final Semaphore fetches = new Semaphore(CONCURRENT_FETCHES, true);
+
+  public FetchService(Site site, MetaClient meta, ReadService reads, HolderReader holders) {
+    this.site = site;
+    this.rpc = meta.rpc();
+    this.reads = reads;
+    this.holders = holders;
+    routes = new Routes(site, meta, holders);
+    cache = new ChunkCache(site, CACHE_MEMORY_BYTES, CACHE_DISK_BYTES);
+  }
+
+  public void serveOn(RpcServer server) {
+    server.stream(StoreMethods.FETCH, this::fetch);
+    server.stream(StoreMethods.READ_CACHED, this::readCached);
+    server.handle(
+        StoreMethods.WARM_CACHE,
+        request -> {
+          cached(request);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  public void trimCache() {
+    cache.trim(System.nanoTime());
+  }
+
+  private void fetch(ReadRequest request, Exchange exchange)
+      throws IOException, InterruptedException {
+    try (ReadStream stream = reads.answer(request, exchange)) {
+      if (site.holds(request.getLocation()) && sendsOwnCopy(stream)) {
+        return;
+      }
+      ReadRequest elsewhere =
+          request.toBuilder().setLocation(site.withoutSelf(request.getLocation())).build();
+      fetches.acquire();
+      try {
+        if (request.hasExtent()) {
+          relayChunks(elsewhere, stream);
+        } else {
+          ReadRequest rest = part(elsewhere, stream.position(), stream.end());
+          relay(rest, routes.direct(rest), stream);
+        }
+      } finally {
+        fetches.release();
+      }
+    }
+  }
+
+  private boolean sendsOwnCopy(ReadStream stream) throws IOException, InterruptedException {
+    try {
+      reads.sendOwnCopy(stream);
+      return true;
+    } catch (IOException e) {
+      if (stream.readerGone()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void relayChunks(ReadRequest request, ReadStream stream)
+      throws IOException, InterruptedException {
+    boolean needsCache = request.getShared() || !routes.rackHasCopy(request);
+    long warmedTo = 0;
+    while (stream.position() < stream.end()) {
+      Chunk chunk = Chunk.at(request, stream.position());
+      long ahead = Math.min(stream.end(), chunk.end() + (long) CHUNKS_AHEAD * Chunk.FULL_BYTES);
+      for (warmedTo = Math.max(warmedTo, chunk.end()); needsCache && warmedTo < ahead; ) {
+        warmedTo = warm(request, Chunk.at(request, warmedTo)).end();
+      }
+      ReadRequest part = part(request, stream.position(), Math.min(chunk.end(), stream.end()));
+      relay(part, routes.forReader(chunk, part), stream);
+    }
+  }
+
+  /** Has a later chunk's owner start loading, so that chunks come down their trees in parallel. */
+  private Chunk warm(ReadRequest request, Chunk chunk) throws InterruptedException {
+    ReadRequest hint = part(request, chunk.start(), chunk.end());
+    routes
+        .caches(chunk, site.self().getRack())
+        .findFirst()
+        .ifPresent(owner -> Thread.startVirtualThread(() -> sendHint(owner, hint)));
+    return chunk;
+  }
+
+  private void sendHint(Source owner, ReadRequest hint) {
+    try {
+      rpc.call(owner.worker().getAddress(), StoreMethods.WARM_CACHE, hint, HINT_TIMEOUT);
+    } catch (RoostException e) {
+      LOG.debug("{} took no hint: {}", owner.worker().getName(), e.getMessage());
+    }
+  }
+
+  private void relay(ReadRequest part, List<Source> sources, ReadStream stream) throws IOException {
+    holders.read(
+        part, sources, (frames, _, cameFrom, _) -> stream.relay(frames, Origin.of(cameFrom)));
+  }
+
+  private void readCached(ReadRequest request, Exchange exchange)
+      throws IOException, InterruptedException {
+    try (ReadStream stream = reads.answer(request, exchange)) {
+      CachedChunk entry = cached(request);
+      if (stream.end() > entry.chunk().end()) {
+        throw new RoostException(ErrorCode.INVALID, "A cached read must lie within one chunk");
+      }
+      awaitLoad(entry);
+      try {
+        entry.send(stream);
+      } catch (IOException e) {
+        if (!stream.readerGone()) {
+          cache.discard(entry);
+        }
+        throw e;
+      }
+    }
+  }
+
+  private static void awaitLoad(CachedChunk entry) throws RoostException, InterruptedException {
+    try {
+      entry.loaded().get(LONGEST_LOAD.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE, "its cache could not load the chunk: " + e, e);
+    }
+  }
+
+  private CachedChunk cached(ReadRequest request) throws RoostException {
+    Chunk chunk = Chunk.at(request, request.getOffset());
+    return cache.get(chunk, request.getShared(), into -> load(chunk, request, into));
+  }
+
+  private Origin load(Chunk chunk, ReadRequest request, ByteBuffer into)
+      throws IOException, InterruptedException {
+    ReadRequest whole = part(request, chunk.start(), chunk.end());
+    Set<Origin> origins = EnumSet.of(Origin.LOCAL);
+    holders.read(
+        whole,
+        routes.forOwner(chunk, whole),
+        (frames, _, cameFrom, _) -> {
+          into.put(frames.duplicate());
+          origins.add(Origin.of(cameFrom));
+        });
+    return Collections.max(origins);
+  }
+
+  /** The request as this worker passes it on, for a range of its own choice. */
+  private ReadRequest part(ReadRequest request, long start, long end) {
+    return request.toBuilder()
+        .setOffset(start)
+        .setStoredLength(end - start)
+        .setRack(site.self().getRack())
+        .setMachine(site.self().getMachine())
+        .build();
+  }
+}

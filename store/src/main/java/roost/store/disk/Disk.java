@@ -1,0 +1,117 @@
+package roost.store.disk;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/**
+ * Runs file operations on platform threads. On a virtual thread a slow disk would hold up the few
+ * carriers that all connections share, and an interrupt would close the file.
+ *
+ * <p>Every caller waits for its operations, so the queue is no longer than the list of callers.
+ * Tests override {@link #write} and {@link #sync} to inject faults.
+ */
+public class Disk {
+  private static final int THREADS = 32;
+
+  /** A blocking file operation with a result. */
+  public interface Query<T> {
+    T run() throws IOException;
+  }
+
+  /** A blocking file operation. */
+  public interface Action {
+    void run() throws IOException;
+  }
+
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          THREADS,
+          THREADS,
+          5,
+          SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("disk-", 0).factory());
+
+  public Disk() {
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  public final BlockFile open(Path path, OpenOption... options) throws IOException {
+    return new BlockFile(this, call(() -> FileChannel.open(path, options)));
+  }
+
+  public final <T> T call(Query<T> query) throws IOException {
+    return await(submit(query));
+  }
+
+  public final void run(Action action) throws IOException {
+    await(start(action));
+  }
+
+  public final CompletableFuture<?> start(Action action) {
+    return submit(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  /** Makes a file's name durable, and the name of its folder. */
+  public final CompletableFuture<?> startSyncOfEntries(Path file) {
+    Path folder = file.resolveSibling("");
+    return CompletableFuture.allOf(startSync(folder), startSync(folder.resolveSibling("")));
+  }
+
+  /** Ignores interrupts, so that no buffer is reused while an operation still holds it. */
+  public static <T> T await(CompletableFuture<T> operation) throws IOException {
+    try {
+      return operation.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e;
+    }
+  }
+
+  protected void write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+    for (long at = offset; bytes.hasRemaining(); ) {
+      at += file.write(bytes, at);
+    }
+  }
+
+  protected void sync(FileChannel fileOrFolder) throws IOException {
+    fileOrFolder.force(true);
+  }
+
+  private CompletableFuture<?> startSync(Path folder) {
+    return start(
+        () -> {
+          try (FileChannel channel = FileChannel.open(folder, READ)) {
+            sync(channel);
+          }
+        });
+  }
+
+  private <T> CompletableFuture<T> submit(Query<T> query) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return query.run();
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        threads);
+  }
+}

@@ -1,0 +1,82 @@
+package roost.store.read;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import roost.store.disk.BlockFile;
+import roost.store.disk.BufferPool;
+import roost.store.disk.ReadPacer;
+import roost.store.disk.Site;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.ReadRequest;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.RpcServer;
+
+/** Serves this worker's own copies. */
+public final class ReadService {
+  private static final int BUFFERS = 48;
+
+  /** Hears of frames that a read could not get. They may also just be garbage, and gone. */
+  public interface DamageListener {
+    void suspect(long block, long offset);
+  }
+
+  private final Site site;
+  private final DamageListener damage;
+  private final BufferPool buffers = new BufferPool(BUFFERS);
+  private final Heat heat = new Heat();
+
+  public ReadService(Site site, DamageListener damage) {
+    this.site = site;
+    this.damage = damage;
+  }
+
+  public void serveOn(RpcServer server) {
+    server.stream(StoreMethods.READ, this::read);
+    server.stream(StoreMethods.READ_UNLESS_HOT, this::readUnlessHot);
+  }
+
+  public ReadStream answer(ReadRequest request, Exchange exchange) throws RoostException {
+    return new ReadStream(site, request, exchange, buffers);
+  }
+
+  /** Sends the rest of the stream from this worker's copy, as far as that is good. */
+  public void sendOwnCopy(ReadStream stream) throws IOException, InterruptedException {
+    long block = stream.request().getBlock();
+    ReadPacer pacer =
+        new ReadPacer(
+            site.throttle(), stream.request().getTraffic(), block, stream.position(), stream.end());
+    try (BlockFile file = site.disk().open(site.folder().block(block), READ)) {
+      stream.sendFrom(file, stream.end(), pacer::readyAt, ReadStream.Origin.LOCAL);
+    } catch (IOException e) {
+      if (!stream.readerGone()) {
+        damage.suspect(block, stream.position());
+      }
+      throw e instanceof NoSuchFileException
+          ? new RoostException(
+              ErrorCode.NOT_FOUND,
+              site.self().getName() + " has no copy of block " + Frames.blockName(block))
+          : e;
+    }
+  }
+
+  private void read(ReadRequest request, Exchange exchange)
+      throws IOException, InterruptedException {
+    try (ReadStream stream = answer(request, exchange)) {
+      sendOwnCopy(stream);
+    }
+  }
+
+  private void readUnlessHot(ReadRequest request, Exchange exchange)
+      throws IOException, InterruptedException {
+    if (heat.isHotAfterRead(request.getBlock(), request.getOffset(), System.nanoTime())) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE, site.self().getName() + " leaves this hot range to the caches");
+    }
+    read(request, exchange);
+  }
+}

@@ -1,0 +1,174 @@
+package roost.store.read;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+import roost.store.disk.BufferPool;
+import roost.store.disk.FrameSource;
+import roost.store.disk.Site;
+import roost.throttle.Throttle;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Locality;
+import roost.wire.proto.ReadChunk;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.Traffic;
+import roost.wire.rpc.Exchange;
+
+/**
+ * The answer to one read request. It knows how far it has got, so that another source can take over
+ * from a failed one. It shows life during every wait but that for the disk itself, so that a reader
+ * stays with a busy worker and leaves one whose disk hangs.
+ */
+public final class ReadStream implements AutoCloseable {
+  private static final long QUIET_MILLIS = 500;
+
+  /** Repair writes at its small share of a busy disk, so it takes bytes at long intervals. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
+
+  /** How far bytes had to come to reach this worker. */
+  public enum Origin {
+    LOCAL,
+    RACK,
+    REMOTE;
+
+    public static Origin of(Locality cameFrom) {
+      return cameFrom.getRemote() > 0 ? REMOTE : cameFrom.getRack() > 0 ? RACK : LOCAL;
+    }
+
+    Locality count(long bytes) {
+      Locality.Builder locality = Locality.newBuilder();
+      return (switch (this) {
+            case LOCAL -> locality.setLocal(bytes);
+            case RACK -> locality.setRack(bytes);
+            case REMOTE -> locality.setRemote(bytes);
+          })
+          .build();
+    }
+  }
+
+  private final Site site;
+  private final ReadRequest request;
+  private final Exchange exchange;
+  private final BufferPool buffers;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private long position;
+  private volatile boolean reading;
+  private volatile boolean readerGone;
+
+  ReadStream(Site site, ReadRequest request, Exchange exchange, BufferPool buffers)
+      throws RoostException {
+    this.site = site;
+    this.request = request;
+    this.exchange = exchange;
+    this.buffers = buffers;
+    position = request.getOffset();
+    if (position < 0 || end() < position) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "Cannot read %d bytes at byte %d of a block"
+              .formatted(request.getStoredLength(), position));
+    }
+    if (request.getTraffic() != Traffic.FOREGROUND) {
+      exchange.timeout(REPAIR_TIMEOUT);
+    }
+    Thread.startVirtualThread(this::showLifeUntilClosed);
+  }
+
+  public ReadRequest request() {
+    return request;
+  }
+
+  /** The offset in the block of the next frame to send. */
+  public long position() {
+    return position;
+  }
+
+  public long end() {
+    return request.getOffset() + request.getStoredLength();
+  }
+
+  /** Whether a failure was the reader's, so that no other source can help. */
+  public boolean readerGone() {
+    return readerGone;
+  }
+
+  /**
+   * Sends verified frames up to {@code until}, and fails with CORRUPT at the first bad one.
+   *
+   * @param readyAt says for an offset when the disk will have read all bytes before it
+   */
+  public void sendFrom(FrameSource source, long until, LongUnaryOperator readyAt, Origin origin)
+      throws IOException, InterruptedException {
+    while (position < until) {
+      long next = Math.min(until, position + BufferPool.BUFFER_BYTES);
+      Throttle.awaitTime(Math.max(readyAt.applyAsLong(next), bookSend(next - position)));
+      ByteBuffer buffer = buffers.take();
+      try {
+        reading = true;
+        source.readGoodFrames(buffer, request.getBlock(), position, until);
+        if (!buffer.hasRemaining()) {
+          throw new RoostException(
+              ErrorCode.CORRUPT,
+              "%s has no good frame of block %s at byte %d"
+                  .formatted(
+                      site.self().getName(), Frames.blockName(request.getBlock()), position));
+        }
+        send(buffer, origin);
+      } finally {
+        reading = false;
+        buffers.giveBack(buffer);
+      }
+    }
+  }
+
+  /** Passes on the next frames, which the caller has verified. */
+  public void relay(ByteBuffer frames, Origin origin) throws RoostException {
+    Throttle.awaitTime(bookSend(frames.remaining()));
+    send(frames, origin);
+  }
+
+  private long bookSend(long bytes) {
+    return site.isAcrossRacksFrom(request.getRack())
+        ? site.throttle().bookSend(request.getTraffic(), bytes)
+        : System.nanoTime();
+  }
+
+  private synchronized void send(ByteBuffer frames, Origin origin) throws RoostException {
+    try {
+      ReadChunk chunk =
+          ReadChunk.newBuilder().setCameFrom(origin.count(frames.remaining())).build();
+      exchange.send(chunk, frames);
+      position += frames.remaining();
+    } catch (RoostException e) {
+      readerGone = true;
+      throw e;
+    }
+  }
+
+  private void showLifeUntilClosed() {
+    try {
+      while (!closed.await(QUIET_MILLIS, TimeUnit.MILLISECONDS)) {
+        showLife();
+      }
+    } catch (InterruptedException | RoostException e) {
+      readerGone = true;
+    }
+  }
+
+  /** Nothing may follow the last frame: by then the connection serves another request. */
+  private synchronized void showLife() throws RoostException {
+    if (!reading && position < end() && closed.getCount() > 0) {
+      exchange.send(ReadChunk.getDefaultInstance());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed.countDown();
+  }
+}

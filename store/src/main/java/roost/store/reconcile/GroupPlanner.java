@@ -1,0 +1,171 @@
+package roost.store.reconcile;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import roost.store.reconcile.Plan.Mend;
+import roost.store.reconcile.Plan.Punch;
+import roost.wire.RoostException;
+import roost.wire.proto.BlockState;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Manifest;
+
+/**
+ * Decides what one group's folder needs, from its manifest, its files and the time. Does no I/O,
+ * and is owned by one thread.
+ *
+ * <p>Bytes are destroyed only if two manifests of this worker's own cluster, at one epoch and the
+ * delete delay apart, both call them garbage. Nothing of that survives a restart.
+ */
+final class GroupPlanner {
+  /** Changes arrive through heartbeats, so this is only a safety net. */
+  static final Duration QUIET_PERIOD = Duration.ofMinutes(30);
+
+  private static final List<Range> WHOLE_FILE = List.of(new Range(0, Long.MAX_VALUE));
+
+  /**
+   * A block's file.
+   *
+   * @param unfinished whether a repair has begun to write to it, so that its length proves nothing
+   */
+  record Copy(long length, boolean unfinished) {}
+
+  private record Sighting(List<Range> garbage, long since) {}
+
+  private final String self;
+  private final String clusterId;
+  private final Map<Long, Sighting> sightings = new HashMap<>();
+
+  /** A block's garbage only grows, so its size tells whether there is any that is new. */
+  private final Map<Long, Long> punchedBytes = new HashMap<>();
+
+  private long epoch;
+
+  GroupPlanner(String self, String clusterId) {
+    this.self = self;
+    this.clusterId = clusterId;
+  }
+
+  /**
+   * Plans one round.
+   *
+   * @param copies the folder, listed after the manifest came, so with all that it names
+   * @param suspects for each block, offsets at which a read failed
+   * @param askedAt when the manifest was asked for
+   */
+  Plan plan(
+      Manifest manifest,
+      SortedMap<Long, Copy> copies,
+      Map<Long, Set<Long>> suspects,
+      long askedAt,
+      long now)
+      throws RoostException {
+    if (!manifest.getClusterId().equals(clusterId)) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "A manifest came from cluster %s, and this worker belongs to %s. Nothing was changed."
+              .formatted(manifest.getClusterId(), clusterId));
+    }
+    if (manifest.getEpoch() != epoch) {
+      epoch = manifest.getEpoch();
+      sightings.clear();
+    }
+    sightings.keySet().retainAll(copies.keySet());
+    punchedBytes.keySet().retainAll(copies.keySet());
+    boolean member = isMember(manifest);
+    Map<Long, BlockState> listed = new HashMap<>();
+    manifest.getBlocksList().forEach(state -> listed.put(state.getBlock(), state));
+
+    long delay = Duration.ofMillis(manifest.getDeleteDelayMillis()).toNanos();
+    List<Long> deletes = new ArrayList<>();
+    List<Punch> punches = new ArrayList<>();
+    copies.forEach(
+        (block, copy) -> {
+          List<Range> garbage =
+              member ? garbage(block, copy, listed.get(block), manifest) : WHOLE_FILE;
+          List<Range> due = confirm(block, garbage, askedAt - delay, now);
+          if (due.equals(WHOLE_FILE)) {
+            deletes.add(block);
+          } else if (!due.isEmpty()) {
+            punches.add(new Punch(block, due));
+          }
+        });
+    long lookAgainAt = now + QUIET_PERIOD.toNanos();
+    for (Sighting sighting : sightings.values()) {
+      lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
+    }
+    List<Mend> mends = member ? mends(manifest, copies, suspects) : List.of();
+    return new Plan(member, deletes, punches, mends, lookAgainAt);
+  }
+
+  void punched(Punch punch) {
+    punchedBytes.put(punch.block(), Range.bytes(punch.holes()));
+  }
+
+  long bytesPunched() {
+    return punchedBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private boolean isMember(Manifest manifest) {
+    return manifest.getJoining().equals(self)
+        || manifest.getLocation().getHoldersList().stream()
+            .anyMatch(holder -> holder.getName().equals(self));
+  }
+
+  private List<Range> garbage(
+      long block, Copy copy, @Nullable BlockState state, Manifest manifest) {
+    if (state == null) {
+      return block < manifest.getNextBlock() ? WHOLE_FILE : List.of();
+    }
+    if (!state.getCollectable()) {
+      return List.of();
+    }
+    if (state.getLiveCount() == 0) {
+      return WHOLE_FILE;
+    }
+    List<Range> gaps = Range.gaps(Range.live(state), copy.length());
+    return Range.bytes(gaps) == punchedBytes.getOrDefault(block, 0L) ? List.of() : gaps;
+  }
+
+  /** Returns the part of the garbage that was also seen by {@code deadline}. */
+  private List<Range> confirm(long block, List<Range> garbage, long deadline, long now) {
+    Sighting first = sightings.get(block);
+    List<Range> both = first == null ? List.of() : Range.common(first.garbage(), garbage);
+    if (first != null && !both.isEmpty() && first.since() > deadline) {
+      sightings.put(block, new Sighting(both, first.since()));
+      return List.of();
+    }
+    if (both.equals(garbage)) {
+      sightings.remove(block);
+    } else {
+      sightings.put(block, new Sighting(garbage, now));
+    }
+    return both;
+  }
+
+  private static List<Mend> mends(
+      Manifest manifest, Map<Long, Copy> copies, Map<Long, Set<Long>> suspects) {
+    List<Mend> mends = new ArrayList<>();
+    for (BlockState state : manifest.getBlocksList()) {
+      Copy copy = copies.getOrDefault(state.getBlock(), new Copy(0, false));
+      Set<Long> offsets = suspects.getOrDefault(state.getBlock(), Set.of());
+      List<Range> doubtful =
+          Range.live(state).stream()
+              .filter(
+                  range ->
+                      copy.unfinished()
+                          || range.end() > copy.length()
+                          || offsets.stream().anyMatch(range::contains))
+              .toList();
+      if (!doubtful.isEmpty()) {
+        mends.add(new Mend(state.getBlock(), doubtful, state.getSealed()));
+      }
+    }
+    return mends;
+  }
+}

@@ -1,0 +1,70 @@
+package roost.store.reconcile;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Linux's hole punching, which zeroes bytes and frees their pages but keeps every offset. */
+final class Holes {
+  private static final int O_WRONLY_CLOEXEC = 0x80001;
+  private static final int PUNCH_HOLE_KEEP_SIZE = 0x3;
+  private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
+  private static final long ERRNO =
+      CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+  private static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle FALLOCATE =
+      function("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle CLOSE = function("close", JAVA_INT);
+
+  private Holes() {}
+
+  static void punch(Path file, List<Range> holes) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment state = arena.allocate(CALL_STATE);
+      int descriptor = call(file, OPEN, state, arena.allocateFrom("" + file), O_WRONLY_CLOEXEC);
+      try {
+        for (Range hole : holes) {
+          long length = hole.end() - hole.start();
+          call(file, FALLOCATE, state, descriptor, PUNCH_HOLE_KEEP_SIZE, hole.start(), length);
+        }
+      } finally {
+        call(file, CLOSE, state, descriptor);
+      }
+    }
+  }
+
+  private static int call(
+      Path file, MethodHandle function, MemorySegment state, Object... arguments)
+      throws IOException {
+    int result;
+    try {
+      result = (int) function.bindTo(state).invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("A native call failed", e);
+    }
+    if (result < 0) {
+      throw new IOException(
+          "Cannot punch holes in %s (errno %d), so its deleted bytes stay. Use ext4 or XFS."
+              .formatted(file, state.get(JAVA_INT, ERRNO)));
+    }
+    return result;
+  }
+
+  private static MethodHandle function(String name, MemoryLayout... arguments) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(JAVA_INT, arguments),
+        Linker.Option.captureCallState("errno"));
+  }
+}

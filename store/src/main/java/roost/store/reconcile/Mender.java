@@ -1,0 +1,226 @@
+package roost.store.reconcile;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.client.read.HolderReader;
+import roost.client.read.HolderReader.Source;
+import roost.store.disk.BlockFile;
+import roost.store.disk.Disk;
+import roost.store.disk.Site;
+import roost.store.disk.WritePacer;
+import roost.store.reconcile.Plan.Mend;
+import roost.throttle.Throttle;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Locality;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.Traffic;
+
+/**
+ * Repairs a block in place. It writes only verified frames, each at its own offset, so it can't
+ * spoil a good one, needs no spare space, and resumes after a crash where it stopped. A marker
+ * beside the file, synced before the first write, keeps a half-copied block from passing as whole.
+ */
+final class Mender {
+  private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+  private static final int STRIDE_BYTES = 64 * Frames.FULL_BYTES;
+  private static final int SYNC_EVERY_BYTES = 16 << 20;
+
+  /** Repair is in no hurry to cross racks because a rack mate is slow. */
+  private static final Duration HEDGE_AFTER = Duration.ofSeconds(5);
+
+  private final Site site;
+  private final HolderReader holders;
+  private final Verifier verifier;
+
+  /** After a failed sync the page cache shows good frames that the disk may lack. */
+  private final Set<Long> failedToSync = ConcurrentHashMap.newKeySet();
+
+  Mender(Site site, HolderReader holders, Verifier verifier) {
+    this.site = site;
+    this.holders = holders;
+    this.verifier = verifier;
+  }
+
+  /**
+   * Returns once every range is good and durable.
+   *
+   * @param onDamage runs when a frame turns out to be bad or missing
+   */
+  void mend(Mend mend, GroupLocation location, Traffic traffic, Runnable onDamage)
+      throws IOException, InterruptedException {
+    try (Repair repair = new Repair(mend, site.withoutSelf(location), traffic, onDamage)) {
+      repair.run();
+    }
+  }
+
+  /** Stops a fetch that has reached frames that are good here. */
+  private static final class CaughtUp extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final class Repair implements AutoCloseable {
+    private final Mend mend;
+    private final long block;
+    private final GroupLocation others;
+    private final Traffic traffic;
+    private final Runnable onDamage;
+    private final GroupFolder folder;
+    private final WritePacer pacer;
+    private final boolean trustsOwnFrames;
+    private @Nullable BlockFile file;
+    private CompletableFuture<?> lastSync = CompletableFuture.completedFuture(true);
+    private long lengthAtStart;
+    private long position;
+    private long unsyncedBytes;
+    private long fetchedBytes;
+    private long crossRackBytes;
+
+    Repair(Mend mend, GroupLocation others, Traffic traffic, Runnable onDamage) {
+      this.mend = mend;
+      this.others = others;
+      this.traffic = traffic;
+      this.onDamage = onDamage;
+      block = mend.block();
+      folder = new GroupFolder(site, Frames.group(block));
+      pacer = new WritePacer(site.throttle(), traffic, block);
+      trustsOwnFrames = !failedToSync.contains(block);
+    }
+
+    void run() throws IOException, InterruptedException {
+      RoostException unavailable = null;
+      for (Range range : mend.ranges()) {
+        try {
+          mendRange(range);
+        } catch (RoostException e) {
+          unavailable = e;
+        }
+      }
+      // An earlier run may have written frames and died before it synced them.
+      if (file != null || folder.isUnfinished(block)) {
+        startSync(file());
+        awaitSync();
+        folder.syncEntries(block);
+        Throttle.awaitTime(pacer.flush());
+      }
+      if (unavailable != null) {
+        throw unavailable;
+      }
+      failedToSync.remove(block);
+      // An open block may yet get a commit in a gap that was not copied.
+      if (mend.sealed()) {
+        folder.markFinished(block);
+      }
+      if (fetchedBytes > 0) {
+        LOG.info(
+            "Repaired block {}: {} bytes, {} of them from another rack",
+            Frames.blockName(block),
+            fetchedBytes,
+            crossRackBytes);
+      }
+    }
+
+    private void mendRange(Range range) throws IOException, InterruptedException {
+      position = range.start();
+      while (position < range.end()) {
+        long good = goodUntil(range.end(), STRIDE_BYTES);
+        if (good > position) {
+          position = good;
+        } else {
+          onDamage.run();
+          fetch(range.end());
+        }
+      }
+    }
+
+    /** Fails only if no holder has the very next frame: each may lack a different one. */
+    private void fetch(long end) throws IOException {
+      BlockFile out = file();
+      long start = position;
+      ReadRequest request = site.request(block, start, end).setTraffic(traffic).build();
+      List<Source> sources =
+          holders.nearestFirst(request, others).stream()
+              .map(source -> new Source(source.worker(), source.method(), HEDGE_AFTER))
+              .toList();
+      try {
+        holders.read(
+            request, sources, (frames, _, cameFrom, _) -> store(out, frames, cameFrom, end));
+      } catch (CaughtUp | RoostException e) {
+        if (position == start) {
+          throw e;
+        }
+      }
+    }
+
+    private void store(BlockFile out, ByteBuffer frames, Locality cameFrom, long end)
+        throws IOException {
+      int bytes = frames.remaining();
+      Disk.await(out.startWrite(frames, position));
+      pacer.wrote(position, bytes);
+      position += bytes;
+      fetchedBytes += bytes;
+      crossRackBytes += cameFrom.getRemote();
+      unsyncedBytes += bytes;
+      if (unsyncedBytes >= SYNC_EVERY_BYTES) {
+        startSync(out);
+      }
+      try {
+        if (position < Math.min(end, lengthAtStart)
+            && goodUntil(end, Frames.FULL_BYTES) > position) {
+          throw new CaughtUp();
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("Repair was stopped");
+      }
+    }
+
+    private long goodUntil(long end, int stride) throws InterruptedException {
+      return trustsOwnFrames ? verifier.advance(block, position, end, stride, traffic) : position;
+    }
+
+    private void startSync(BlockFile out) throws IOException {
+      awaitSync();
+      unsyncedBytes = 0;
+      lastSync = out.startSync();
+    }
+
+    private void awaitSync() throws IOException {
+      try {
+        Disk.await(lastSync);
+      } catch (IOException e) {
+        failedToSync.add(block);
+        throw e;
+      }
+    }
+
+    private BlockFile file() throws IOException {
+      if (file == null) {
+        folder.markUnfinished(block);
+        file = site.disk().open(folder.file(block), CREATE, WRITE);
+        lengthAtStart = file.size();
+      }
+      return file;
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (BlockFile _ = file) {
+        awaitSync();
+      }
+    }
+  }
+}

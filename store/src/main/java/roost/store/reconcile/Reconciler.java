@@ -1,0 +1,113 @@
+package roost.store.reconcile;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
+import roost.client.read.HolderReader;
+import roost.store.disk.Site;
+import roost.wire.Frames;
+import roost.wire.MetaClient;
+import roost.wire.proto.Assignment;
+import roost.wire.proto.Heartbeat;
+
+/**
+ * Runs a keeper for each group that this worker is assigned or has a folder for. The methods that
+ * heartbeats use never wait for the disk.
+ */
+public final class Reconciler implements AutoCloseable {
+  private static final int CONCURRENT_LOOKUPS = 2;
+
+  private final Workshop shop;
+  private final Scrubber scrubber;
+  private final Map<Integer, GroupKeeper> keepers = new TreeMap<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** {@code onNews} runs when {@link #report} has something new to say. */
+  public Reconciler(
+      Site site, String clusterId, MetaClient meta, HolderReader holders, Runnable onNews) {
+    Verifier verifier = new Verifier(site);
+    Mender mender = new Mender(site, holders, verifier);
+    Semaphore lookups = new Semaphore(CONCURRENT_LOOKUPS, true);
+    shop = new Workshop(site, clusterId, meta, lookups, mender, new RepairSlots(), onNews);
+    scrubber = new Scrubber(shop, verifier, this::suspect);
+  }
+
+  /** Looks after the folders on disk too, which may be of groups that this worker has left. */
+  public void adoptFolders() throws IOException {
+    GroupFolder.groups(shop.site()).forEach(this::ensureKeeper);
+  }
+
+  /** Takes a heartbeat's answer, and names the groups whose machines have changed. */
+  public synchronized void assign(List<Assignment> assignments, IntConsumer onNewEpoch) {
+    Map<Integer, Assignment> byGroup = new HashMap<>();
+    for (Assignment assignment : assignments) {
+      byGroup.put(assignment.getGroup(), assignment);
+      ensureKeeper(assignment.getGroup());
+    }
+    keepers.forEach(
+        (group, keeper) -> {
+          Assignment before = keeper.assignment();
+          Assignment latest = byGroup.get(group);
+          if (before != null && (latest == null || latest.getEpoch() != before.getEpoch())) {
+            onNewEpoch.accept(group);
+          }
+          keeper.assign(latest);
+        });
+  }
+
+  /** Has a frame checked now, and repaired if it is live and bad. */
+  public synchronized void suspect(long block, long offset) {
+    GroupKeeper keeper = keepers.get(Frames.group(block));
+    if (keeper != null) {
+      keeper.suspect(block, offset);
+    }
+  }
+
+  public synchronized void report(Heartbeat.Builder heartbeat) {
+    keepers.values().forEach(keeper -> keeper.report(heartbeat));
+  }
+
+  /** Takes long, at the scrubber's pace. */
+  public void scrub() throws IOException, InterruptedException {
+    adoptFolders();
+    scrubber.finishPass();
+  }
+
+  private synchronized void ensureKeeper(int group) {
+    if (!keepers.containsKey(group) && !threads.isShutdown()) {
+      GroupKeeper keeper = new GroupKeeper(group, shop);
+      keepers.put(group, keeper);
+      threads.execute(() -> keep(group, keeper));
+    }
+  }
+
+  private void keep(int group, GroupKeeper keeper) {
+    try {
+      boolean needed = true;
+      while (needed) {
+        needed = keeper.runRound() || !dismiss(group, keeper);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized boolean dismiss(int group, GroupKeeper keeper) {
+    return keeper.assignment() == null && keepers.remove(group, keeper);
+  }
+
+  /** Returns once nothing writes to the folder any more. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      threads.shutdownNow();
+    }
+    threads.close();
+  }
+}

@@ -1,0 +1,56 @@
+package roost.store.reconcile;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.store.disk.BlockFile;
+import roost.store.disk.BufferPool;
+import roost.store.disk.Site;
+import roost.wire.Frames;
+import roost.wire.proto.Traffic;
+
+/** Checks this worker's own frames. */
+final class Verifier {
+  private static final Logger LOG = LoggerFactory.getLogger(Verifier.class);
+  private static final int BUFFERS = 4;
+
+  private final Site site;
+  private final BufferPool buffers = new BufferPool(BUFFERS);
+
+  Verifier(Site site) {
+    this.site = site;
+  }
+
+  /**
+   * Reads on from a frame's start, for {@code stride} bytes at most, which must hold a full frame.
+   *
+   * @return where the good frames end, which is {@code start} if the first is bad or missing
+   */
+  long advance(long block, long start, long end, int stride, Traffic traffic)
+      throws InterruptedException {
+    long position = start;
+    ByteBuffer buffer = buffers.take();
+    try (BlockFile file = site.disk().open(site.folder().block(block), READ)) {
+      long limit = Math.min(Math.min(end, start + stride), file.size());
+      if (limit > start) {
+        site.throttle().disk(traffic, block, start, limit - start);
+      }
+      for (boolean good = true; good && position < limit; position += buffer.remaining()) {
+        file.readGoodFrames(buffer, block, position, limit);
+        good = buffer.hasRemaining();
+      }
+    } catch (NoSuchFileException ignored) {
+      // No frame is good.
+    } catch (IOException e) {
+      // Writing an unreadable sector again mends it, so this counts as a bad frame.
+      LOG.warn("Cannot read block {} at byte {}: {}", Frames.blockName(block), position, "" + e);
+    } finally {
+      buffers.giveBack(buffer);
+    }
+    return position;
+  }
+}

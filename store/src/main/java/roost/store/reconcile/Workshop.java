@@ -1,0 +1,34 @@
+package roost.store.reconcile;
+
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import roost.store.disk.Site;
+import roost.wire.MetaClient;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Manifest;
+import roost.wire.proto.ManifestRequest;
+
+/**
+ * What all of a worker's groups share.
+ *
+ * @param lookups keeps a starting worker from asking for all its manifests at once
+ * @param onNews asks for a heartbeat now
+ */
+record Workshop(
+    Site site,
+    String clusterId,
+    MetaClient meta,
+    Semaphore lookups,
+    Mender mender,
+    RepairSlots slots,
+    Runnable onNews) {
+
+  Manifest manifest(int group) throws IOException, InterruptedException {
+    lookups.acquire();
+    try {
+      return meta.call(MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(group).build());
+    } finally {
+      lookups.release();
+    }
+  }
+}

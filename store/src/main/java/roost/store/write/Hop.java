@@ -1,0 +1,189 @@
+package roost.store.write;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import roost.store.disk.BufferPool;
+import roost.store.disk.Disk;
+import roost.store.disk.FrameSource;
+import roost.store.disk.Site;
+import roost.store.disk.WritePacer;
+import roost.throttle.Throttle;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.ReplicateRequest;
+import roost.wire.proto.Traffic;
+import roost.wire.proto.WriteStep;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+
+/**
+ * One member's part in one write session: it verifies frames, then writes and forwards them at the
+ * same time. Each member watches only its own disk and the next member, and a live member shows
+ * life however slow it is, so the one that gets the blame is the one that stalled.
+ */
+final class Hop {
+  /** Stalls are counted in ticks, so that a pause of this process is not blamed on others. */
+  private static final int SILENT_TICKS = 6;
+
+  private static final int STUCK_DISK_TICKS = 40;
+  private static final ByteBuffer NO_FRAMES = ByteBuffer.allocate(0);
+
+  private final Site site;
+  private final ReplicateRequest place;
+  private final Upstream upstream;
+  private final BufferPool buffers;
+  private final WritePacer pacer;
+  private final Acknowledger acknowledger;
+  private volatile @Nullable Replica replica;
+  private volatile @Nullable Downstream downstream;
+  private long uplinkBusyUntil = System.nanoTime();
+  private int silentTicks;
+  private int stuckTicks;
+
+  Hop(Site site, ReplicateRequest place, Upstream upstream, BufferPool buffers) {
+    this.site = site;
+    this.place = place;
+    this.upstream = upstream;
+    this.buffers = buffers;
+    pacer = new WritePacer(site.throttle(), Traffic.FOREGROUND, place.getBlock());
+    acknowledger = new Acknowledger(upstream, site.self().getName(), this::lookForStalls);
+  }
+
+  /**
+   * Runs the session up to its last ack, which the caller sends once the block can be lent again.
+   * If it throws, the caller must fail the session.
+   *
+   * @return where the block ends, all of it synced here and downstream
+   */
+  long run(Rpc rpc, Replicas replicas) throws IOException, InterruptedException {
+    acknowledger.start();
+    try (Downstream next = connect(rpc);
+        Replica copy = replicas.open(place.getBlock(), place.getOffset())) {
+      replica = copy;
+      WriteStep step;
+      do {
+        step = upstream.exchange().receive(WriteStep.parser());
+        relay(step, copy);
+      } while (!step.getLast());
+      acknowledger.awaitLast();
+      upstream.requireUnbroken();
+      if (next != null) {
+        next.finish();
+      }
+      replicas.rest(place.getBlock(), copy.end(), System.nanoTime());
+      return copy.end();
+    }
+  }
+
+  private @Nullable Downstream connect(Rpc rpc) throws RoostException {
+    int next = place.getHop() + 1;
+    if (next < place.getPipelineCount()) {
+      downstream = Downstream.open(rpc, place.toBuilder().setHop(next).build(), upstream);
+    }
+    return downstream;
+  }
+
+  private void relay(WriteStep step, Replica copy) throws IOException, InterruptedException {
+    upstream.requireUnbroken();
+    long offset = copy.end();
+    int bytes = upstream.exchange().payloadBytes();
+    if (bytes > place.getCapacity() - offset) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "a step ran past the %d bytes that block %s holds"
+              .formatted(place.getCapacity(), Frames.blockName(place.getBlock())));
+    }
+    boolean sync = step.getSync() || step.getLast();
+    Downstream next = downstream;
+    CompletableFuture<?> acked =
+        sync && next != null
+            ? next.expectAck(offset + bytes, step.getLast())
+            : CompletableFuture.completedFuture(true);
+    if (bytes == 0) {
+      forward(step, NO_FRAMES);
+    } else {
+      relayPayload(step, copy);
+      charge(offset, bytes);
+    }
+    if (sync) {
+      CompletableFuture<?> durable = CompletableFuture.allOf(copy.startSync(), acked);
+      long notBefore = Math.max(pacer.flush(), uplinkBusyUntil);
+      acknowledger.add(new Acknowledger.SyncPoint(copy.end(), step.getLast(), durable, notBefore));
+    } else if (copy.unsyncedBytes() > WritePacer.UNIT_BYTES) {
+      // Early writeback keeps the last sync short. If it fails, so does that one.
+      var _ = copy.startSync();
+    }
+  }
+
+  /** Passes a payload on a buffer at a time. Only its last piece carries the step's flags. */
+  private void relayPayload(WriteStep step, Replica copy) throws IOException, InterruptedException {
+    Exchange exchange = upstream.exchange();
+    ByteBuffer buffer = buffers.take();
+    try {
+      boolean lastPiece;
+      do {
+        exchange.readPayload(buffer);
+        lastPiece = exchange.payloadBytes() == 0;
+        int good = FrameSource.goodBytes(buffer.flip(), place.getBlock(), copy.end());
+        if (good == 0 || (lastPiece && good < buffer.limit())) {
+          throw new RoostException(
+              ErrorCode.CORRUPT,
+              "it received a bad frame for block %s at byte %d"
+                  .formatted(Frames.blockName(place.getBlock()), copy.end() + good));
+        }
+        ByteBuffer frames = buffer.slice(0, good);
+        CompletableFuture<?> written = copy.startAppend(frames);
+        try {
+          forward(lastPiece ? step : WriteStep.getDefaultInstance(), frames);
+        } finally {
+          Disk.await(written);
+        }
+        buffer.position(good).compact();
+      } while (!lastPiece);
+    } finally {
+      buffers.giveBack(buffer);
+    }
+  }
+
+  private void forward(WriteStep step, ByteBuffer frames) throws RoostException {
+    Downstream next = downstream;
+    if (next != null) {
+      next.send(step, frames);
+    }
+  }
+
+  /** Books this step and waits only for the one before, so that disks and uplinks overlap. */
+  private void charge(long offset, int bytes) {
+    long previous = uplinkBusyUntil;
+    Throttle throttle = site.throttle();
+    Downstream next = downstream;
+    if (site.isAcrossRacksFrom(upstream.rack())) {
+      uplinkBusyUntil = Math.max(uplinkBusyUntil, throttle.bookReceive(Traffic.FOREGROUND, bytes));
+    }
+    if (next != null && site.isAcrossRacksFrom(next.worker().getRack())) {
+      uplinkBusyUntil = Math.max(uplinkBusyUntil, throttle.bookSend(Traffic.FOREGROUND, bytes));
+    }
+    pacer.wrote(offset, bytes);
+    Throttle.awaitTime(previous);
+  }
+
+  private void lookForStalls() {
+    Downstream next = downstream;
+    silentTicks = next != null && next.wasSilent() ? silentTicks + 1 : 0;
+    if (next != null && silentTicks >= SILENT_TICKS) {
+      next.fail(next.worker().getName(), "it said nothing for " + seconds(SILENT_TICKS));
+    }
+    Replica copy = replica;
+    stuckTicks = copy != null && copy.madeNoProgress() ? stuckTicks + 1 : 0;
+    if (stuckTicks >= STUCK_DISK_TICKS) {
+      upstream.fail(site.self().getName(), "its disk hung for " + seconds(STUCK_DISK_TICKS));
+    }
+  }
+
+  private static String seconds(int ticks) {
+    return ticks * Acknowledger.TICK_NANOS / 1_000_000_000 + " s";
+  }
+}

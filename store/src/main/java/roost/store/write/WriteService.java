@@ -1,0 +1,160 @@
+package roost.store.write;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.store.disk.BufferPool;
+import roost.store.disk.Site;
+import roost.wire.Frames;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.OpenBlock;
+import roost.wire.proto.OpenedBlock;
+import roost.wire.proto.ReplicateRequest;
+import roost.wire.proto.WriteGrant;
+import roost.wire.proto.WriteRequest;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.RpcServer;
+
+/** Serves write sessions, as the head of a pipeline or as a later member. */
+public final class WriteService {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteService.class);
+  private static final int HOPS = 3;
+  private static final int BUFFERS_PER_HOP = 32;
+
+  /** The member before may be throttled for long. If it is lost, nobody is waiting for us. */
+  private static final Duration MEMBER_TIMEOUT = Duration.ofMinutes(5);
+
+  private final Site site;
+  private final MetaClient meta;
+  private final long incarnation;
+  private final OpenBlocks openBlocks = new OpenBlocks();
+  private final Replicas replicas;
+
+  /** A hop holds a buffer while it waits for the next. With one pool, that could form a cycle. */
+  private final List<BufferPool> buffersByHop =
+      Stream.generate(() -> new BufferPool(BUFFERS_PER_HOP)).limit(HOPS).toList();
+
+  public WriteService(Site site, MetaClient meta, long incarnation) {
+    this.site = site;
+    this.meta = meta;
+    this.incarnation = incarnation;
+    this.replicas = new Replicas(site);
+  }
+
+  public void serveOn(RpcServer server) {
+    server.stream(StoreMethods.WRITE, this::head);
+    server.stream(StoreMethods.REPLICATE, this::follow);
+  }
+
+  /** The blocks that this head may still append to. */
+  public List<Long> openBlocks() {
+    long now = System.nanoTime();
+    openBlocks.retireIdle(now);
+    replicas.forgetUnused(now);
+    return openBlocks.ids();
+  }
+
+  /** A change of a group's machines has sealed its blocks. */
+  public void groupChanged(int group) {
+    openBlocks.retireGroup(group);
+  }
+
+  private void head(WriteRequest request, Exchange exchange) throws IOException {
+    WriteGrant lent = openBlocks.lend(request);
+    WriteGrant grant =
+        lent != null ? lent : openBlocks.add(openBlock(request), request, System.nanoTime());
+    try {
+      exchange.send(grant);
+    } catch (RoostException e) {
+      openBlocks.fail(grant, List.of());
+      throw e;
+    }
+    ReplicateRequest place =
+        ReplicateRequest.newBuilder()
+            .setBlock(grant.getBlock())
+            .setOffset(grant.getOffset())
+            .setCapacity(grant.getCapacity())
+            .addAllPipeline(grant.getPipelineList())
+            .build();
+    Upstream writer = new Upstream(exchange, request.getRack());
+    OptionalLong end = relay(place, writer);
+    if (end.isPresent()) {
+      openBlocks.giveBack(grant, end.getAsLong(), System.nanoTime());
+    } else {
+      boolean ownFault = writer.culprit().equals(site.self().getName());
+      openBlocks.fail(grant, ownFault ? List.of() : List.of(writer.culprit()));
+    }
+    conclude(writer, end);
+  }
+
+  private void follow(ReplicateRequest place, Exchange exchange) throws IOException {
+    int hop = place.getHop();
+    if (place.getPipelineCount() != HOPS
+        || hop < 1
+        || hop >= HOPS
+        || !site.is(place.getPipeline(hop))) {
+      throw new RoostException(
+          ErrorCode.INVALID, site.self().getName() + " is not member " + hop + " of this pipeline");
+    }
+    exchange.timeout(MEMBER_TIMEOUT);
+    Upstream previous = new Upstream(exchange, place.getPipeline(hop - 1).getRack());
+    conclude(previous, relay(place, previous));
+  }
+
+  private OpenedBlock openBlock(WriteRequest request) throws IOException {
+    OpenBlock.Builder open =
+        OpenBlock.newBuilder()
+            .setHead(site.self().getName())
+            .setIncarnation(incarnation)
+            .addAllAvoid(request.getAvoidList())
+            .setPreferGroup(request.getPreferGroup());
+    OpenedBlock opened;
+    try {
+      opened = meta.mutate(Command.newBuilder().setOpenBlock(open)).getOpenedBlock();
+    } catch (RoostException e) {
+      // Whether an empty block was opened is nothing that a writer needs to know.
+      throw e.code() == ErrorCode.OUTCOME_UNKNOWN
+          ? new RoostException(ErrorCode.UNAVAILABLE, "Cannot open a block. " + e.getMessage(), e)
+          : e;
+    }
+    if (opened.getPipelineCount() != HOPS || !site.is(opened.getPipeline(0))) {
+      throw new IllegalStateException("Not a pipeline of three from this worker: " + opened);
+    }
+    return opened;
+  }
+
+  /** Returns the block's synced end, or nothing if the session failed and upstream was told. */
+  private OptionalLong relay(ReplicateRequest place, Upstream upstream) {
+    try {
+      Hop hop = new Hop(site, place, upstream, buffersByHop.get(place.getHop()));
+      return OptionalLong.of(hop.run(meta.rpc(), replicas));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      String reason = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      upstream.fail(site.self().getName(), e instanceof RoostException ? reason : e.toString());
+      LOG.info(
+          "A write to block {} ended early at {}: {}",
+          Frames.blockName(place.getBlock()),
+          upstream.culprit(),
+          upstream.reason());
+      return OptionalLong.empty();
+    }
+  }
+
+  private static void conclude(Upstream upstream, OptionalLong end) throws RoostException {
+    if (end.isPresent()) {
+      upstream.acknowledge(end.getAsLong());
+    } else {
+      upstream.drain();
+    }
+    upstream.requireUnbroken();
+  }
+}
