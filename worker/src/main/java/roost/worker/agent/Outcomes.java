@@ -30,7 +30,7 @@ final class Outcomes {
     }
     TaskResult result = ended.getResult();
     if (shuffled) {
-      mapOutputs.add(result);
+      mapOutputs.add(result.toBuilder().setUsage(ended.getUsage()).build());
     }
     if (!shuffled || result.getFilesCount() > 0) {
       // A scheduler may die before it logs a result. The usage is left out, so as to count once.

@@ -1,0 +1,178 @@
+package roost.worker;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IORunnable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.client.ReadMeter;
+import roost.client.RoostClient;
+import roost.shuffle.Shuffle;
+import roost.store.BlockStore;
+import roost.store.FolderClaim;
+import roost.throttle.Throttle;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Attach;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.RunnerConfig;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
+import roost.worker.agent.SchedulerLink;
+import roost.worker.agent.TaskAgent;
+import roost.worker.runners.RunnerProcesses;
+import roost.worker.staging.StagingCache;
+
+/** A worker: the block store, the shuffle and the task agent behind one port and one throttle. */
+public final class WorkerNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+  private static final double SHUFFLE_SHARE_OF_HEAP = 0.4;
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** The last one started comes first. */
+  private final Deque<Closeable> parts = new ArrayDeque<>();
+
+  private final CompletableFuture<RoostException> fenced = new CompletableFuture<>();
+
+  private WorkerNode() {}
+
+  /** Returns once the worker is registered with the metadata service and serves its port. */
+  public static WorkerNode start(WorkerConfig config) throws IOException, InterruptedException {
+    LOG.info("Starting {}", config);
+    WorkerNode node = new WorkerNode();
+    try {
+      node.assemble(config);
+      return node;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      IOUtils.closeQuietly(node::close, e::addSuppressed);
+      throw e;
+    }
+  }
+
+  /** Completes if another process has taken this worker's name. The node has then stopped. */
+  public CompletableFuture<RoostException> fenced() {
+    return fenced;
+  }
+
+  private void assemble(WorkerConfig config) throws IOException, InterruptedException {
+    WorkerFolder folder = new WorkerFolder(config.folder().toAbsolutePath());
+    FolderClaim claim = FolderClaim.acquire(folder, config.name());
+    parts.push(claim::close);
+    FileUtils.deleteDirectory(folder.scratch().toFile());
+    Throttle throttle = Throttle.create(folder.diskBudget(), config.uplinkFile(), config.limits());
+    Rpc rpc = new Rpc(config.secret());
+    parts.push(rpc::close);
+    RpcServer server = new RpcServer(config.listen(), config.secret());
+    parts.push(server::close);
+    WorkerInfo self =
+        WorkerInfo.newBuilder()
+            .setName(config.name())
+            .setRack(config.rack())
+            .setMachine(config.machine())
+            .setAddress(config.advertise().isEmpty() ? server.address() : config.advertise())
+            .build();
+    MetaClient meta = new MetaClient(rpc, config.metaAddresses());
+    BlockStore store = BlockStore.start(self, claim, server, meta, throttle);
+    parts.push(store::close);
+
+    Path scratch = folder.scratch();
+    long shuffleBytes = (long) (Runtime.getRuntime().maxMemory() * SHUFFLE_SHARE_OF_HEAP);
+    Shuffle shuffle = new Shuffle(self, scratch.resolve("shuffle"), shuffleBytes, rpc, throttle);
+    shuffle.serveOn(server);
+    StagingCache cache =
+        new StagingCache(scratch.resolve("staged"), self.getName().hashCode(), throttle);
+    RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
+    RunnerProcesses runners =
+        new RunnerProcesses(config.runnerCommand(), runnerConfig(config, self, folder), server);
+    parts.push(runners::close);
+    Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
+    TaskAgent agent =
+        new TaskAgent(
+            identity.setIncarnation(store.incarnation()).build(),
+            scratch.resolve("jobs"),
+            shuffle,
+            cache,
+            (file, locations, position, into) ->
+                readShared(client, file, locations, position, into),
+            runners::start);
+    parts.push(agent::close);
+
+    server.start();
+    parts.push(new SchedulerLink(rpc, config.metaAddresses(), agent)::close);
+    eachSecond("supervise tasks", agent::tick);
+    eachSecond("remove ended jobs' folders", agent::removeFolders);
+    eachSecond("evict staged files", cache::tick);
+    eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
+    var _ = store.fenced().thenAcceptAsync(this::stopFenced, Thread::startVirtualThread);
+  }
+
+  private static RunnerConfig runnerConfig(
+      WorkerConfig config, WorkerInfo self, WorkerFolder folder) {
+    Path uplink = config.uplinkFile();
+    return RunnerConfig.newBuilder()
+        .setSecret(config.secret())
+        .addAllMetaAddresses(config.metaAddresses())
+        .setWorker(self)
+        .setWorkerFolder(folder.root().toString())
+        .setUplinkFile(uplink == null ? "" : uplink.toAbsolutePath().toString())
+        .setSlots(config.slots())
+        .build();
+  }
+
+  private static long readShared(
+      RoostClient client, FileData file, List<GroupLocation> locations, long position, byte[] into)
+      throws IOException {
+    ReadMeter meter = new ReadMeter();
+    client.reader(file, locations, meter, true).read(position, into, 0, into.length);
+    return meter.total().getRemote();
+  }
+
+  private static void keep(Set<Long> blocks, MetaClient meta) throws IOException {
+    if (!blocks.isEmpty()) {
+      meta.call(MetaMethods.KEEP_BLOCKS, KeepBlocks.newBuilder().addAllBlocks(blocks).build());
+    }
+  }
+
+  /** Sleeps between rounds, so a pause of the process brings no burst of them. */
+  private void eachSecond(String purpose, IORunnable chore) {
+    Runnable loop =
+        () -> {
+          while (!Thread.currentThread().isInterrupted()) {
+            try {
+              chore.run();
+            } catch (IOException | RuntimeException e) {
+              LOG.warn("Cannot {}", purpose, e);
+            }
+            Throttle.awaitTime(System.nanoTime() + TICK.toNanos());
+          }
+        };
+    parts.push(Thread.startVirtualThread(loop)::interrupt);
+  }
+
+  private void stopFenced(RoostException cause) {
+    LOG.error("Stopping: {}", cause.getMessage());
+    IOUtils.closeQuietly(this::close, cause::addSuppressed);
+    fenced.complete(cause);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    Closeable[] open = parts.toArray(Closeable[]::new);
+    parts.clear();
+    IOUtils.close(open);
+  }
+}
