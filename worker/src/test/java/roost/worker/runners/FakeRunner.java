@@ -1,0 +1,44 @@
+package roost.worker.runners;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import roost.wire.proto.RunnerOrder;
+
+/** Records what it is told. */
+final class FakeRunner implements Runner {
+  final List<RunnerOrder> orders = new CopyOnWriteArrayList<>();
+  boolean attached = true;
+  boolean killed;
+  private final long id;
+
+  FakeRunner(long id) {
+    this.id = id;
+  }
+
+  List<Integer> tasksRun() {
+    return orders.stream()
+        .filter(RunnerOrder::hasRun)
+        .map(order -> order.getRun().getAttempt().getTask())
+        .toList();
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public boolean attached() {
+    return attached;
+  }
+
+  @Override
+  public void send(RunnerOrder order) {
+    orders.add(order);
+  }
+
+  @Override
+  public void kill() {
+    killed = true;
+  }
+}

@@ -1,0 +1,204 @@
+package roost.worker.runners;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Launch;
+import roost.wire.proto.Phase;
+import roost.wire.proto.RunnerJob;
+import roost.wire.proto.RunnerOrder;
+import roost.wire.proto.TaskResult;
+
+class SupervisorTest {
+  private static final int TIMEOUT_SECONDS = 10;
+
+  private final List<FakeRunner> runners = new ArrayList<>();
+  private final List<AttemptEnded> ends = new ArrayList<>();
+  private final Supervisor supervisor = new Supervisor(2, this::startRunner, ends::add);
+
+  @Test
+  void launchesWaitForStagingAndThenForSlots() {
+    launch(map(0), map(1), map(2));
+    assertThat(runners).isEmpty();
+
+    admit(1, "");
+    assertThat(runner(0).tasksRun()).containsExactly(0, 1);
+    succeed(runner(0), map(1));
+    assertThat(runner(0).tasksRun()).containsExactly(0, 1, 2);
+    assertThat(runner(0).orders).filteredOn(RunnerOrder::hasJob).hasSize(1);
+  }
+
+  @Test
+  void waitingReducersDoNotHoldUpARerun() {
+    admit(1, "");
+    launch(reduce(10), reduce(11), reduce(12), map(0));
+
+    assertThat(runner(0).tasksRun()).containsExactly(10, 11, 0);
+  }
+
+  @Test
+  void anAtOnceLaunchTakesNoSlot() {
+    admit(1, "");
+    supervisor.launch(Launch.newBuilder().setAttempt(map(0)).setAtOnce(true).build());
+    launch(map(1), map(2), map(3));
+    supervisor.launch(Launch.newBuilder().setAttempt(map(4)).setAtOnce(true).build());
+
+    assertThat(runner(0).tasksRun()).containsExactly(0, 1, 2, 4);
+  }
+
+  @Test
+  void aCrashIsBlamedOnlyOnATaskThatWasAlone() {
+    admit(1, "");
+    launch(map(0), map(1));
+
+    supervisor.exited(runner(0), "exited with code 3", "boom");
+    assertThat(ends).isEmpty();
+    assertThat(runner(1).tasksRun()).containsExactly(0);
+    assertThat(runner(2).tasksRun()).containsExactly(1);
+
+    succeed(runner(0), map(1));
+    succeed(runner(1), map(0));
+    supervisor.exited(runner(2), "exited with code 3", "starting\nboom\n");
+    assertThat(ends).extracting(AttemptEnded::hasResult).containsExactly(true, false);
+    assertThat(ends.getLast().getFailure().getBlame()).isEqualTo(Blame.TASK);
+    assertThat(ends.getLast().getFailure().getMessage()).contains("code 3", "boom");
+    assertThat(ends.getLast().getLog()).contains("starting");
+  }
+
+  @Test
+  void aRunnerThatNeverCameUpIsNotTheTasksFault() {
+    admit(1, "");
+    launch(map(0));
+    runner(0).attached = false;
+
+    supervisor.exited(runner(0), "exited with code 1", "no memory");
+
+    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.CLUSTER);
+  }
+
+  @Test
+  void aHungTaskCostsItsOwnTryAndNotItsNeighbours() {
+    admit(1, "");
+    launch(map(0), map(1));
+
+    for (int second = 0; !runner(0).killed; second++) {
+      assertThat(second).isLessThan(2 * TIMEOUT_SECONDS);
+      supervisor.progressed(runner(0), map(1));
+      supervisor.tick();
+    }
+
+    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.TASK);
+    assertThat(ends.getFirst().getAttempt()).isEqualTo(map(0));
+    assertThat(runner(1).tasksRun()).containsExactly(1);
+  }
+
+  @Test
+  void aTimedOutTaskThatStopsKeepsItsBlameAndSparesTheRunner() {
+    admit(1, "");
+    launch(map(0));
+    tick(TIMEOUT_SECONDS + 1);
+    assertThat(runner(0).orders.getLast().getKill()).isEqualTo(map(0));
+
+    var interrupted = AttemptFailure.newBuilder().setBlame(Blame.CLUSTER);
+    supervisor.ended(
+        runner(0), AttemptEnded.newBuilder().setAttempt(map(0)).setFailure(interrupted).build());
+    tick(TIMEOUT_SECONDS);
+
+    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.TASK);
+    assertThat(runner(0).killed).isFalse();
+  }
+
+  @Test
+  void aQueuedAttemptIsKilledAtOnce() {
+    launch(map(0));
+
+    supervisor.kill(map(0));
+
+    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.CLUSTER);
+    assertThat(supervisor.attempts()).isEmpty();
+  }
+
+  @Test
+  void changedStagedFilesRestartTheJobsOtherAttempts() {
+    admit(1, "");
+    launch(map(0), map(1));
+
+    supervisor.spoil(map(0), "changed");
+    succeed(runner(0), map(1));
+    assertThat(onlyFailure().getMessage()).isEqualTo("changed");
+    assertThat(runners).hasSize(1).allMatch(runner -> runner.killed);
+
+    admit(1, "");
+    assertThat(runner(1).tasksRun()).containsExactly(1);
+  }
+
+  @Test
+  void runnersAreReusedByCodeAndIdleOnesAreBounded() {
+    supervisor.tick();
+    for (int job = 1; job <= 12; job++) {
+      admit(job, "jar" + (job + 1) / 2);
+      AttemptId attempt = map(0).toBuilder().setJob(job).build();
+      launch(attempt);
+      succeed(runners.getLast(), attempt);
+      supervisor.forget(job);
+      supervisor.tick();
+    }
+    assertThat(runners).hasSize(7);
+    assertThat(runners.stream().filter(r -> r.killed)).containsExactly(runner(1), runner(2));
+
+    tick(1000);
+    assertThat(runners.stream().filter(r -> !r.killed)).containsExactly(runner(0));
+  }
+
+  private Runner startRunner() {
+    runners.add(new FakeRunner(runners.size()));
+    return runners.getLast();
+  }
+
+  private FakeRunner runner(int index) {
+    return runners.get(index);
+  }
+
+  private void admit(long job, String code) {
+    RunnerJob.Builder description = RunnerJob.newBuilder();
+    description.getJobBuilder().setId(job).getSpecBuilder().setTaskTimeoutSeconds(TIMEOUT_SECONDS);
+    supervisor.admit(new RunnableJob(description.build(), code));
+  }
+
+  private void launch(AttemptId... attempts) {
+    for (AttemptId attempt : attempts) {
+      supervisor.launch(Launch.newBuilder().setAttempt(attempt).build());
+    }
+  }
+
+  private void succeed(Runner runner, AttemptId attempt) {
+    var result = TaskResult.newBuilder().setAttempt(attempt);
+    supervisor.ended(
+        runner, AttemptEnded.newBuilder().setAttempt(attempt).setResult(result).build());
+  }
+
+  private void tick(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      supervisor.tick();
+    }
+  }
+
+  private AttemptFailure onlyFailure() {
+    assertThat(ends).singleElement().matches(AttemptEnded::hasFailure);
+    return ends.getFirst().getFailure();
+  }
+
+  private static AttemptId map(int task) {
+    return AttemptId.newBuilder().setJob(1).setPhase(Phase.MAP).setTask(task).build();
+  }
+
+  private static AttemptId reduce(int task) {
+    return map(task).toBuilder().setPhase(Phase.REDUCE).build();
+  }
+}

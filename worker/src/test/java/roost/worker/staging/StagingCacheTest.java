@@ -1,0 +1,151 @@
+package roost.worker.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.throttle.Throttle;
+import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
+
+class StagingCacheTest {
+  private static final int LARGE = 9_000_000;
+
+  @TempDir Path folder;
+  private final AtomicLong bytesRead = new AtomicLong();
+  private StagingCache cache;
+  private int jobs;
+
+  @BeforeEach
+  void makeCache() throws IOException {
+    cache = new StagingCache(folder.resolve("cache"), -5, Throttle.NONE);
+  }
+
+  @Test
+  void laterJobsReuseTheCopy() throws Exception {
+    StagedFolder first = stage(LARGE);
+    first.close();
+    StagedFolder second = stage(LARGE);
+
+    assertThat(Files.readAllBytes(reference(second))).isEqualTo(content(LARGE));
+    assertThat(second.changedFile()).isEmpty();
+    assertThat(bytesRead).hasValue(LARGE);
+  }
+
+  @Test
+  void anEmptyFileIsStaged() throws Exception {
+    assertThat(reference(stage(0))).isEmptyFile();
+  }
+
+  @Test
+  void aWriteByATaskShows() throws Exception {
+    StagedFolder staged = stage(LARGE);
+
+    flipBit(reference(staged));
+
+    assertThat(staged.changedFile()).contains("reference");
+  }
+
+  @Test
+  void rotInASmallFileShowsAtOnce() throws Exception {
+    StagedFolder staged = stage(1000);
+
+    rot(reference(staged));
+
+    assertThat(staged.changedFile()).contains("reference");
+  }
+
+  @Test
+  void aRottenCopyIsNotReused() throws Exception {
+    StagedFolder first = stage(LARGE);
+    rot(reference(first));
+
+    StagedFolder second = stage(LARGE);
+
+    assertThat(Files.readAllBytes(reference(second))).isEqualTo(content(LARGE));
+    assertThat(first.changedFile()).contains("reference");
+  }
+
+  @Test
+  void aCopyGoesSoonAfterItsLastJob() throws Exception {
+    StagedFolder staged = stage(1000);
+    tick(600);
+    assertThat(folder.resolve("cache")).isNotEmptyDirectory();
+
+    staged.close();
+    tick(600);
+    assertThat(folder.resolve("cache")).isEmptyDirectory();
+  }
+
+  @Test
+  void aFailedDownloadLeavesNothingAndCanBeRetried() throws Exception {
+    FileSource broken =
+        (_, _, _) -> {
+          throw new IOException("no live copy");
+        };
+
+    assertThatIOException()
+        .isThrownBy(() -> cache.stage(files(LARGE), folder.resolve("job"), broken))
+        .withMessage("no live copy");
+
+    assertThat(folder.resolve("cache")).isEmptyDirectory();
+    assertThat(stage(LARGE).changedFile()).isEmpty();
+  }
+
+  private StagedFolder stage(int size) throws Exception {
+    byte[] content = content(size);
+    return cache.stage(
+        files(size),
+        folder.resolve("job" + jobs++),
+        (_, position, into) -> {
+          System.arraycopy(content, (int) position, into, 0, into.length);
+          bytesRead.addAndGet(into.length);
+        });
+  }
+
+  private void tick(int seconds) throws IOException {
+    for (int i = 0; i < seconds; i++) {
+      cache.tick();
+    }
+  }
+
+  private static List<NamedFile> files(int size) {
+    FileData data = FileData.newBuilder().setSize(size).build();
+    return List.of(NamedFile.newBuilder().setPath("reference").setData(data).build());
+  }
+
+  private static byte[] content(int size) {
+    byte[] content = new byte[size];
+    new Random(size).nextBytes(content);
+    return content;
+  }
+
+  private static Path reference(StagedFolder staged) {
+    return staged.path().resolve("reference");
+  }
+
+  private static void rot(Path file) throws IOException {
+    FileTime modified = Files.getLastModifiedTime(file);
+    flipBit(file);
+    Files.setLastModifiedTime(file, modified);
+  }
+
+  private static void flipBit(Path path) throws IOException {
+    assertThat(path.toFile().setWritable(true)).isTrue();
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      int first = file.read();
+      file.seek(0);
+      file.write(first ^ 1);
+    }
+  }
+}
