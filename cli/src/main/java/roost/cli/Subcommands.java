@@ -10,13 +10,14 @@ import roost.cli.jobs.RunCommand;
 import roost.cli.jobs.StreamCommand;
 import roost.cli.local.ClusterCommand;
 import roost.cli.nodes.MetaCommand;
+import roost.cli.nodes.WorkerCommand;
 
 /**
  * The commands. Reading a command's options takes milliseconds, so only the one asked for loads.
  */
 final class Subcommands {
   private static final List<String> NAMES =
-      List.of("demo", "cluster", "meta", "stream", "run", "job", "generate", "verify");
+      List.of("demo", "cluster", "meta", "worker", "stream", "run", "job", "generate", "verify");
 
   private Subcommands() {}
 
@@ -33,6 +34,7 @@ final class Subcommands {
       case "demo" -> DemoCommand.class;
       case "cluster" -> ClusterCommand.class;
       case "meta" -> MetaCommand.class;
+      case "worker" -> WorkerCommand.class;
       case "stream" -> StreamCommand.class;
       case "run" -> RunCommand.class;
       case "job" -> JobCommand.class;

@@ -1,0 +1,102 @@
+package roost.cli.nodes;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import roost.cli.ConfOption;
+import roost.cli.Jvm;
+import roost.cli.SizeConverter;
+import roost.client.ClientConfig;
+import roost.runner.RunnerMain;
+import roost.worker.WorkerConfig;
+import roost.worker.WorkerNode;
+
+/** {@code roost worker}. */
+@Command(
+    name = "worker",
+    description = "Run one worker in the foreground.",
+    footer =
+        "%nExample:%n  roost worker --conf client.conf --dir /data/roost --rack r7 --address host42:7100")
+public final class WorkerCommand implements Callable<Integer> {
+  @Mixin ConfOption conf = new ConfOption();
+  @Mixin ThrottleOptions throttles = new ThrottleOptions();
+
+  @Option(names = "--dir", required = true, description = "The node's own folder.")
+  Path dir = Path.of("");
+
+  @Option(names = "--rack", required = true, description = "The rack's label.")
+  String rack = "";
+
+  @Option(
+      names = "--address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where others reach it.")
+  String address = "";
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where to listen. Default: its address.")
+  @Nullable String listen;
+
+  @Option(
+      names = "--machine",
+      description = "Workers with one label never share a block. Default: the host name.")
+  @Nullable String machine;
+
+  @Option(names = "--name", description = "Unique in the cluster. Default: the machine label.")
+  @Nullable String name;
+
+  @Option(names = "--slots", description = "Tasks at once. Default: the number of cores.")
+  int slots = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--task-memory",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "The most heap that a runner may take for each slot. Default: 1g.")
+  long taskMemory = 1L << 30;
+
+  @Option(
+      names = "--uplink-file",
+      paramLabel = "FILE",
+      description = "With --uplink-mib-s: the budget that the rack's workers on this host share.")
+  @Nullable Path uplinkFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (slots < 1) {
+      throw new IllegalArgumentException("--slots must be 1 or more");
+    }
+    if (throttles.uplinkMibS > 0 && uplinkFile == null) {
+      throw new IllegalArgumentException("--uplink-mib-s needs --uplink-file");
+    }
+    ClientConfig config = conf.config();
+    String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
+    String nodeName = name == null ? machineLabel : name;
+    List<String> runnerOptions =
+        List.of("-Xmx" + taskMemory * slots, "-XX:ActiveProcessorCount=" + Math.max(2, slots));
+    WorkerNode.start(
+        new WorkerConfig(
+            nodeName,
+            rack,
+            machineLabel,
+            dir.toAbsolutePath(),
+            listen == null ? address : listen,
+            address,
+            config.metaAddresses(),
+            config.secret(),
+            slots,
+            throttles.limits(),
+            uplinkFile,
+            Jvm.command("runner", runnerOptions, RunnerMain.class)));
+    return Foreground.serve(nodeName);
+  }
+}
