@@ -41,12 +41,8 @@ public final class LineChunks implements AutoCloseable {
     open(split, split.start(), split.end());
   }
 
-  /** Starts on all lines of the split's file, say to read its header. */
-  public void openWholeFile(Split split) throws IOException {
-    open(split, 0, split.fileSize());
-  }
-
-  private void open(Split split, long from, long to) throws IOException {
+  /** Starts on the lines of another range of the same file, say to read its header. */
+  public void open(Split split, long from, long to) throws IOException {
     path = split.path();
     start = 0;
     end = 0;

@@ -12,10 +12,10 @@ import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
 /** Writes compressed test files. */
-public final class Compress {
+final class Compress {
   private Compress() {}
 
-  public static byte[] gzip(byte[] text) {
+  static byte[] gzip(byte[] text) {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     try (GZIPOutputStream out = new GZIPOutputStream(file)) {
       out.write(text);
@@ -25,7 +25,7 @@ public final class Compress {
     return file.toByteArray();
   }
 
-  public static byte[] bgzf(byte[] text, int textPerBlock) {
+  static byte[] bgzf(byte[] text, int textPerBlock) {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     for (int from = 0; from < text.length; from += textPerBlock) {
       byte[] part = Arrays.copyOfRange(text, from, Math.min(text.length, from + textPerBlock));
@@ -56,7 +56,7 @@ public final class Compress {
     return Arrays.copyOf(block.array(), block.position());
   }
 
-  public static byte[] join(byte[]... parts) {
+  static byte[] join(byte[]... parts) {
     ByteArrayOutputStream joined = new ByteArrayOutputStream();
     Arrays.stream(parts).forEach(joined::writeBytes);
     return joined.toByteArray();

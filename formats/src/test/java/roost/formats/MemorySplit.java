@@ -3,14 +3,14 @@ package roost.formats;
 import roost.api.Split;
 
 /** A split of a file that is held in memory. */
-public final class MemorySplit implements Split {
+final class MemorySplit implements Split {
   private final String path;
   private final long fileIndex;
   private final byte[] content;
   private final long start;
   private final long end;
 
-  public MemorySplit(String path, long fileIndex, byte[] content, long start, long end) {
+  MemorySplit(String path, long fileIndex, byte[] content, long start, long end) {
     this.path = path;
     this.fileIndex = fileIndex;
     this.content = content;

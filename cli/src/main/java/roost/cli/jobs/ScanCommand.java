@@ -1,0 +1,146 @@
+package roost.cli.jobs;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import roost.client.FileStatus;
+import roost.client.Listing;
+import roost.client.RoostClient;
+import roost.scan.ScanJob;
+import roost.scan.ScanOptions;
+import roost.scan.plot.ScanPlots;
+import roost.scan.table.TableOptions;
+import roost.scan.table.TableOptions.ZeroOneTwo;
+
+@Command(
+    name = "scan",
+    description = "Test every variant in a tree of VCF files against one or more phenotypes.",
+    footer = {
+      "%nExample:",
+      "  roost scan --input /cohort/vcf --pheno /cohort/pheno.tsv \\",
+      "    --pheno-name HEIGHT --covar-name AGE,SEX --output /results/height"
+    })
+public final class ScanCommand implements Callable<Integer> {
+  @Mixin JobOptions job = new JobOptions();
+
+  @Option(
+      names = "--pheno",
+      required = true,
+      paramLabel = "PATH",
+      description = "The table of phenotypes and covariates, in Roost. Its header starts with IID.")
+  String table = "";
+
+  @Option(
+      names = "--pheno-name",
+      required = true,
+      split = ",",
+      paramLabel = "NAME",
+      description = "The columns to test. With several, each gets a folder in the output.")
+  List<String> phenotypes = new ArrayList<>();
+
+  @Option(
+      names = "--covar-name",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The columns to adjust for, of numbers or of text.")
+  List<String> covariates = new ArrayList<>();
+
+  @Option(
+      names = "--dosage",
+      paramLabel = "DS",
+      description = "Use DS in place of GT where there is one.")
+  @Nullable String dosage;
+
+  @Option(names = "--linear", description = "A phenotype of 0, 1 and 2 is a score.")
+  boolean linear;
+
+  @Option(
+      names = "--binary",
+      description = "In a phenotype of 0, 1 and 2, they mean missing, control and case.")
+  boolean binary;
+
+  @Option(
+      names = "--no-input-missing-phenotype",
+      description = "-9 in the table is a number, not missing.")
+  boolean minusNineIsNumber;
+
+  @Option(
+      names = "--plot",
+      paramLabel = "DIR",
+      description = "Draw a Manhattan and a QQ plot of each phenotype into this local folder.")
+  @Nullable Path plotFolder;
+
+  @Override
+  public Integer call() throws IOException {
+    checkUsage();
+    ZeroOneTwo zeroOneTwo =
+        linear ? ZeroOneTwo.SCORE : binary ? ZeroOneTwo.CASE_CONTROL : ZeroOneTwo.UNKNOWN;
+    ScanOptions options =
+        new ScanOptions(
+            new TableOptions(table, phenotypes, covariates, zeroOneTwo, minusNineIsNumber),
+            dosage != null);
+    if (plotFolder != null) {
+      Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.
+    }
+    int exitCode =
+        job.run(new ScanJob(), "scan", options.toArgs(), List.of(table), List.of(), null);
+    if (exitCode == 0 && plotFolder != null) {
+      plot(plotFolder);
+    }
+    return exitCode;
+  }
+
+  private void checkUsage() {
+    refuseIf(job.input.isEmpty(), "Give --input: a VCF file, or a tree of them");
+    refuseIf(
+        Objects.equals(job.reduces(), 0), "A scan needs reducers, so --reduces must be 1 or more");
+    refuseIf(linear && binary, "Give --linear or --binary, not both");
+    refuseIf(dosage != null && !dosage.equals("DS"), "--dosage takes only DS, not " + dosage);
+    refuseIf(
+        plotFolder != null && job.detached(), "--plot waits for the result, so leave out --detach");
+  }
+
+  private static void refuseIf(boolean wrong, String message) {
+    if (wrong) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  private void plot(Path folder) throws IOException {
+    System.setProperty("java.awt.headless", "true");
+    try (RoostClient client = job.connection.open()) {
+      for (String phenotype : phenotypes) {
+        ScanPlots plots = new ScanPlots(phenotype);
+        String path = phenotypes.size() == 1 ? job.output() : job.output() + "/" + phenotype;
+        for (String part : parts(client, path)) {
+          try (InputStream in = client.open(part)) {
+            plots.addPart(in);
+          }
+        }
+        plots.save(folder).forEach(file -> System.err.println("Drew " + file));
+      }
+    }
+  }
+
+  private static List<String> parts(RoostClient client, String folder) throws IOException {
+    List<String> parts = new ArrayList<>();
+    try (Listing listing = client.list(folder, false)) {
+      for (FileStatus file = listing.next(); file != null; file = listing.next()) {
+        if (file.path().startsWith("/part-", file.path().lastIndexOf('/'))) {
+          parts.add(file.path());
+        }
+      }
+    }
+    parts.sort(null);
+    return parts;
+  }
+}

@@ -1,0 +1,55 @@
+package roost.scan.plot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.util.List;
+import org.jfree.chart.ChartUtils;
+
+/** Draws one phenotype's table. Memory doesn't grow with the number of rows. */
+public final class ScanPlots {
+  private static final int P_COLUMN = 10;
+
+  private final String phenotype;
+  private final Manhattan manhattan = new Manhattan();
+  private final QuantilePlot quantiles = new QuantilePlot();
+
+  public ScanPlots(String phenotype) {
+    this.phenotype = phenotype;
+  }
+
+  /** Takes the table's parts, in name order. */
+  public void addPart(InputStream part) throws IOException {
+    BufferedReader lines = new BufferedReader(new InputStreamReader(part, UTF_8), 1 << 16);
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      String[] cells = line.split("\t", P_COLUMN + 2);
+      if (!line.startsWith("#") && !cells[P_COLUMN].equals("NA")) {
+        double score = minusLog10(cells[P_COLUMN]);
+        manhattan.add(cells[0], Long.parseLong(cells[1]), score);
+        quantiles.add(score);
+      }
+    }
+  }
+
+  /** The exponent is parsed apart, since the number may be too small for a double. */
+  static double minusLog10(String p) {
+    int e = p.indexOf('e');
+    return e < 0
+        ? -Math.log10(Double.parseDouble(p))
+        : -Math.log10(Double.parseDouble(p.substring(0, e))) - Long.parseLong(p.substring(e + 1));
+  }
+
+  /** Writes NAME.manhattan.png and NAME.qq.png into a folder, and returns their paths. */
+  public List<Path> save(Path folder) throws IOException {
+    String name = phenotype.replace('/', '_');
+    Path manhattanFile = folder.resolve(name + ".manhattan.png");
+    Path quantileFile = folder.resolve(name + ".qq.png");
+    ChartUtils.saveChartAsPNG(manhattanFile.toFile(), manhattan.chart(phenotype), 1600, 640);
+    ChartUtils.saveChartAsPNG(quantileFile.toFile(), quantiles.chart(phenotype), 800, 800);
+    return List.of(manhattanFile, quantileFile);
+  }
+}

@@ -1,0 +1,65 @@
+package roost.scan.shuffle;
+
+import java.util.List;
+import roost.api.Bytes;
+import roost.scan.text.ByteWriter;
+
+/** Numbers the human contigs in output order, under all their usual names. */
+final class Contigs {
+  static final int Y = 24;
+  static final int MT = 26;
+
+  /** Any other name. */
+  static final int OTHER = 27;
+
+  private static final int X = 23;
+  private static final int XY = 25;
+  private static final int LOWER_CASE = 0x20;
+  private static final List<Bytes> LETTERED =
+      List.of(Bytes.of("X"), Bytes.of("Y"), Bytes.of("XY"), Bytes.of("MT"));
+
+  private Contigs() {}
+
+  static int code(Bytes name) {
+    byte[] text = name.array();
+    int at = name.offset();
+    int length = name.length();
+    if (length > 3
+        && (text[at] | LOWER_CASE) == 'c'
+        && (text[at + 1] | LOWER_CASE) == 'h'
+        && (text[at + 2] | LOWER_CASE) == 'r') {
+      at += 3;
+      length -= 3;
+    }
+    if (length > 2) {
+      return OTHER;
+    }
+    int first = length == 2 ? text[at] : '0';
+    int last = text[at + length - 1];
+    if (isDigit(first) && isDigit(last)) {
+      int number = 10 * (first - '0') + last - '0';
+      return number >= 1 && number <= MT ? number : OTHER;
+    }
+    return switch (length == 2
+        ? (first | LOWER_CASE) << 8 | last | LOWER_CASE
+        : last | LOWER_CASE) {
+      case 'x' -> X;
+      case 'y' -> Y;
+      case 'x' << 8 | 'y' -> XY;
+      case 'm', 'm' << 8 | 't' -> MT;
+      default -> OTHER;
+    };
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  static void print(int code, ByteWriter out) {
+    if (code < X) {
+      out.putDecimal(code);
+    } else {
+      out.put(LETTERED.get(code - X));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package roost.scan.shuffle;
+
+import roost.api.Bytes;
+import roost.formats.ByteSearch;
+import roost.scan.text.ByteWriter;
+import roost.scan.vcf.Site;
+
+/**
+ * A variant as bytes that sort in output order: the contig's code (then its name and a tab, if it
+ * is no human one), POS in five bytes, REF, a tab and ALT. A tab sorts before all printable text.
+ */
+public final class VariantKey {
+  private static final int POSITION_BYTES = 5;
+
+  private final Bytes otherContig = new Bytes();
+  private final Bytes alleles = new Bytes();
+  private final Bytes alt = new Bytes();
+  private int contig;
+  private long position;
+
+  public static Bytes encode(Site site, ByteWriter out) {
+    int contig = Contigs.code(site.contig());
+    out.clear().put(contig);
+    if (contig == Contigs.OTHER) {
+      out.put(site.contig()).put('\t');
+    }
+    for (int i = POSITION_BYTES - 1; i >= 0; i--) {
+      out.put((int) (site.position() >>> (8 * i)));
+    }
+    return out.put(site.ref()).put('\t').put(site.alt()).view();
+  }
+
+  /** Becomes a view of a key. */
+  public void decode(Bytes key) {
+    byte[] bytes = key.array();
+    int end = key.offset() + key.length();
+    int at = key.offset();
+    contig = bytes[at++];
+    if (contig == Contigs.OTHER) {
+      otherContig.set(bytes, at, ByteSearch.first(bytes, at, end, '\t') - at);
+      at += otherContig.length() + 1;
+    }
+    position = 0;
+    for (int i = 0; i < POSITION_BYTES; i++) {
+      position = position << 8 | (bytes[at++] & 0xFF);
+    }
+    alleles.set(bytes, at, end - at);
+    int altStart = ByteSearch.first(bytes, at, end, '\t') + 1;
+    alt.set(bytes, altStart, end - altStart);
+  }
+
+  /** Whether everyone has at most one copy of the contig. */
+  public boolean isHaploid() {
+    return contig == Contigs.Y || contig == Contigs.MT;
+  }
+
+  /** Prints the columns from CHROM to A1. */
+  public void print(Bytes id, ByteWriter out) {
+    printLocus('\t', out);
+    out.put('\t').put(id).put('\t').put(alleles).put('\t').put(alt);
+  }
+
+  private void printLocus(char separator, ByteWriter out) {
+    if (contig == Contigs.OTHER) {
+      out.put(otherContig);
+    } else {
+      Contigs.print(contig, out);
+    }
+    out.put(separator).putDecimal(position);
+  }
+
+  @Override
+  public String toString() {
+    ByteWriter locus = new ByteWriter();
+    printLocus(':', locus);
+    return locus.view() + " " + alleles.toString().replace('\t', '>');
+  }
+}

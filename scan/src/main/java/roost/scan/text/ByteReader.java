@@ -1,0 +1,59 @@
+package roost.scan.text;
+
+import roost.api.Bytes;
+
+/** Reads what a {@link ByteWriter} wrote. */
+public final class ByteReader {
+  private byte[] array = {};
+  private int position;
+
+  public ByteReader open(Bytes bytes) {
+    return open(bytes.array(), bytes.offset());
+  }
+
+  public ByteReader open(byte[] array, int position) {
+    this.array = array;
+    this.position = position;
+    return this;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int get() {
+    return array[position++] & 0xFF;
+  }
+
+  public Bytes getSized(Bytes into) {
+    int length = getCount();
+    into.set(array, position, length);
+    position += length;
+    return into;
+  }
+
+  public long getLong() {
+    long value = (long) ByteWriter.WORDS.get(array, position);
+    position += 8;
+    return value;
+  }
+
+  public double getDouble() {
+    return Double.longBitsToDouble(getLong());
+  }
+
+  public long getVarint() {
+    byte next = array[position++];
+    long value = next & 0x7F;
+    for (int shift = 7; next < 0; shift += 7) {
+      next = array[position++];
+      value |= (next & 0x7FL) << shift;
+    }
+    return value;
+  }
+
+  /** Reads a varint that was written from an int. */
+  public int getCount() {
+    return (int) getVarint();
+  }
+}

@@ -1,0 +1,5 @@
+/** Numbers to and from bytes. */
+@NullMarked
+package roost.scan.text;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,82 @@
+package roost.scan.vcf;
+
+import roost.scan.text.Names;
+
+/** One GT value of any form, parsed in place. */
+final class Call {
+  private static final int DOT = -1;
+  private static final int BEYOND_ANY_ALT = 100_000_000;
+
+  private int ploidy;
+  private int dots;
+  private int first;
+  private int second;
+
+  /** An empty value is a call of no alleles. */
+  void parse(byte[] text, int from, int to, int alts) throws MalformedLine {
+    ploidy = 0;
+    dots = 0;
+    if (from == to) {
+      return;
+    }
+    int at = isSeparator(text[from]) ? from + 1 : from;
+    while (true) {
+      int start = at;
+      int allele = 0;
+      if (at < to && text[at] == '.') {
+        allele = DOT;
+        dots++;
+        at++;
+      } else {
+        for (; at < to && text[at] >= '0' && text[at] <= '9'; at++) {
+          allele = Math.min(10 * allele + text[at] - '0', BEYOND_ANY_ALT);
+        }
+      }
+      if (at == start || (at < to && !isSeparator(text[at]))) {
+        throw new MalformedLine("'%s' is not a genotype".formatted(Names.shown(text, from, to)));
+      }
+      if (allele > alts) {
+        throw new MalformedLine(
+            "genotype %s names an allele beyond the %d in ALT"
+                .formatted(Names.shown(text, from, to), alts));
+      }
+      if (ploidy++ == 0) {
+        first = allele;
+      }
+      second = allele;
+      if (at++ == to) {
+        return;
+      }
+    }
+  }
+
+  private static boolean isSeparator(byte character) {
+    return character == '/' || character == '|';
+  }
+
+  /** Whether it is one allele with a number. A lone dot says nothing about ploidy. */
+  boolean isHaploid() {
+    return ploidy == 1 && dots == 0;
+  }
+
+  boolean isHalf() {
+    return ploidy == 2 && dots == 1;
+  }
+
+  boolean isPolyploid() {
+    return ploidy > 2;
+  }
+
+  boolean isCalled() {
+    return dots == 0 && (ploidy == 1 || ploidy == 2);
+  }
+
+  int first() {
+    return first;
+  }
+
+  /** The same as the first in a haploid call, which thus counts twice. */
+  int second() {
+    return second;
+  }
+}

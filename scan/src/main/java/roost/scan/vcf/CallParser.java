@@ -1,0 +1,179 @@
+package roost.scan.vcf;
+
+import java.util.Arrays;
+import roost.scan.text.Names;
+
+/** Parses a record's FORMAT and sample columns, and gives the genotypes for each ALT. */
+final class CallParser {
+  private static final int ABSENT = -1;
+
+  private final boolean useDosages;
+  private final DiploidBlocks blocks = new DiploidBlocks();
+  private final Call call = new Call();
+  private final Dosages dosages = new Dosages();
+  private final Genotypes firstAlt = new Genotypes();
+  private final Genotypes laterAlt = new Genotypes();
+
+  /** A column and its two alleles, for each call that has an allele above 1. */
+  private int[] laterCalls = new int[48];
+
+  private int laterCallsEnd;
+  private VcfHeader header = VcfHeader.EMPTY;
+  private int alts;
+  private int gtKey;
+  private int dsKey;
+  private int notDiploid;
+  private long halfCalls;
+  private long polyploidCalls;
+
+  CallParser(boolean useDosages) {
+    this.useDosages = useDosages;
+  }
+
+  /**
+   * Returns the index after the line.
+   *
+   * @param unterminated whether the file ends in this line, with no newline of its own
+   */
+  int parse(Site site, VcfHeader header, int limit, boolean unterminated) throws MalformedLine {
+    byte[] text = site.text();
+    int samples = header.samples();
+    this.header = header;
+    alts = site.alts();
+    laterCallsEnd = 0;
+    notDiploid = 0;
+    dsKey = ABSENT;
+    firstAlt.reset(samples);
+    int infoEnd = site.infoEnd();
+    int formatEnd = text[infoEnd] == '\n' ? infoEnd : Fields.end(text, infoEnd + 1);
+    if ((text[formatEnd] == '\n') != (samples == 0)) {
+      throw site.wrongColumnCount(header);
+    }
+    gtKey = keyIndex(text, infoEnd + 1, formatEnd, "GT");
+    if (useDosages && (dsKey = keyIndex(text, infoEnd + 1, formatEnd, "DS")) != ABSENT) {
+      dosages.reset(samples);
+    }
+    boolean fast = gtKey == 0 && dsKey == ABSENT;
+    boolean bare = fast && formatEnd - infoEnd == 3;
+
+    int at = formatEnd + 1;
+    for (int column = 0; column < samples; column += DiploidBlocks.SAMPLES) {
+      int count = Math.min(DiploidBlocks.SAMPLES, samples - column);
+      boolean endsLine = column + count == samples;
+      if (bare && !endsLine && DiploidBlocks.decodeBare(text, at, firstAlt, column)) {
+        at += DiploidBlocks.BARE_BYTES;
+        continue;
+      }
+      char last = endsLine ? '\n' : '\t';
+      int next = fast ? blocks.decodeLeading(text, at, limit, count, last, firstAlt, column) : -1;
+      at = next >= 0 ? next : parseEach(site, at, column, count, unterminated);
+    }
+    return at;
+  }
+
+  private int parseEach(Site site, int from, int firstColumn, int count, boolean unterminated)
+      throws MalformedLine {
+    byte[] text = site.text();
+    int at = from;
+    for (int column = firstColumn; column < firstColumn + count; column++) {
+      int end = Fields.end(text, at);
+      boolean last = column == header.samples() - 1;
+      if ((text[end] == '\n') != last) {
+        throw site.wrongColumnCount(header);
+      }
+      boolean mayBeCut = last && unterminated && text[end - 1] != '\r';
+      try {
+        parseField(text, at, Fields.withoutReturn(text, at, end), column, mayBeCut);
+      } catch (MalformedLine e) {
+        throw header.inColumn(column, e);
+      }
+      at = end + 1;
+    }
+    return at;
+  }
+
+  private void parseField(byte[] text, int from, int end, int column, boolean mayBeCut)
+      throws MalformedLine {
+    int gtStart = valueStart(text, from, end, gtKey);
+    int gtEnd = Fields.partEnd(text, gtStart, end, ':');
+    call.parse(text, gtStart, gtEnd, alts);
+    if (mayBeCut && gtEnd == end && notDiploid == 0 && (call.isHaploid() || call.isHalf())) {
+      throw new MalformedLine(
+          "the file ends with '%s' and no newline, so it seems cut short (if it is whole, add a newline)"
+              .formatted(Names.shown(text, gtStart, gtEnd)));
+    }
+    boolean hasDosage = false;
+    if (dsKey != ABSENT && !call.isPolyploid()) {
+      int start = valueStart(text, from, end, dsKey);
+      hasDosage = dosages.locate(text, start, end, column, alts, call.isHaploid());
+    }
+    if (call.isHaploid() || call.isPolyploid()) {
+      notDiploid++;
+    }
+    if (call.isCalled()) {
+      firstAlt.setCopies(column, copies(1, call.first(), call.second()));
+      if (call.first() > 1 || call.second() > 1) {
+        keepForLaterAlts(column);
+      }
+    } else {
+      firstAlt.setMissing(column);
+      halfCalls += call.isHalf() && !hasDosage ? 1 : 0;
+      polyploidCalls += call.isPolyploid() ? 1 : 0;
+    }
+  }
+
+  private void keepForLaterAlts(int column) {
+    if (laterCallsEnd == laterCalls.length) {
+      laterCalls = Arrays.copyOf(laterCalls, 2 * laterCalls.length);
+    }
+    laterCalls[laterCallsEnd++] = column;
+    laterCalls[laterCallsEnd++] = call.first();
+    laterCalls[laterCallsEnd++] = call.second();
+  }
+
+  /** The calls for an ALT, from 1. Ask for each in turn; the result lasts until the next. */
+  Genotypes genotypes(byte[] text, int alt) throws MalformedLine {
+    Genotypes calls = firstAlt;
+    if (alt > 1) {
+      calls = laterAlt;
+      calls.reset(header.samples());
+      System.arraycopy(firstAlt.missing(), 0, calls.missing(), 0, calls.words());
+      for (int i = 0; i < laterCallsEnd; i += 3) {
+        calls.setCopies(laterCalls[i], copies(alt, laterCalls[i + 1], laterCalls[i + 2]));
+      }
+    }
+    return dsKey == ABSENT ? calls : dosages.nextAlt(text, header, calls);
+  }
+
+  long halfCalls() {
+    return halfCalls;
+  }
+
+  long polyploidCalls() {
+    return polyploidCalls;
+  }
+
+  private static int copies(int alt, int first, int second) {
+    return (first == alt ? 1 : 0) + (second == alt ? 1 : 0);
+  }
+
+  private static int keyIndex(byte[] text, int from, int end, String key) {
+    for (int index = 0, at = from; at < end; index++) {
+      int keyEnd = Fields.partEnd(text, at, end, ':');
+      if (Fields.is(text, at, keyEnd, key)) {
+        return index;
+      }
+      at = keyEnd + 1;
+    }
+    return ABSENT;
+  }
+
+  /** Where a key's value starts, or the field's end if the sample has none. */
+  private static int valueStart(byte[] text, int from, int end, int key) {
+    int at = key == ABSENT ? end : from;
+    for (int i = 0; i < key && at < end; i++) {
+      at = Math.min(Fields.partEnd(text, at, end, ':') + 1, end);
+    }
+    return at;
+  }
+}

@@ -1,0 +1,86 @@
+package roost.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import roost.scan.MemoryJob.Plan;
+import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.VcfHeader;
+import roost.scan.vcf.VcfReader;
+
+/** Real files that belong to others. They are read from beside the checkout, if they are there. */
+class PublicDataTest {
+  private static final Path PUBLIC =
+      Path.of(System.getProperty("roost.shared", "../../shared"), "scan/public");
+  private static final Plan PLAN = new Plan(9000, 5, 3);
+
+  @BeforeAll
+  static void needsTheFiles() {
+    assumeTrue(Files.isDirectory(PUBLIC));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1kg-chr20, '', 2e-5",
+    "hail-chr20-batches, '', 2e-5",
+    "1kg-dosage, --dosage DS, 1e-3"
+  })
+  void matchesPlink2(String name, String dosage, double tolerance) throws IOException {
+    Path folder = PUBLIC.resolve(name);
+    Scans.assertMatches(
+        Scans.run(folder, Files.readString(folder.resolve("args")), PLAN).table(""),
+        Files.readString(folder.resolve("expected.tsv")),
+        tolerance);
+    Scans.assertMatches(
+        Scans.run(folder, "--pheno-name MARKER " + dosage, PLAN).table(""),
+        Files.readString(folder.resolve("expected.MARKER.tsv")),
+        tolerance);
+  }
+
+  @Test
+  void matchesTheTrendTestOfPlink1() throws IOException {
+    Path folder = PUBLIC.resolve("1kg-chr20");
+    List<List<String>> rows = Scans.rows(Scans.run(folder, "--pheno-name CASE", PLAN).table(""));
+    List<String> expected = Files.readAllLines(folder.resolve("expected.CASE.trend.txt"));
+    int column = List.of(expected.getFirst().strip().split("\\s+")).indexOf("CHISQ");
+    assertThat(rows).hasSize(expected.size() - 1);
+    for (int i = 0; i < rows.size(); i++) {
+      double chiSquare = Double.parseDouble(expected.get(i + 1).strip().split("\\s+", -1)[column]);
+      double z = Scans.number(rows.get(i), Scans.STATISTIC);
+      assertThat(z * z).isCloseTo(chiSquare, within(1e-3 * chiSquare));
+    }
+  }
+
+  @Test
+  void parsesTheValidFilesOfTheVcfTestSuite() throws IOException {
+    Path suite = PUBLIC.resolve("hts-specs");
+    List<List<String>> files = Scans.rows(Files.readString(suite.resolve("counts.tsv")));
+    assertThat(files).isNotEmpty();
+    for (List<String> expected : files) {
+      String name = expected.getFirst();
+      List<Integer> samples = new ArrayList<>();
+      List<String> alts = new ArrayList<>();
+      try (VcfReader<Integer> reader =
+          new VcfReader<>(new HeaderCache<>(VcfHeader::samples), true)) {
+        reader.read(
+            MemorySplit.whole(name, Files.readAllBytes(suite.resolve(name))),
+            count -> {
+              samples.add(count);
+              return (site, _) -> alts.add(site.alt().toString());
+            });
+        assertThat(List.of(name, "" + samples.getFirst(), "" + reader.records(), "" + alts.size()))
+            .isEqualTo(expected);
+      }
+    }
+  }
+}
