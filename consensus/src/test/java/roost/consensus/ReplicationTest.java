@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.wire.RoostException;
@@ -48,6 +51,73 @@ class ReplicationTest {
       group.stopAll();
       group.startAll().write(10);
       group.assertAllHoldAcknowledged();
+    }
+  }
+
+  @Test
+  void theGroupOutlivesTwoLeaders() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5).startAll()) {
+      for (int i = 0; i < 2; i++) {
+        group.write(50);
+        group.stop(List.of(group.leader().name));
+      }
+      group.write(50);
+      group.assertAllHoldAcknowledged();
+      group.startAll().assertAllHoldAcknowledged();
+    }
+  }
+
+  @Test
+  void aLeaderThatIsCutOffServesNoStaleReadAndStepsDown() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5).startAll()) {
+      group.write(10);
+      TestNode old = group.leader();
+      assertThat(old.readLatest()).isEqualTo(group.acknowledged);
+      group.isolate(old.name);
+      CompletableFuture<byte[]> stranded = old.propose("stranded");
+
+      TestGroup.assertRefused(old::readLatest, ErrorCode.NOT_LEADER);
+      group.write(10);
+      TestGroup.assertRefused(
+          () -> IOUtils.getFromFuture(stranded, () -> "stranded"), ErrorCode.OUTCOME_UNKNOWN);
+      group.awaitTrue(
+          "the old leader to follow", () -> old.roles.equals(List.of("lead", "follow")));
+
+      group.heal();
+      group.assertAllHoldAcknowledged();
+    }
+  }
+
+  @Test
+  void theLargestCommandIsReplicatedAndALargerOneRefused() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      int largest = 32 << 20;
+      assertThat(group.leader().member.propose(new byte[largest]).join())
+          .asString(UTF_8)
+          .isEqualTo("took " + largest);
+      CompletableFuture<byte[]> larger = group.leader().member.propose(new byte[largest + 1]);
+      TestGroup.assertRefused(
+          () -> IOUtils.getFromFuture(larger, () -> "larger"), ErrorCode.INVALID);
+      group.stopAll();
+      group.startAll();
+      assertThat(group.read(group.node("c")).stream().map(String::length)).containsExactly(largest);
+    }
+  }
+
+  @Test
+  void moreProposalsThanFitInFlightApplyInOrder() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      group.write(10_000);
+      group.assertAllHoldAcknowledged();
+    }
+  }
+
+  @Test
+  void aFailureToApplyIsReported() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1).startAll()) {
+      TestNode node = group.leader();
+      var _ = node.propose("fail");
+      assertThat(node.failure.join()).hasRootCauseMessage("told to fail");
     }
   }
 

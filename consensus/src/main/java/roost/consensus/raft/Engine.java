@@ -28,7 +28,7 @@ final class Engine implements AutoCloseable {
   private final Limits limits;
   private final Listener listener;
   private final ReadWriteLock restarting = new ReentrantReadWriteLock();
-  private @Nullable Ratis running;
+  private volatile @Nullable Ratis running;
 
   /** Neither method may block. */
   interface Listener {
@@ -77,18 +77,17 @@ final class Engine implements AutoCloseable {
   }
 
   private Ratis running() throws RoostException {
-    if (running == null) {
+    Ratis ratis = running;
+    if (ratis == null) {
       throw new RoostException(ErrorCode.NOT_LEADER, peers.self() + " has stopped");
     }
-    return running;
+    return ratis;
   }
 
+  /** Takes no lock: the state machine may ask while a restart waits for it. */
   Role role() {
-    try {
-      return with(Ratis::role);
-    } catch (IOException stopped) {
-      return Role.STOPPED;
-    }
+    Ratis ratis = running;
+    return ratis == null ? Role.STOPPED : ratis.role();
   }
 
   /**

@@ -1,23 +1,19 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.IOUtils;
-import org.apache.ratis.util.TimeDuration;
 import roost.consensus.admission.Standing;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RaftAnswer;
 import roost.wire.proto.RaftCall;
 
-/** Checks votes and appends before Ratis sees them, and answers only for what is on disk. */
+/** Checks votes and appends before Ratis sees them, and marks each answer with its standing. */
 final class Gate {
-  private static final TimeDuration FLUSH_TIMEOUT = TimeDuration.valueOf(30, TimeUnit.SECONDS);
 
   private final Peers peers;
   private final Standing standing;
@@ -46,12 +42,7 @@ final class Gate {
     }
     RequestVoteRequestProto request =
         RequestVoteRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
-    return engine.with(
-        ratis -> {
-          answer.setBody(Transport.wrap(ratis.server().requestVote(request)));
-          ratis.files().sync();
-          return answer.build();
-        });
+    return answer.setBody(Transport.wrap(engine.with(ratis -> ratis.vote(request)))).build();
   }
 
   RaftAnswer append(RaftCall call) throws IOException {
@@ -59,23 +50,14 @@ final class Gate {
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
     synchronized (appending) {
-      return engine.with(
-          ratis -> {
-            if (request.getLeaderTerm() >= ratis.role().term()
-                && diverges(request, replica.applied())) {
-              return answer.setDiverged(true).build();
-            }
-            AppendEntriesReplyProto reply =
-                IOUtils.getFromFuture(
-                    ratis.server().appendEntriesAsync(request), () -> "an append", FLUSH_TIMEOUT);
-            if (reply.getResult() != AppendResult.NOT_LEADER) {
-              leaderCommit = call.getLeaderCommit();
-            }
-            if (reply.getResult() == AppendResult.SUCCESS) {
-              checkDurable(ratis, request);
-            }
-            return answer.setBody(Transport.wrap(reply)).build();
-          });
+      if (request.getLeaderTerm() >= engine.role().term() && diverges(request, replica.applied())) {
+        return answer.setDiverged(true).build();
+      }
+      AppendEntriesReplyProto reply = engine.with(ratis -> ratis.append(request));
+      if (reply.getResult() != AppendResult.NOT_LEADER) {
+        leaderCommit = call.getLeaderCommit();
+      }
+      return answer.setBody(Transport.wrap(reply)).build();
     }
   }
 
@@ -85,15 +67,6 @@ final class Gate {
     return RaftAnswer.newBuilder()
         .setIncarnation(standing.incarnation())
         .setVoter(standing.voter());
-  }
-
-  /** Ratis waits for new entries only, yet a former leader's may still be on their way to disk. */
-  private void checkDurable(Ratis ratis, AppendEntriesRequestProto request) throws IOException {
-    long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
-    if (ratis.log().getFlushIndex() < previous + request.getEntriesCount()) {
-      throw new RoostException(ErrorCode.UNAVAILABLE, peers.self() + " is still syncing its log");
-    }
-    ratis.files().syncTruncation();
   }
 
   /** Whether the leader's log contradicts what was applied here, as only a recovery can cause. */

@@ -16,16 +16,23 @@ final class LogFolder {
 
   private static final String TERM_FILE = "raft-meta";
 
+  private final MemberFolder.ReplicaFolder replica;
+  private final Path group;
   private final Path directory;
   private volatile List<Path> syncedNames = List.of();
   private final AtomicBoolean truncated = new AtomicBoolean();
 
   LogFolder(MemberFolder.ReplicaFolder replica) {
-    directory = replica.raft().resolve(GROUP.getUuid().toString()).resolve("current");
+    this.replica = replica;
+    group = replica.raft().resolve(GROUP.getUuid().toString());
+    directory = group.resolve("current");
   }
 
-  Path directory() {
-    return directory;
+  /** Syncs every directory that Ratis has made, and the one that holds them. */
+  void syncPath() throws IOException {
+    for (Path made : List.of(directory, group, replica.raft(), replica.path())) {
+      Disk.sync(made);
+    }
   }
 
   void sync() throws IOException {

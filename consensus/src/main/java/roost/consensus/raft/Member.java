@@ -133,7 +133,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
       engine.with(ratis -> ratis.stepDownIfAlone(LONGEST_SILENCE));
       steward.step();
     } catch (IOException e) {
-      LOG.warn("{} will try again: {}", peers.self(), e.toString());
+      LOG.debug("{} will try again: {}", peers.self(), e.toString());
     }
     if (standing.voter() != wasVoter) {
       announcing.signal();

@@ -47,9 +47,14 @@ final class Membership {
   LogPosition join(JoinRequest request) throws IOException {
     peers.check(request.getRoute());
     String name = known(request.getName());
-    if (peers.retired(name).contains(request.getAddress())) {
+    // Otherwise the admission could reach another node of that name, which it must shut out.
+    if (peers
+        .status(name)
+        .filter(found -> found.getIncarnation() == request.getIncarnation())
+        .isEmpty()) {
       throw invalid(
-          "%s was replaced by the node at %s. Stop this one.".formatted(name, peers.address(name)));
+          "the leader does not reach this node at %s. If %s has moved, run `roost meta replace`"
+              .formatted(peers.address(name), name));
     }
     return proposer.commit(MemberChange.newBuilder().setAdmit(request).build());
   }

@@ -53,13 +53,9 @@ final class Peers {
     return roster.get().getGroup();
   }
 
-  String configuredAddress(String name) {
-    return Objects.requireNonNull(config.addressesByName().get(name), name);
-  }
-
   /** The configured address, unless an operator has replaced the node there. */
   String address(String name) {
-    String configured = configuredAddress(name);
+    String configured = Objects.requireNonNull(config.addressesByName().get(name), name);
     return retired(name).contains(configured) ? lastMove(name).getAddress() : configured;
   }
 

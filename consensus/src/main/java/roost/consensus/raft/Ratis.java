@@ -2,12 +2,16 @@ package roost.consensus.raft;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -26,16 +30,23 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.TimeDuration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.admission.Standing;
 import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 
 /** One run of a Ratis server. Its configuration never changes: the peer ids are the names. */
 final class Ratis implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Ratis.class);
+  private static final Duration LEADER_SILENCE = Duration.ofMillis(1500);
+  private static final TimeDuration FLUSH_TIMEOUT = TimeDuration.valueOf(30, TimeUnit.SECONDS);
 
   private final ClientId client = ClientId.randomId();
   private final Peers peers;
@@ -44,6 +55,7 @@ final class Ratis implements AutoCloseable {
   private final Transport transport;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private volatile long heardNanos = System.nanoTime();
 
   Ratis(
       MemberFolder folder,
@@ -80,19 +92,52 @@ final class Ratis implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(LogFolder.GROUP);
-      for (Path made = files.directory();
-          made.startsWith(current.path());
-          made = Objects.requireNonNull(made.getParent())) {
-        Disk.sync(made);
-      }
+      checkWhole(division.getRaftLog(), trimmer.floor().getIndex());
+      files.syncPath();
     } catch (IOException | RuntimeException e) {
       server.close();
-      throw new IOException("Cannot open the log in " + current.raft() + ": " + e.getMessage(), e);
+      throw new IOException(
+          "Cannot open the log in %s: %s. Empty the node's folder, and the leader will refill it."
+              .formatted(current.raft(), JavaUtils.unwrapCompletionException(e).getMessage()),
+          e);
     }
   }
 
-  RaftServer server() {
-    return server;
+  /** Only a torn end is normal. The log must follow on from the state, with no gap. */
+  private static void checkWhole(RaftLog log, long applied) throws IOException {
+    if (log.getStartIndex() < 0) {
+      return;
+    }
+    long last = Math.max(applied, log.getNextIndex() - 1);
+    for (long index = Math.min(applied + 1, log.getStartIndex()); index <= last; index++) {
+      if (log.getTermIndex(index) == null) {
+        throw new IOException("entry " + index + " is missing or damaged");
+      }
+    }
+  }
+
+  /** Answers once the vote is on disk. */
+  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto reply = server.requestVote(request);
+    files.sync();
+    return reply;
+  }
+
+  /** Answers success only for entries that are on disk. One call at a time. */
+  AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto reply =
+        IOUtils.getFromFuture(server.appendEntriesAsync(request), () -> "an append", FLUSH_TIMEOUT);
+    if (reply.getResult() != AppendResult.NOT_LEADER) {
+      heardNanos = System.nanoTime();
+    }
+    long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+    // Ratis waits for new entries only, yet a former leader's may still be on their way to disk.
+    if (reply.getResult() == AppendResult.SUCCESS
+        && log().getFlushIndex() < previous + request.getEntriesCount()) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, peers.self() + " is still syncing its log");
+    }
+    files.syncTruncation();
+    return reply;
   }
 
   RaftLog log() {
@@ -113,7 +158,9 @@ final class Ratis implements AutoCloseable {
     long term = info.getCurrentTerm();
     boolean ready = info.isLeader() && info.isLeaderReady();
     long commitIndex = log().getLastCommittedIndex();
-    RaftPeerId leader = info.getLeaderId();
+    // Ratis may name a dead leader for ever, since each pre-vote that it grants restarts its timer.
+    boolean heard = info.isLeader() || System.nanoTime() - heardNanos < LEADER_SILENCE.toNanos();
+    RaftPeerId leader = heard ? info.getLeaderId() : null;
     return new Role(
         term,
         leader == null ? "" : leader.toString(),
@@ -163,7 +210,7 @@ final class Ratis implements AutoCloseable {
   boolean standNow() throws IOException {
     TermIndex last = lastEntry();
     DivisionInfo info = division.getInfo();
-    if (info.getLeaderId() != null
+    if (!role().leader().isEmpty()
         || !info.isFollower()
         || info.getCurrentTerm() != last.getTerm()) {
       return false;
@@ -171,7 +218,8 @@ final class Ratis implements AutoCloseable {
     return server
         .startLeaderElection(
             StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(fromSelf())
+                .setServerRequest(
+                    from(Objects.requireNonNullElse(info.getLeaderId(), server.getId())))
                 .setLeaderLastEntry(
                     last.getIndex() < 0 ? TermIndexProto.getDefaultInstance() : last.toProto())
                 .build())
@@ -181,18 +229,16 @@ final class Ratis implements AutoCloseable {
 
   /** Raises the term the only way that Ratis offers: by a vote request, from a hopeless log. */
   long skipTerms(long count) throws IOException {
-    return server
-        .requestVote(
-            RequestVoteRequestProto.newBuilder()
-                .setServerRequest(fromSelf())
-                .setCandidateTerm(division.getInfo().getCurrentTerm() + count)
-                .build())
+    return vote(RequestVoteRequestProto.newBuilder()
+            .setServerRequest(from(server.getId()))
+            .setCandidateTerm(division.getInfo().getCurrentTerm() + count)
+            .build())
         .getTerm();
   }
 
-  private RaftRpcRequestProto fromSelf() {
+  private RaftRpcRequestProto from(RaftPeerId sender) {
     return RaftRpcRequestProto.newBuilder()
-        .setRequestorId(server.getId().toByteString())
+        .setRequestorId(sender.toByteString())
         .setReplyId(server.getId().toByteString())
         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(LogFolder.GROUP))
         .build();

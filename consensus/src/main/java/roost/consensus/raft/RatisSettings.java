@@ -46,6 +46,8 @@ final class RatisSettings {
     Log.setPreallocatedSize(settings, SizeInBytes.ONE_MB);
     Log.setSegmentCacheNumMax(settings, 3);
     Log.setSegmentCacheSizeMax(settings, SizeInBytes.valueOf("64MB"));
+    // A crash can tear the last write. Ratis then cuts the log there; we check what is left.
+    Log.setCorruptionPolicy(settings, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setForceSyncNum(settings, 1024);
     Log.setAppendEntriesComposeEnabled(settings, false);
     // A logged commit index costs a second sync per commit, and no start trusts its folder anyway.

@@ -1,6 +1,7 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +71,7 @@ final class Replicator extends LogAppenderBase {
   }
 
   @Override
-  public void run() throws InterruptedException, IOException {
+  public void run() throws InterruptedException {
     while (isRunning()) {
       long idleNanos = heartbeatDueNanos - System.nanoTime();
       if (idleNanos > 0 && !hasNews()) {
@@ -79,7 +81,7 @@ final class Replicator extends LogAppenderBase {
       try {
         replicate();
         reachable = true;
-      } catch (RoostException e) {
+      } catch (IOException | UncheckedIOException e) {
         if (reachable && isRunning()) {
           REPLICATION.info("{} cannot replicate to {}: {}", peers.self(), member, e.getMessage());
         }
@@ -110,7 +112,13 @@ final class Replicator extends LogAppenderBase {
       }
       return;
     }
-    List<LogEntryProto> entries = matched ? entriesFrom(next) : List.of();
+    List<LogEntryProto> entries;
+    try {
+      entries = matched ? entriesFrom(next) : List.of();
+    } catch (RaftLogIOException unreadable) {
+      sendSnapshot();
+      return;
+    }
     long last = next - 1 + entries.size();
     sentRound = reign.round();
     heartbeatDueNanos = System.nanoTime() + HEARTBEAT.toNanos();
@@ -138,7 +146,7 @@ final class Replicator extends LogAppenderBase {
     }
   }
 
-  private List<LogEntryProto> entriesFrom(long first) throws IOException {
+  private List<LogEntryProto> entriesFrom(long first) throws RaftLogIOException {
     List<LogEntryProto> entries = new ArrayList<>();
     long bytes = 0;
     for (long index = first; index < getRaftLog().getNextIndex(); index++) {

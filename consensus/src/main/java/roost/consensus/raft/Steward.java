@@ -122,7 +122,6 @@ final class Steward {
               .setRoute(peers.routeTo(leader))
               .setName(peers.self())
               .setIncarnation(standing.incarnation())
-              .setAddress(peers.configuredAddress(peers.self()))
               .build();
       try {
         admission =

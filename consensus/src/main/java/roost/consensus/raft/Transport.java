@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -26,6 +27,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.admission.Ballot;
 import roost.consensus.admission.Standing;
 import roost.wire.methods.MemberMethods;
@@ -42,6 +44,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final LogFolder files;
   private final SnapshotSender snapshots;
   private final Engine.Listener listener;
+  private volatile @Nullable RaftServer server;
   private Reign reign;
 
   /** Ratis makes one by reflection, from the class's name. */
@@ -87,12 +90,12 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   @Override
   public LogAppender newLogAppender(
-      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+      RaftServer.Division division, LeaderState state, FollowerInfo follower) {
     return new Replicator(
-        server,
+        division,
         state,
         follower,
-        reign(server.getInfo().getCurrentTerm()),
+        reign(division.getInfo().getCurrentTerm()),
         peers,
         standing,
         snapshots);
@@ -109,7 +112,8 @@ final class Transport implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     String member = request.getServerRequest().getReplyId().toStringUtf8();
     Ballot ballot = standing.ballot(request.getCandidateTerm(), request.getPreVote());
-    if (ballot == null && standing.voter()) {
+    // An entry that is committed but not applied may have moved the member that is asked.
+    if (ballot == null && standing.voter() && appliedAllCommitted()) {
       return parse(askForVote(member, request, false));
     }
     if (ballot == null || !ballot.electorate().containsKey(member)) {
@@ -121,6 +125,12 @@ final class Transport implements ServerFactory, RaftServerRpc {
       // Whatever went wrong here, the other requests must not wait for this one.
       ballot.refuse();
     }
+  }
+
+  private boolean appliedAllCommitted() throws IOException {
+    RaftServer.Division division = Objects.requireNonNull(server).getDivision(LogFolder.GROUP);
+    return division.getInfo().getLastAppliedIndex()
+        >= division.getRaftLog().getLastCommittedIndex();
   }
 
   private RequestVoteReplyProto voteInBallot(
@@ -187,7 +197,8 @@ final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   @Override
-  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+  public RaftServerRpc newRaftServerRpc(RaftServer owner) {
+    server = owner;
     return this;
   }
 

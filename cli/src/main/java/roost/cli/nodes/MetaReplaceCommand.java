@@ -1,0 +1,45 @@
+package roost.cli.nodes;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import roost.cli.ConfOption;
+import roost.client.ClientConfig;
+import roost.wire.MetaClient;
+import roost.wire.methods.MemberMethods;
+import roost.wire.proto.ReplaceRequest;
+import roost.wire.rpc.Rpc;
+
+/** {@code roost meta replace}. */
+@Command(
+    name = "replace",
+    description = {
+      "Give the place of a metadata node that is gone for good to one at a new address.",
+      "Start the new node under the same name, on an empty folder, before or after this command."
+    },
+    footer = "%nExample:%n  roost meta replace meta3 newhost:7100")
+public final class MetaReplaceCommand implements Callable<Integer> {
+  @Mixin ConfOption conf = new ConfOption();
+
+  @Parameters(index = "0", paramLabel = "NAME", description = "The lost node's name.")
+  String name = "";
+
+  @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The new node's address.")
+  String address = "";
+
+  @Override
+  public Integer call() throws IOException {
+    ClientConfig config = conf.config();
+    try (Rpc rpc = new Rpc(config.secret())) {
+      new MetaClient(rpc, config.metaAddresses())
+          .call(
+              MemberMethods.REPLACE,
+              ReplaceRequest.newBuilder().setName(name).setAddress(address).build());
+    }
+    System.out.printf(
+        "%s is now at %s. Put that address in the member lists and client files.%n", name, address);
+    return 0;
+  }
+}

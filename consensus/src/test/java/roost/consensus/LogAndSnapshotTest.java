@@ -1,0 +1,109 @@
+package roost.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.consensus.raft.Limits;
+import roost.consensus.storage.Disk;
+
+class LogAndSnapshotTest {
+  private static final Limits SMALL = new Limits(8 << 10, 64 << 10);
+
+  @TempDir Path root;
+
+  @Test
+  void aTrimmedLogIsMadeUpForByASnapshot() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5, SMALL).startAll()) {
+      group.write(1);
+      group.assertAllHoldAcknowledged();
+      TestNode lagging = group.node(group.followers().getFirst());
+      List<String> wiped = group.followers().subList(1, 2);
+      group.isolate(lagging.name);
+      group.stop(wiped);
+      group.wipe(wiped);
+      writeUntilTrimmed(group, lagging.status().getLastEntry().getIndex());
+
+      try (View.Snapshot before = lagging.member.readLocal()) {
+        group.heal();
+        group.startAll().write(10);
+        group.assertAllHoldAcknowledged();
+        assertThat(TestNode.commands(before)).containsExactly("write 0");
+      }
+      assertThat(lagging.reloads).hasValueGreaterThan(1);
+      assertThat(group.node(wiped.getFirst()).reloads).hasValueGreaterThan(1);
+      assertThat(group.folder(lagging.name).resolve("replica-1")).doesNotExist();
+
+      group.stopAll();
+      group.wipe(group.allBut(List.of(lagging.name)));
+      group.startAll().assertAllHoldAcknowledged();
+    }
+  }
+
+  private static void writeUntilTrimmed(TestGroup group, long index) {
+    Path folder = group.folder(group.leader().name);
+    group.awaitTrue(
+        "the log to be trimmed",
+        () -> {
+          group.write(100);
+          return firstIndex(segments(folder).getFirst()) > index + 1;
+        });
+  }
+
+  /** What a crash leaves of a write into the zeros that Ratis puts ahead of its log. */
+  @Test
+  void aTornLastWriteIsDropped() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      group.write(10);
+      group.stopAll();
+      byte[] torn = Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096);
+      for (String name : group.names) {
+        Files.write(segments(group.folder(name)).getLast(), torn, StandardOpenOption.APPEND);
+      }
+      group.startAll().write(10);
+      group.assertAllHoldAcknowledged();
+    }
+  }
+
+  @Test
+  void aLogThatIsDamagedInTheMiddleIsRefused() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, new Limits(8 << 10, 64 << 20)).startAll()) {
+      group.write(500);
+      group.stopAll();
+      Path segment = segments(group.folder("a")).getFirst();
+      byte[] bytes = Files.readAllBytes(segment);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(segment, bytes);
+
+      assertThatThrownBy(group::startAll)
+          .hasMessageContaining("Cannot open the log")
+          .hasMessageContaining("Empty the node's folder");
+    }
+  }
+
+  /** Lists names only, since the log is trimmed meanwhile. */
+  private static List<Path> segments(Path folder) {
+    try {
+      Path group = Disk.list(folder.resolve("replica-1/raft")).getFirst();
+      return Disk.list(group.resolve("current")).stream()
+          .filter(file -> file.getFileName().toString().startsWith("log_"))
+          .sorted(Comparator.comparingLong(LogAndSnapshotTest::firstIndex))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long firstIndex(Path segment) {
+    return Long.parseLong(segment.getFileName().toString().replaceAll("^\\D+(\\d+).*", "$1"));
+  }
+}
