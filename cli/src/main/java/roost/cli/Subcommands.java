@@ -7,6 +7,7 @@ import roost.cli.cohorts.GenerateCommand;
 import roost.cli.cohorts.VerifyCommand;
 import roost.cli.jobs.JobCommand;
 import roost.cli.jobs.RunCommand;
+import roost.cli.jobs.ScanCommand;
 import roost.cli.jobs.StreamCommand;
 import roost.cli.local.ClusterCommand;
 import roost.cli.nodes.MetaCommand;
@@ -17,7 +18,17 @@ import roost.cli.nodes.WorkerCommand;
  */
 final class Subcommands {
   private static final List<String> NAMES =
-      List.of("demo", "cluster", "meta", "worker", "stream", "run", "job", "generate", "verify");
+      List.of(
+          "demo",
+          "cluster",
+          "meta",
+          "worker",
+          "scan",
+          "stream",
+          "run",
+          "job",
+          "generate",
+          "verify");
 
   private Subcommands() {}
 
@@ -35,6 +46,7 @@ final class Subcommands {
       case "cluster" -> ClusterCommand.class;
       case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
+      case "scan" -> ScanCommand.class;
       case "stream" -> StreamCommand.class;
       case "run" -> RunCommand.class;
       case "job" -> JobCommand.class;
