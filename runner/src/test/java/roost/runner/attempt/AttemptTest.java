@@ -1,0 +1,168 @@
+package roost.runner.attempt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.api.BadInputException;
+import roost.api.Codec;
+import roost.api.Job;
+import roost.api.Pipeline;
+import roost.throttle.Throttle;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Counter;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Phase;
+import roost.wire.proto.RunnerJob;
+
+class AttemptTest {
+  @TempDir Path scratch;
+  private RunningJob job;
+
+  @BeforeEach
+  void defineJob() {
+    RunnerJob.Builder setup = RunnerJob.newBuilder().setReduces(1).setScratchFolder("" + scratch);
+    setup.getJobBuilder().getSpecBuilder().setInput("/_in/");
+    Job idle = _ -> Pipeline.map((_, _) -> {}, Codec.LONG, Codec.LONG, _ -> (_, _) -> {});
+    job = new RunningJob(setup.build(), _ -> idle);
+  }
+
+  @Test
+  void blameFollowsTheCauseHoweverItIsWrapped() {
+    AttemptEnded badInput = failWith(new IllegalStateException(new BadInputException("line 3")));
+    assertThat(badInput.getFailure().getBlame()).isEqualTo(Blame.INPUT);
+    assertThat(badInput.getFailure().getMessage()).isEqualTo("line 3");
+
+    AttemptEnded bug = failWith(new ArithmeticException("by zero"));
+    assertThat(bug.hasFailure()).isTrue();
+    assertThat(bug.getFailure().getBlame()).isEqualTo(Blame.TASK);
+    assertThat(bug.getLog()).contains("by zero", "AttemptTest.java");
+  }
+
+  @Test
+  void aSwallowedDiskErrorFailsTheAttemptWithoutBlame() {
+    AttemptEnded ended = attempt().run((attempt, _) -> swallowDiskError(attempt));
+    assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.CLUSTER);
+  }
+
+  @Test
+  void aValueBuiltDespiteADiskErrorIsNotShared() {
+    List<String> seen = new ArrayList<>();
+    attempt().run((a, _) -> seen.add(a.context().shared(String.class, () -> swallowDiskError(a))));
+    attempt().run((a, _) -> seen.add(a.context().shared(String.class, () -> "first")));
+    attempt().run((a, _) -> seen.add(a.context().shared(String.class, () -> "second")));
+    assertThat(seen).containsExactly("first", "first");
+  }
+
+  @Test
+  void badInputInASharedValueReachesEveryAttempt() {
+    for (String message : List.of("first", "second")) {
+      Attempt.Work work =
+          (attempt, _) ->
+              attempt
+                  .context()
+                  .shared(
+                      String.class,
+                      () -> {
+                        throw new BadInputException(message);
+                      });
+      assertThat(attempt().run(work).getFailure().getMessage()).isEqualTo("first");
+    }
+  }
+
+  @Test
+  void aKilledAttemptClosesItsObjectsAndLeavesNoFiles() throws Exception {
+    Attempt attempt = attempt();
+    CountDownLatch started = new CountDownLatch(1);
+    List<String> closed = new ArrayList<>();
+    Attempt.Work endless =
+        (_, _) -> {
+          attempt.<AutoCloseable>create(_ -> () -> closed.add("mapper"));
+          Files.writeString(attempt.context().workFolder().resolve("file"), "text");
+          started.countDown();
+          while (true) {
+            attempt.progress().step();
+          }
+        };
+    CompletableFuture<AttemptEnded> ended =
+        CompletableFuture.supplyAsync(() -> attempt.run(endless), Thread.ofPlatform()::start);
+    started.await();
+    attempt.kill();
+    assertThat(ended.get().getFailure().getBlame()).isEqualTo(Blame.CLUSTER);
+    assertThat(closed).containsExactly("mapper");
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  @Test
+  void eachFileIsCountedAtItsFirstSplit() {
+    AttemptEnded ended =
+        attempt(split("/_in/a", 0), split("/_in/a", 9), split("/_in/b", 9), split("/_in/_x/c", 0))
+            .run((a, _) -> assertThat(a.context().inputs()).containsExactly("/_in/a", "/_in/b"));
+    assertThat(ended.getResult().getCountersList())
+        .containsExactly(
+            Counter.newBuilder().setName("files read").setValue(1).build(),
+            Counter.newBuilder().setName("files skipped").setValue(1).build());
+  }
+
+  @Test
+  void loggingIsBoundedAndIsNotProgress() {
+    Attempt attempt = attempt();
+    for (int i = 0; i < 100_000; i++) {
+      attempt.context().log("line " + i);
+    }
+    assertThat(attempt.log().text())
+        .endsWith("line 99999\n")
+        .hasSizeLessThan(LogTail.KEPT_BYTES + 99);
+    assertThat(attempt.progress().takeIfAdvanced()).isNull();
+    attempt.context().status("busy");
+    assertThat(attempt.progress().takeIfAdvanced().getStatus()).isEqualTo("busy");
+  }
+
+  @Test
+  void partNamesSortAsTasksDoAndNothingElseMayTakeThem() {
+    assertThat(OutputFiles.partName(7, 100_000)).isEqualTo("part-00007");
+    assertThat(OutputFiles.partName(7, 100_001)).isEqualTo("part-000007");
+    for (String path : List.of("", "/a", "a/../..", "a//b", "part-00001")) {
+      assertThatThrownBy(() -> OutputFiles.checkPath(path)).hasMessageContaining("relative path");
+    }
+  }
+
+  private static String swallowDiskError(Attempt attempt) {
+    assertThatThrownBy(() -> attempt.spillSpace().open(0)).isInstanceOf(IOException.class);
+    return "partial";
+  }
+
+  private AttemptEnded failWith(RuntimeException error) {
+    return attempt()
+        .run(
+            (_, _) -> {
+              throw error;
+            });
+  }
+
+  private Attempt attempt(InputSplit... splits) {
+    Launch.Builder launch = Launch.newBuilder().addAllSplits(List.of(splits));
+    launch.setAttempt(AttemptId.newBuilder().setPhase(Phase.MAP));
+    return new Attempt(new Machine(null, null, "", null, Throttle.NONE), job, launch.build());
+  }
+
+  private static InputSplit split(String path, long start) {
+    return InputSplit.newBuilder()
+        .setFile(NamedFile.newBuilder().setPath(path))
+        .setStart(start)
+        .build();
+  }
+}

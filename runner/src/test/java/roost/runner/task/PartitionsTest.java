@@ -1,0 +1,70 @@
+package roost.runner.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.api.Bytes;
+import roost.api.Codec;
+import roost.api.Partitioner;
+import roost.wire.proto.RunnerJob;
+
+class PartitionsTest {
+  @Test
+  void aRangeStartsAtItsBoundary() {
+    List<String> all = List.of("b", "b", "longprefix1", "longprefix3", "longprefix3x", "m", "z");
+    for (int count = 0; count <= all.size(); count++) {
+      List<String> boundaries = all.subList(0, count);
+      RunnerJob.Builder setup = RunnerJob.newBuilder().setReduces(count + 1);
+      boundaries.forEach(
+          key ->
+              setup.getJobBuilder().getBoundariesBuilder().addKeys(ByteString.copyFromUtf8(key)));
+      Partitions<String> ranges = Partitions.of(new Partitioner.ByRange<>(), setup.build());
+      List<String> keys = new ArrayList<>(all);
+      keys.addAll(List.of("", "a", "b\0", "longpref", "longprefix2", "longprefix4", "n", "é"));
+      for (String key : keys) {
+        assertThat((long) ranges.of(key, Bytes.of(key)))
+            .as("%s among %s", key, boundaries)
+            .isEqualTo(boundaries.stream().filter(b -> b.compareTo(key) <= 0).count());
+      }
+    }
+  }
+
+  @Test
+  void hashingSpreadsKeysWithAPattern() {
+    Partitions<Long> hashed = Partitions.of(new Partitioner.ByHash<>(), reduces(16));
+    int[] sizes = new int[16];
+    for (long key = 0; key < 16_000; key++) {
+      sizes[hashed.of(key, Codec.LONG.encode(key << 16))]++;
+    }
+    for (int size : sizes) {
+      assertThat(size).isBetween(850, 1150);
+    }
+  }
+
+  @Test
+  void aCustomChoiceOutOfRangeIsRefused() {
+    Partitions<String> custom = Partitions.of(new Partitioner.Custom<>((_, n) -> n), reduces(3));
+    assertThatThrownBy(() -> custom.of("k", Bytes.of("k"))).hasMessageContaining("only 0 to 2");
+  }
+
+  @Test
+  void aSampleSpreadsOverAllKeysSeen() {
+    KeySample sample = new KeySample();
+    for (int i = 0; i < 10_000; i++) {
+      sample.add(Bytes.of("" + i));
+    }
+    List<Integer> keys =
+        sample.keys().stream().map(key -> Integer.valueOf(key.toStringUtf8())).toList();
+    assertThat(keys).hasSize(KeySample.KEYS).isSorted().doesNotHaveDuplicates();
+    assertThat(keys.get(16)).isBetween(4500, 5500);
+    assertThat(keys.getLast()).isGreaterThan(9000);
+  }
+
+  private static RunnerJob reduces(int count) {
+    return RunnerJob.newBuilder().setReduces(count).build();
+  }
+}
