@@ -3,7 +3,7 @@ package roost.stream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +17,7 @@ final class StdinFeed extends OutputStream {
   private static final long EXIT_CHECK_MILLIS = 100;
 
   private final Process process;
-  private final BlockingQueue<ByteBuffer> full = new ArrayBlockingQueue<>(BUFFERS + 1);
+  private final BlockingQueue<byte[]> full = new ArrayBlockingQueue<>(BUFFERS + 1);
   private final BlockingQueue<byte[]> empty = new ArrayBlockingQueue<>(BUFFERS);
   private byte[] buffer = new byte[Lines.PIPE_BYTES];
   private int buffersMade = 1;
@@ -47,7 +47,7 @@ final class StdinFeed extends OutputStream {
       offset += part;
       length -= part;
       if (used == buffer.length) {
-        full.add(ByteBuffer.wrap(buffer));
+        full.add(buffer);
         used = 0;
         takeBuffer();
       }
@@ -75,23 +75,23 @@ final class StdinFeed extends OutputStream {
     }
   }
 
-  /** Ends the input with a buffer that is not full. */
+  /** Ends the input with a buffer that is shorter than the others. */
   @Override
   public void close() {
     if (!closed) {
       closed = true;
-      full.add(ByteBuffer.wrap(buffer, 0, used));
+      full.add(Arrays.copyOf(buffer, used));
     }
   }
 
   void pump() throws InterruptedException {
     try (OutputStream pipe = process.getOutputStream()) {
-      ByteBuffer next = full.take();
-      for (; next.limit() == next.capacity(); next = full.take()) {
-        pipe.write(next.array());
-        empty.add(next.array());
+      byte[] next = full.take();
+      for (; next.length == Lines.PIPE_BYTES; next = full.take()) {
+        pipe.write(next);
+        empty.add(next);
       }
-      pipe.write(next.array(), 0, next.limit());
+      pipe.write(next);
     } catch (IOException e) {
       broken = true; // The exit code says whether it was right to stop.
     }

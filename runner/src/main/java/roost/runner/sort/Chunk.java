@@ -1,7 +1,6 @@
 package roost.runner.sort;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,8 @@ public record Chunk(int partition, int length, int checksum) {
     /** Returns null after the last chunk. */
     @Nullable Chunk next() throws IOException;
 
-    /** Fills the buffer with the chunk that was last returned. */
-    void read(ByteBuffer into) throws IOException;
+    /** Reads the bytes of the chunk that was last returned. */
+    void read(byte[] into, int offset, int length) throws IOException;
   }
 
   static int checksum(byte[] array, int offset, int length) {

@@ -1,7 +1,6 @@
 package roost.runner.sort;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -74,7 +73,7 @@ public final class RunReader extends RecordCursor {
     if (bufferHoldsLastRecord || chunk.length() > buffer.length - limit) {
       moveRest(RunWriter.MOST_HEADER_BYTES + recordBytes + chunk.length());
     }
-    source.read(ByteBuffer.wrap(buffer, limit, chunk.length()));
+    source.read(buffer, limit, chunk.length());
     if (Chunk.checksum(buffer, limit, chunk.length()) != chunk.checksum()) {
       throw corrupt("a checksum does not match");
     }

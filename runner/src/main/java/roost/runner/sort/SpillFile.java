@@ -63,14 +63,14 @@ final class SpillFile implements Closeable {
             }
             chunksLeft--;
             ByteBuffer header = ByteBuffer.allocate(3 * Integer.BYTES);
-            read(header);
+            read(header.array(), 0, header.capacity());
             int partition = header.getInt();
             return new Chunk(partition, header.getInt(), header.getInt() ^ partition);
           }
 
           @Override
-          public void read(ByteBuffer into) throws IOException {
-            if (in.readNBytes(into.array(), into.position(), into.remaining()) < into.remaining()) {
+          public void read(byte[] into, int offset, int length) throws IOException {
+            if (in.readNBytes(into, offset, length) < length) {
               throw new RoostException(ErrorCode.CORRUPT, "A spill file is damaged: it ends early");
             }
           }

@@ -156,8 +156,8 @@ final class Shuffle {
     }
 
     @Override
-    public void read(ByteBuffer into) throws IOException {
-      exchange.readPayload(into);
+    public void read(byte[] into, int offset, int length) throws IOException {
+      exchange.readPayload(ByteBuffer.wrap(into, offset, length));
     }
   }
 }

@@ -1,0 +1,174 @@
+package roost.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.api.Bytes;
+import roost.stream.StreamSpec.Feed;
+
+@Timeout(60)
+class StreamJobTest {
+  private static final String MANY_LINES = "a line of input\n".repeat(500_000);
+
+  @TempDir Path scratch;
+  private FakeTask task;
+
+  @BeforeEach
+  void newTask() throws IOException {
+    task = new FakeTask(scratch);
+    task.files.put("/in/a", MANY_LINES);
+  }
+
+  @Test
+  void oneProcessGetsAllFilesWithTheirBytesUnchanged() throws IOException {
+    task.files.put("/in/b", "\377\0\tx\r\n\nno newline");
+    task.files.put("/in/c", "last");
+    String output = task.map(mapOnly("echo start; cat"));
+    assertThat(output.equals("start\n" + MANY_LINES + "\377\0\tx\r\n\nno newline\nlast\n"))
+        .isTrue();
+  }
+
+  @Test
+  void theKeyEndsAtTheFirstTab() throws IOException {
+    String longKey = "k".repeat(400_000);
+    task.files.put("/in/a", "a\tb\tc\nno tab\nempty\t\n\n\tv\n" + longKey + "\t1\n");
+    task.map(new StreamSpec("cat; printf end", "", "", Feed.LINES, false, List.of()));
+    assertThat(task.pairs)
+        .containsExactly(
+            "a|\tb\tc\n", "no tab|\n", "empty|\t\n", "|\n", "|\tv\n", longKey + "|\t1\n", "end|\n");
+  }
+
+  @Test
+  void stderrCarriesCountersStatusAndTheLog() throws IOException {
+    task.map(
+        mapOnly(
+            "printf '%s\\n' reporter:counter:g,n,2 reporter:counter:g,n,-5 reporter:counter:bad"
+                + " 'reporter:status:half way' hello >&2"));
+    assertThat(task.counters).isEqualTo(Map.of("g.n", -3L));
+    assertThat(task.status).isEqualTo("half way");
+    assertThat(task.log).containsExactly("reporter:counter:bad", "hello");
+  }
+
+  @Test
+  void referencesAndTheEnvironmentAreThere() throws IOException {
+    Path script = scratch.resolve("tool");
+    Files.writeString(
+        script, "#!/bin/sh\necho $mapreduce_map_input_file $mapreduce_task_partition $X");
+    Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("r-x------"));
+    task.references.put("tool", script);
+    assertThat(task.map(new StreamSpec("./tool; tool", "", "", Feed.LINES, true, List.of("X=a=b"))))
+        .isEqualTo("/in/a 2 a=b\n".repeat(2));
+  }
+
+  @Test
+  void perFileModeNamesEachFile() throws IOException {
+    task.files.put("/in/b", "x");
+    String mapper = "echo $mapreduce_map_input_file $(wc -l)";
+    assertThat(task.map(new StreamSpec(mapper, "", "", Feed.LINES_PER_FILE, true, List.of())))
+        .isEqualTo("/in/a 500000\n/in/b 1\n");
+  }
+
+  @Test
+  void wholeFileModeHandsOverEachFileAsStored() throws IOException {
+    task.files.put("/in/it's $(odd).gz", "\037\213 not gzip");
+    task.files.put("/in/empty", "");
+    String mapper = "echo \"${1##*/}\" $(wc -c) $(wc -c < \"$1\")";
+    assertThat(task.map(new StreamSpec(mapper, "", "", Feed.WHOLE_FILES, true, List.of())))
+        .isEqualTo("a 8000000 8000000\nit's $(odd).gz 11 11\nempty 0 0\n");
+  }
+
+  @Test
+  void aCombinerMayWriteItsKeysInAnyOrder() throws IOException {
+    StreamSpec spec = new StreamSpec("cat", "tac # backwards", "", Feed.LINES, false, List.of());
+    try (CommandCombiner combiner = new CommandCombiner(spec, task)) {
+      for (String key : List.of("B", "a", "a b")) {
+        combiner.combine(Bytes.of(key), List.of(Bytes.of("\t1\n"), Bytes.of("\t2\n")), task);
+      }
+      combiner.finish(task);
+    }
+    assertThat(task.pairs)
+        .containsExactly("B|\t2\n", "B|\t1\n", "a|\t2\n", "a|\t1\n", "a b|\t2\n", "a b|\t1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"head -1", "cat | head -1", "cat | cat | head -1; true", "true && cat | head -1"})
+  void aCommandMayStopReading(String mapper) throws IOException {
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("a line of input\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cat; exit 3",
+        "exit 3",
+        "exec <&-; echo out; exit 3",
+        "(exit 3) | cat",
+        "cat | (exit 3)",
+        "(exit 3) | cat; true",
+        "(exit 3) | yes | head -1",
+        "(exit 3) | cat && true",
+        "sleep 1000 & exit 3"
+      })
+  void aFailureAnywhereFailsTheAttempt(String mapper) {
+    assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("with status 3.");
+  }
+
+  @Test
+  void aFailureShowsTheCommandTheInputAndTheEndOfAFloodOfStderr() {
+    String mapper =
+        "seq 300000 >&2; head -c 3000000 /dev/zero >&2; echo the cause >&2; kill -SEGV $BASHPID";
+    assertThatThrownBy(() -> task.map(mapOnly(mapper)))
+        .hasMessageContainingAll("`" + mapper + "`", "/in/a", "signal 11", "the cause")
+        .message()
+        .hasSizeLessThan(4000);
+  }
+
+  @Test
+  void aHelperThatOutlivesTheCommandBrieflyIsHeard() throws IOException {
+    assertThat(task.map(mapOnly("cat > >(wc -l)"))).isEqualTo("500000\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sleep 1000 <&0", "timeout 1000 sleep 1000", "setsid sleep 1000 <&0"})
+  void backgroundChildrenAreKilled(String child) throws Exception {
+    awaitGone(task.map(mapOnly(child + " & echo $!")).strip());
+  }
+
+  @Test
+  void anInterruptEndsACommandThatHangsWithoutReading() throws Exception {
+    String mapper = "(sleep 1000 & echo reporter:status:$! >&2); sleep 1000";
+    FutureTask<String> run = new FutureTask<>(() -> task.map(mapOnly(mapper)));
+    Thread thread = Thread.ofPlatform().start(run);
+    task.statusSet.await();
+    thread.interrupt();
+    assertThatThrownBy(run::get).hasCauseInstanceOf(InterruptedIOException.class);
+    awaitGone(task.status);
+    assertThat(task.log).anyMatch(line -> line.contains(mapper) && line.contains("/in/a"));
+  }
+
+  /** A killed orphan may stay a zombie, which has no command. */
+  private static void awaitGone(String pid) throws InterruptedException {
+    while (ProcessHandle.of(Long.parseLong(pid)).flatMap(p -> p.info().command()).isPresent()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static StreamSpec mapOnly(String mapper) {
+    return new StreamSpec(mapper, "", "", Feed.LINES, true, List.of());
+  }
+}
