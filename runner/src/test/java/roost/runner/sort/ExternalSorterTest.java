@@ -145,7 +145,7 @@ class ExternalSorterTest {
 
   private static List<Pair> expected(List<Pair> pairs) {
     return pairs.stream()
-        .sorted(Comparator.comparing(Pair::partition).thenComparing(Pair::key))
+        .sorted(Comparator.comparingInt(Pair::partition).thenComparing(Pair::key))
         .toList();
   }
 
