@@ -16,6 +16,8 @@ import roost.client.cluster.Workers;
 import roost.client.read.BlockReader;
 import roost.client.read.LocalBlocks;
 import roost.client.read.ReadScope;
+import roost.client.tree.TreeGet;
+import roost.client.tree.TreePut;
 import roost.client.write.BlockWriter;
 import roost.client.write.NewFile;
 import roost.client.write.StreamUpload;
@@ -53,7 +55,6 @@ import roost.wire.rpc.Rpc;
  * }
  * }
  */
-@SuppressWarnings({"UnusedVariable", "DoNotCallSuggester"})
 public final class RoostClient implements AutoCloseable {
   private final MetaClient meta;
   private final Namespace namespace;
@@ -110,7 +111,7 @@ public final class RoostClient implements AutoCloseable {
 
   /** Saves a stream as a new file, or nothing if reading it fails. */
   public void put(InputStream source, String path, Progress progress) throws IOException {
-    throw new UnsupportedOperationException("Not written yet");
+    new TreePut(namespace, workers, writer, progress).put(source, RoostPaths.normalize(path));
   }
 
   /**
@@ -122,7 +123,7 @@ public final class RoostClient implements AutoCloseable {
   }
 
   public void put(Path local, String path, Progress progress) throws IOException {
-    throw new UnsupportedOperationException("Not written yet");
+    new TreePut(namespace, workers, writer, progress).put(local, RoostPaths.normalize(path));
   }
 
   /** Copies a file, or a folder's content, to the local path. Never overwrites. */
@@ -131,7 +132,7 @@ public final class RoostClient implements AutoCloseable {
   }
 
   public void get(String path, Path local, Progress progress) throws IOException {
-    throw new UnsupportedOperationException("Not written yet");
+    new TreeGet(namespace, reader, progress).get(RoostPaths.normalize(path), local);
   }
 
   public FileStatus stat(String path) throws IOException {

@@ -61,7 +61,7 @@ public final class EntryStream implements AutoCloseable {
           throw e;
         }
         if (breaks == MOST_BREAKS_IN_A_ROW) {
-          throw incomplete(e.getMessage());
+          throw incomplete(e.failure().getMessage());
         }
       }
     }

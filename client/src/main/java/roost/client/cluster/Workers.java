@@ -43,6 +43,12 @@ public final class Workers {
     return new Workers(meta, null, self);
   }
 
+  public static RoostException noneLive() {
+    return new RoostException(
+        ErrorCode.UNAVAILABLE,
+        "No worker is live, and a write needs 3 machines. Start workers, then retry.");
+  }
+
   /** Null outside the cluster. */
   public @Nullable WorkerInfo own() throws IOException {
     if (self != null) {

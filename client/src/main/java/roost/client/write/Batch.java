@@ -27,12 +27,21 @@ public final class Batch implements AutoCloseable {
   private static final int MOST_REWRITES = 8;
 
   private final BlockWriter writer;
+  private final @Nullable Batch whole;
+
   private final Set<Long> blocks = ConcurrentHashMap.newKeySet();
   private final Set<Long> sealed = ConcurrentHashMap.newKeySet();
   private final AtomicLong crossRackBytes = new AtomicLong();
+  private volatile boolean closed;
 
-  Batch(BlockWriter writer) {
+  Batch(BlockWriter writer, @Nullable Batch whole) {
     this.writer = writer;
+    this.whole = whole;
+  }
+
+  /** A batch that can be closed early, and otherwise ends with this one. */
+  public Batch part() {
+    return writer.start(this);
   }
 
   /** A lane that starts on this head, or with null on the client's own worker or any. */
@@ -69,7 +78,12 @@ public final class Batch implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     writer.forget(this);
+  }
+
+  boolean isClosed() {
+    return closed || (whole != null && whole.isClosed());
   }
 
   void keep(long block) {
@@ -110,7 +124,7 @@ public final class Batch implements AutoCloseable {
           draft.append(extent);
         }
       }
-      rewritten.add(file.toBuilder().setData(draft.build()).build());
+      rewritten.add(draft.named(file.getPath()));
     }
     return rewritten;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Workers;
 import roost.client.read.BlockReader;
 import roost.throttle.Throttle;
@@ -27,7 +28,11 @@ public final class BlockWriter implements AutoCloseable {
   }
 
   public Batch batch() {
-    Batch batch = new Batch(this);
+    return start(null);
+  }
+
+  Batch start(@Nullable Batch whole) {
+    Batch batch = new Batch(this, whole);
     batches.add(batch);
     return batch;
   }
@@ -42,6 +47,7 @@ public final class BlockWriter implements AutoCloseable {
   }
 
   private void renew(Set<Batch> open) {
+    open.removeIf(Batch::isClosed);
     Set<Long> blocks = new HashSet<>();
     open.forEach(batch -> blocks.addAll(batch.blocks()));
     try {

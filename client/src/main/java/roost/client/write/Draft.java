@@ -3,6 +3,7 @@ package roost.client.write;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
 
 /** The synced part of a file being written, which grows frame by frame. */
 public final class Draft {
@@ -33,6 +34,10 @@ public final class Draft {
   public FileData build() {
     endExtent();
     return data.build();
+  }
+
+  public NamedFile named(String path) {
+    return NamedFile.newBuilder().setPath(path).setData(build()).build();
   }
 
   private void endExtent() {

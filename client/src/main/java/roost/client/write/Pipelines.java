@@ -87,11 +87,10 @@ final class Pipelines {
         }
       }
     }
-    throw new RoostException(
-        ErrorCode.UNAVAILABLE,
-        failure == null
-            ? "No worker is live, and a write needs 3 machines. Start workers, then retry."
-            : "The write was refused. " + failure.getMessage());
+    throw failure == null
+        ? Workers.noneLive()
+        : new RoostException(
+            ErrorCode.UNAVAILABLE, "The write was refused. " + failure.getMessage());
   }
 
   private @Nullable WorkerInfo chooseHead(

@@ -53,8 +53,7 @@ public final class StreamUpload implements Upload {
     List<NamedFile> files = new ArrayList<>();
     for (Stream stream : streams) {
       if (stream.draft != null) {
-        files.add(
-            NamedFile.newBuilder().setPath(stream.path).setData(stream.draft.build()).build());
+        files.add(stream.draft.named(stream.path));
       }
     }
     return files;

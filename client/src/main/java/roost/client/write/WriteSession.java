@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
 import roost.throttle.Throttle;
@@ -117,9 +118,7 @@ final class WriteSession {
   void end(ByteBuffer frames) throws IOException, BrokenPipeline {
     sendFrames(LAST, frames);
     synchronized (this) {
-      while (syncsPending > 0) {
-        awaitAnswer();
-      }
+      await(() -> syncsPending == 0);
       if (syncedOffset != sentOffset) {
         throw new BrokenPipeline(
             head.getName(), "it synced up to byte " + syncedOffset + " of " + sentOffset);
@@ -128,9 +127,7 @@ final class WriteSession {
   }
 
   synchronized void awaitSyncPast(long offset) throws InterruptedIOException, BrokenPipeline {
-    while (syncedOffset <= offset) {
-      awaitAnswer();
-    }
+    await(() -> syncedOffset > offset);
   }
 
   /** Shows the head that a writer with nothing to send is alive. */
@@ -203,12 +200,15 @@ final class WriteSession {
     }
   }
 
-  private synchronized void awaitAnswer() throws InterruptedIOException, BrokenPipeline {
-    if (broken != null) {
-      throw broken;
-    }
+  private synchronized void await(BooleanSupplier answered)
+      throws InterruptedIOException, BrokenPipeline {
     try {
-      wait();
+      while (!answered.getAsBoolean()) {
+        if (broken != null) {
+          throw broken;
+        }
+        wait();
+      }
     } catch (InterruptedException e) {
       throw Pause.interrupted();
     }

@@ -1,0 +1,59 @@
+package roost.cli.files;
+
+import com.google.gson.stream.JsonWriter;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import roost.cli.Connection;
+import roost.client.RoostClient;
+import roost.wire.proto.Health;
+
+/** {@code roost fsck}. */
+@Command(
+    name = "fsck",
+    description = {"Check that every block has three live copies. Exits 1 if not."},
+    footer = {"%nExample:", "  roost fsck --json"})
+public final class FsckCommand implements Callable<Integer> {
+  @Mixin Connection connection = new Connection();
+
+  @Option(names = "--json", description = "One object: healthy, under_replicated and missing.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    Health health;
+    try (RoostClient client = connection.open()) {
+      health = client.health();
+    }
+    boolean healthy = health.getUnderReplicated() == 0 && health.getMissing() == 0;
+    int code =
+        Stdout.lines(
+            out -> {
+              if (json) {
+                JsonWriter line = out.jsonLine().beginObject().name("healthy").value(healthy);
+                line.name("under_replicated").value(health.getUnderReplicated());
+                line.name("missing").value(health.getMissing()).endObject();
+              } else {
+                out.text(describe(health, healthy));
+              }
+              out.endLine();
+            });
+    return healthy ? code : 1;
+  }
+
+  private static String describe(Health health, boolean healthy) {
+    if (healthy) {
+      return "Healthy: all " + health.getBlocks() + " blocks have three live copies.";
+    }
+    return "Unhealthy: of %d blocks, %d have too few live copies and %d have none. %s"
+        .formatted(
+            health.getBlocks(),
+            health.getUnderReplicated(),
+            health.getMissing(),
+            health.getMissing() == 0
+                ? "Repair runs by itself while three machines are live."
+                : "Bring back the workers that are down.");
+  }
+}

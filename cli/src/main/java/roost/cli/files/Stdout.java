@@ -1,0 +1,119 @@
+package roost.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.stream.JsonWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.HexFormat;
+
+/**
+ * The process's standard output. Unlike System.out it reports a full disk, and it stops a command,
+ * quietly, when the reader of its pipe has left.
+ */
+final class Stdout implements WritableByteChannel {
+  private static final int FLUSH_CHARS = 32 << 10;
+
+  interface Body<T> {
+    void writeTo(T out) throws IOException;
+  }
+
+  private static final class ReaderLeft extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Lines in which no control character reaches a terminal raw. */
+  static final class Lines {
+    private final WritableByteChannel out;
+    private final StringWriter line = new StringWriter();
+    private final StringBuilder pending = new StringBuilder();
+    private boolean json;
+
+    Lines(WritableByteChannel out) {
+      this.out = out;
+    }
+
+    void text(String text) {
+      json = false;
+      line.write(text);
+    }
+
+    JsonWriter jsonLine() {
+      json = true;
+      return new JsonWriter(line);
+    }
+
+    void endLine() throws IOException {
+      String text = line.toString();
+      line.getBuffer().setLength(0);
+      for (int i = 0; i < text.length(); i++) {
+        char c = text.charAt(i);
+        // Gson leaves DEL and the C1 controls as they are.
+        if (Character.isISOControl(c)) {
+          pending.append(json ? "\\u00" : "\\x").append(HexFormat.of().toHexDigits((byte) c));
+        } else {
+          pending.append(c);
+        }
+      }
+      if (pending.append('\n').length() >= FLUSH_CHARS) {
+        flush();
+      }
+    }
+
+    void flush() throws IOException {
+      ByteBuffer bytes = ByteBuffer.wrap(pending.toString().getBytes(UTF_8));
+      pending.setLength(0);
+      while (bytes.hasRemaining()) {
+        out.write(bytes);
+      }
+    }
+  }
+
+  private final FileChannel channel = new FileOutputStream(FileDescriptor.out).getChannel();
+
+  private Stdout() {}
+
+  /** Returns the exit code. */
+  static int bytes(Body<WritableByteChannel> body) throws IOException {
+    try {
+      body.writeTo(new Stdout());
+    } catch (ReaderLeft ignored) {
+      // As in `roost cat FILE | head`: the reader has all that it wants.
+    }
+    return 0;
+  }
+
+  static int lines(Body<Lines> body) throws IOException {
+    return bytes(
+        out -> {
+          Lines lines = new Lines(out);
+          body.writeTo(lines);
+          lines.flush();
+        });
+  }
+
+  @Override
+  public int write(ByteBuffer bytes) throws IOException {
+    try {
+      return channel.write(bytes);
+    } catch (IOException e) {
+      // Java gives no error number. The launcher sets a locale in which this text is fixed.
+      throw "Broken pipe".equals(e.getMessage())
+          ? new ReaderLeft()
+          : new IOException("Cannot write to stdout: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return true;
+  }
+
+  @Override
+  public void close() {}
+}

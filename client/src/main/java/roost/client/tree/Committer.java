@@ -1,0 +1,146 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import roost.client.Progress;
+import roost.client.cluster.Namespace;
+import roost.client.cluster.Pause;
+import roost.client.write.Batch;
+import roost.client.write.BlockWriter;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.NamedFile;
+
+/** Names synced files. Each commit takes all that came while the last ones were under way. */
+final class Committer implements AutoCloseable {
+  private static final int COMMITS_AT_ONCE = 3;
+  private static final long COMMIT_BYTES = 512 << 10;
+
+  /** Synced files and empty folders, with the batch that keeps their blocks. */
+  record Synced(List<NamedFile> files, List<String> folders, Batch batch) {
+    long bytes() {
+      long bytes = 0;
+      for (NamedFile file : files) {
+        bytes += file.getSerializedSize();
+      }
+      for (String folder : folders) {
+        bytes += folder.length();
+      }
+      return bytes;
+    }
+  }
+
+  private final BlockWriter writer;
+  private final Progress progress;
+
+  /** Twice the size, since a thread is still in the crew for a moment after its last look. */
+  private final Crew crew = new Crew("put-commit", 2 * COMMITS_AT_ONCE);
+
+  private final Deque<Synced> waiting = new ArrayDeque<>();
+  private long waitingBytes;
+  private int committing;
+  private boolean stopped;
+  private volatile boolean changed;
+
+  Committer(BlockWriter writer, Progress progress) {
+    this.writer = writer;
+    this.progress = progress;
+  }
+
+  /** Waits if commits are falling behind, and throws if one has failed. */
+  void add(Synced synced) throws IOException {
+    long bytes = synced.bytes();
+    boolean needsThread;
+    synchronized (this) {
+      while (waitingBytes > COMMITS_AT_ONCE * COMMIT_BYTES && !stopped) {
+        try {
+          wait();
+        } catch (InterruptedException e) {
+          throw Pause.interrupted();
+        }
+      }
+      waiting.addLast(synced);
+      waitingBytes += bytes;
+      needsThread = committing < COMMITS_AT_ONCE && !stopped;
+      committing += needsThread ? 1 : 0;
+    }
+    if (needsThread) {
+      crew.start(this::commitWaiting);
+    } else if (isStopped()) {
+      crew.finish();
+    }
+  }
+
+  void finish() throws IOException {
+    crew.finish();
+  }
+
+  /** Whether anything was committed, or may have been. */
+  boolean changed() {
+    return changed;
+  }
+
+  /** Lets the commits under way end, so that it is known what was saved. */
+  @Override
+  public void close() {
+    stop();
+    crew.drain();
+  }
+
+  private void commitWaiting() throws IOException {
+    try {
+      for (List<Synced> group = take(); !group.isEmpty(); group = take()) {
+        commit(group);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      stop();
+      throw e;
+    }
+  }
+
+  private void commit(List<Synced> group) throws IOException {
+    List<NamedFile> files = new ArrayList<>();
+    List<String> folders = new ArrayList<>();
+    for (Synced synced : group) {
+      files.addAll(synced.files());
+      folders.addAll(synced.folders());
+    }
+    if (!files.isEmpty() || !folders.isEmpty()) {
+      try (Batch rewrites = writer.batch()) {
+        rewrites.commit(files, named -> Namespace.create(named, folders));
+      } catch (RoostException e) {
+        if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+          changed = true;
+        }
+        throw e;
+      }
+      changed = true;
+      progress.addSaved(files.size());
+    }
+    group.forEach(synced -> synced.batch().close());
+  }
+
+  private synchronized List<Synced> take() {
+    List<Synced> group = new ArrayList<>();
+    long before = waitingBytes;
+    while (!stopped && !waiting.isEmpty() && before - waitingBytes < COMMIT_BYTES) {
+      group.add(waiting.removeFirst());
+      waitingBytes -= group.getLast().bytes();
+    }
+    committing -= group.isEmpty() ? 1 : 0;
+    notifyAll();
+    return group;
+  }
+
+  private synchronized void stop() {
+    stopped = true;
+    notifyAll();
+  }
+
+  private synchronized boolean isStopped() {
+    return stopped;
+  }
+}

@@ -1,0 +1,161 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import roost.client.Progress;
+import roost.client.cluster.Pause;
+import roost.client.tree.Committer.Synced;
+import roost.client.write.Batch;
+import roost.client.write.Draft;
+import roost.client.write.Lane;
+import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.WorkerInfo;
+
+/** Writes planned loads of local files to their workers, and hands them to the committer. */
+record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress progress) {
+  /** A failure of the local source, as opposed to one of the cluster. */
+  static final class Unreadable extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final String reason;
+
+    Unreadable(String reason) {
+      super(reason);
+      this.reason = reason;
+    }
+
+    static Unreadable from(IOException cause) throws IOException {
+      Pause.failIfInterrupted();
+      return new Unreadable(Skips.reason(cause));
+    }
+  }
+
+  /** Reads straight into the lane's frames, up to the limit or the source's end. */
+  static long copy(ReadableByteChannel source, Lane lane, long limit, Progress progress)
+      throws IOException, Unreadable {
+    long total = 0;
+    while (total < limit) {
+      ByteBuffer room = lane.room();
+      room.limit((int) Math.min(room.limit() - room.position(), limit - total) + room.position());
+      int count;
+      try {
+        count = source.read(room);
+      } catch (IOException e) {
+        throw Unreadable.from(e);
+      } finally {
+        room.limit(room.capacity());
+      }
+      if (count < 0) {
+        break;
+      }
+      total += count;
+      progress.addCopied(count);
+    }
+    return total;
+  }
+
+  void write(Spread.Run run, Batch batch) throws IOException {
+    List<String> folders = new ArrayList<>();
+    List<String> targets = new ArrayList<>();
+    List<Draft> drafts = new ArrayList<>();
+    try (Lane lane = batch.lane(heads.get(run.worker()))) {
+      for (LocalFile file : run.files()) {
+        if (file.folder()) {
+          folders.add(file.target());
+          continue;
+        }
+        try {
+          copy(file, 0, Long.MAX_VALUE, lane);
+          targets.add(file.target());
+          drafts.add(lane.endFile());
+        } catch (Unreadable e) {
+          lane.endFile();
+          skips.add(file.source(), e.reason);
+        }
+      }
+      lane.sync();
+    }
+    List<NamedFile> files = new ArrayList<>();
+    for (int i = 0; i < drafts.size(); i++) {
+      files.add(drafts.get(i).named(targets.get(i)));
+    }
+    committer.add(new Synced(files, folders, batch));
+  }
+
+  /** One job for each piece. The one that ends last joins them up. */
+  List<Crew.Job> jobsFor(Spread.Cut cut, Batch batch) {
+    FileData[] written = new FileData[cut.pieces().size()];
+    AtomicInteger left = new AtomicInteger(written.length);
+    AtomicBoolean skipped = new AtomicBoolean();
+    List<Crew.Job> jobs = new ArrayList<>();
+    for (Spread.Piece piece : cut.pieces()) {
+      int index = jobs.size();
+      jobs.add(
+          () -> {
+            try {
+              written[index] = write(cut.file(), piece, batch);
+            } catch (Unreadable e) {
+              if (!skipped.getAndSet(true)) {
+                skips.add(cut.file().source(), e.reason);
+              }
+            }
+            if (left.decrementAndGet() == 0) {
+              List<NamedFile> files = skipped.get() ? List.of() : List.of(join(cut, written));
+              committer.add(new Synced(files, List.of(), batch));
+            }
+          });
+    }
+    return jobs;
+  }
+
+  private FileData write(LocalFile file, Spread.Piece piece, Batch batch)
+      throws IOException, Unreadable {
+    try (Lane lane = batch.lane(heads.get(piece.worker()))) {
+      long length = piece.end() - piece.start();
+      if (copy(file, piece.start(), length, lane) != length || hasChanged(file)) {
+        throw new Unreadable("it changed while it was being read");
+      }
+      Draft draft = lane.endFile();
+      lane.sync();
+      return draft.build();
+    }
+  }
+
+  private static NamedFile join(Spread.Cut cut, FileData[] pieces) {
+    Draft whole = new Draft();
+    for (FileData piece : pieces) {
+      piece.getExtentsList().forEach(whole::append);
+    }
+    return whole.named(cut.file().target());
+  }
+
+  private long copy(LocalFile file, long start, long limit, Lane lane)
+      throws IOException, Unreadable {
+    FileChannel source;
+    try {
+      source = FileChannel.open(file.source());
+    } catch (IOException e) {
+      throw Unreadable.from(e);
+    }
+    try (source) {
+      return copy(start == 0 ? source : source.position(start), lane, limit, progress);
+    }
+  }
+
+  private static boolean hasChanged(LocalFile file) throws IOException, Unreadable {
+    try {
+      BasicFileAttributes now = LocalWalk.attributes(file.source());
+      return now.size() != file.size() || !now.lastModifiedTime().equals(file.modified());
+    } catch (IOException e) {
+      throw Unreadable.from(e);
+    }
+  }
+}

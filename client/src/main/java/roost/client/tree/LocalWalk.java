@@ -1,0 +1,175 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
+import roost.client.Progress;
+import roost.client.cluster.Pause;
+import roost.client.cluster.RoostPaths;
+
+/**
+ * Finds a tree's files and empty folders on several threads, following links. Work goes to a free
+ * thread or is done on the spot, so nothing queues up, however wide the tree.
+ */
+final class LocalWalk implements AutoCloseable {
+  private static final int THREADS = 8;
+  private static final int SLICE_NAMES = 512;
+  private static final int SLICES_AHEAD = 256;
+
+  private record Folder(
+      Path source, String target, BasicFileAttributes attributes, @Nullable Folder parent) {
+    boolean isWithin(Object key) {
+      return key.equals(attributes.fileKey()) || (parent != null && parent.isWithin(key));
+    }
+  }
+
+  private final Skips skips;
+  private final Progress progress;
+  private final Crew walkers = new Crew("put-walk", THREADS);
+  private final Crew lead = new Crew("put-walk", 1);
+
+  /** An empty slice marks the end. */
+  private final BlockingQueue<List<LocalFile>> slices = new ArrayBlockingQueue<>(SLICES_AHEAD);
+
+  private boolean ended;
+
+  LocalWalk(Path root, String target, Skips skips, Progress progress) throws IOException {
+    this.skips = skips;
+    this.progress = progress;
+    Folder top = new Folder(root, target, attributes(root), null);
+    lead.start(
+        () -> {
+          try {
+            list(top);
+            walkers.finish();
+          } finally {
+            emit(List.of());
+          }
+        });
+  }
+
+  static BasicFileAttributes attributes(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class);
+  }
+
+  /** The next files, about this many, in no order. None are left when it is empty. */
+  List<LocalFile> take(int count) throws IOException {
+    List<LocalFile> files = new ArrayList<>();
+    try {
+      while (!ended && files.size() < count) {
+        ended = !files.addAll(slices.take());
+      }
+    } catch (InterruptedException e) {
+      throw Pause.interrupted();
+    }
+    if (ended) {
+      lead.finish();
+    }
+    return files;
+  }
+
+  @Override
+  public void close() {
+    lead.close();
+    walkers.close();
+  }
+
+  private void list(Folder folder) throws IOException {
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(folder.source())) {
+      Iterator<Path> names = stream.iterator();
+      if (!names.hasNext()) {
+        var modified = folder.attributes().lastModifiedTime();
+        emit(List.of(new LocalFile(folder.source(), folder.target(), true, 0, modified)));
+      }
+      while (names.hasNext()) {
+        List<Path> slice = new ArrayList<>();
+        while (slice.size() < SLICE_NAMES && names.hasNext()) {
+          slice.add(names.next());
+        }
+        share(() -> examine(folder, slice));
+      }
+    } catch (FileSystemException e) {
+      skips.add(folder.source(), Skips.reason(e));
+    } catch (DirectoryIteratorException e) {
+      skips.add(folder.source(), "listing it broke off: " + e.getMessage());
+    }
+  }
+
+  private void examine(Folder folder, List<Path> slice) throws IOException {
+    List<LocalFile> files = new ArrayList<>();
+    long bytes = 0;
+    for (Path source : slice) {
+      BasicFileAttributes found = usable(source, folder);
+      if (found == null) {
+        continue;
+      }
+      String target = RoostPaths.child(folder.target(), String.valueOf(source.getFileName()));
+      if (found.isDirectory()) {
+        share(() -> list(new Folder(source, target, found, folder)));
+      } else {
+        files.add(new LocalFile(source, target, false, found.size(), found.lastModifiedTime()));
+        bytes += found.size();
+      }
+    }
+    if (!files.isEmpty()) {
+      progress.addFound(files.size(), bytes);
+      emit(files);
+    }
+  }
+
+  private @Nullable BasicFileAttributes usable(Path source, Folder folder) {
+    try {
+      BasicFileAttributes found = attributes(source);
+      if (!hasTextName(source)) {
+        skips.add(source, "its name is not UTF-8");
+      } else if (found.isOther()) {
+        skips.add(source, "it is a pipe, a socket or a device");
+      } else if (found.isDirectory()
+          && found.fileKey() != null
+          && folder.isWithin(found.fileKey())) {
+        skips.add(source, "it is a link to a folder that holds it");
+      } else {
+        return found;
+      }
+    } catch (IOException e) {
+      skips.add(source, Skips.reason(e));
+    }
+    return null;
+  }
+
+  /** Paths compare as bytes, so a name that decoding has mangled differs from its own text. */
+  private static boolean hasTextName(Path file) {
+    String name = String.valueOf(file.getFileName());
+    try {
+      return name.indexOf('\uFFFD') < 0 || file.resolveSibling(name).equals(file);
+    } catch (InvalidPathException e) {
+      return false;
+    }
+  }
+
+  private void share(Crew.Job job) throws IOException {
+    Pause.failIfInterrupted();
+    if (!walkers.tryStart(job)) {
+      job.run();
+    }
+  }
+
+  private void emit(List<LocalFile> slice) throws IOException {
+    try {
+      slices.put(slice);
+    } catch (InterruptedException e) {
+      throw Pause.interrupted();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import roost.client.Progress;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * The local files that a put leaves out. One doesn't stop the rest, but fails the put at its end.
+ */
+final class Skips {
+  private final Progress progress;
+  private long count;
+  private String first = "";
+
+  Skips(Progress progress) {
+    this.progress = progress;
+  }
+
+  static String reason(IOException failure) {
+    return switch (failure) {
+      case AccessDeniedException _ -> "permission denied";
+      case NoSuchFileException _ -> "it is gone, or is a link to nothing";
+      case FileSystemException e when e.getReason() != null -> e.getReason();
+      default -> String.valueOf(failure.getMessage());
+    };
+  }
+
+  synchronized void add(Path file, String reason) {
+    String problem = file + ": " + reason;
+    first = count++ == 0 ? problem : first;
+    progress.skipped(problem);
+  }
+
+  synchronized void failIfAny() throws RoostException {
+    if (count > 0) {
+      throw new RoostException(
+          ErrorCode.INTERNAL,
+          "Left out %d local file(s), the first being %s. Fix them, and put them one by one."
+              .formatted(count, first));
+    }
+  }
+}

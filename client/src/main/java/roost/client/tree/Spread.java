@@ -1,0 +1,107 @@
+package roost.client.tree;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Deals a tree's bytes out to the workers that will head their blocks. Does no I/O.
+ *
+ * <p>A scan of slow disks lasts as long as the fullest worker needs, so each load goes to the
+ * emptiest one. Files large enough to tip the balance go first, largest first, and are cut only
+ * where they would lift a worker above its share. The rest go in name order, in runs short enough
+ * to even out what is left and to spread each folder.
+ */
+final class Spread {
+  private static final int RUNS_PER_SHARE = 32;
+  private static final long SHORTEST_RUN_BYTES = 64 << 10;
+  private static final long LONGEST_RUN_BYTES = 4 << 20;
+  private static final int MOST_FILES_IN_RUN = 2048;
+  private static final int BLOCKS_PER_PIECE = 8;
+
+  /** The task for each later piece of a file reads its header from afar, which must stay cheap. */
+  private static final long SHORTEST_PIECE_BYTES = 16 << 20;
+
+  sealed interface Load {}
+
+  /** Whole files, to be packed side by side. */
+  record Run(int worker, List<LocalFile> files) implements Load {}
+
+  /** A file in two or more pieces. */
+  record Cut(LocalFile file, List<Piece> pieces) implements Load {}
+
+  record Piece(int worker, long start, long end) {}
+
+  private record Fill(int worker, long bytes) {}
+
+  private final PriorityQueue<Fill> emptiest =
+      new PriorityQueue<>(Comparator.comparingLong(Fill::bytes).thenComparingInt(Fill::worker));
+  private final long longestPieceBytes;
+  private long totalBytes;
+
+  Spread(int workers, long blockSize) {
+    for (int worker = 0; worker < workers; worker++) {
+      emptiest.add(new Fill(worker, 0));
+    }
+    longestPieceBytes = Math.max(BLOCKS_PER_PIECE * blockSize, SHORTEST_PIECE_BYTES);
+  }
+
+  /** Plans the next files of the tree, on top of those planned before. */
+  List<Load> plan(List<LocalFile> wave) {
+    for (LocalFile file : wave) {
+      totalBytes += file.size();
+    }
+    long share = Math.ceilDiv(totalBytes, emptiest.size());
+    long runBytes = Math.clamp(share / RUNS_PER_SHARE, SHORTEST_RUN_BYTES, LONGEST_RUN_BYTES);
+    long largeBytes = Math.clamp(share / RUNS_PER_SHARE, runBytes, longestPieceBytes);
+    List<LocalFile> large = new ArrayList<>();
+    List<LocalFile> small = new ArrayList<>();
+    for (LocalFile file : wave) {
+      (file.size() > largeBytes ? large : small).add(file);
+    }
+    large.sort(
+        Comparator.comparingLong(LocalFile::size).reversed().thenComparing(LocalFile::target));
+    small.sort(Comparator.comparing(LocalFile::target));
+    List<Load> loads = new ArrayList<>();
+    for (LocalFile file : large) {
+      loads.add(place(file, share));
+    }
+    pack(small, runBytes, loads);
+    return loads;
+  }
+
+  private Load place(LocalFile file, long share) {
+    List<Piece> pieces = new ArrayList<>();
+    for (long start = 0; start < file.size(); ) {
+      long room = share - emptiest.element().bytes();
+      long end = start + Math.clamp(room, SHORTEST_PIECE_BYTES, longestPieceBytes);
+      if (file.size() - end < SHORTEST_PIECE_BYTES / 2) {
+        end = file.size();
+      }
+      pieces.add(new Piece(assign(end - start), start, end));
+      start = end;
+    }
+    return pieces.size() > 1
+        ? new Cut(file, pieces)
+        : new Run(pieces.getFirst().worker(), List.of(file));
+  }
+
+  private void pack(List<LocalFile> files, long runBytes, List<Load> loads) {
+    for (int first = 0; first < files.size(); ) {
+      int end = first;
+      long bytes = 0;
+      while (end < files.size() && bytes < runBytes && end - first < MOST_FILES_IN_RUN) {
+        bytes += files.get(end++).size();
+      }
+      loads.add(new Run(assign(bytes), files.subList(first, end)));
+      first = end;
+    }
+  }
+
+  private int assign(long bytes) {
+    Fill fill = emptiest.remove();
+    emptiest.add(new Fill(fill.worker(), fill.bytes() + bytes));
+    return fill.worker();
+  }
+}

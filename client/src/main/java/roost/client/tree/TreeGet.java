@@ -1,0 +1,201 @@
+package roost.client.tree;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import roost.client.FileRange;
+import roost.client.FileReader;
+import roost.client.Progress;
+import roost.client.RangeScan;
+import roost.client.ReadMeter;
+import roost.client.cluster.EntryStream;
+import roost.client.cluster.Namespace;
+import roost.client.cluster.RoostPaths;
+import roost.client.read.BlockReader;
+import roost.client.read.ReadScope;
+import roost.wire.RoostException;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+
+/** One get. It checks the whole listing first, and then copies waves of files in block order. */
+public record TreeGet(Namespace namespace, BlockReader reader, Progress progress) {
+  private static final int WAVE_FILES = 32 << 10;
+  private static final int THREADS = 12;
+  private static final long RUN_BYTES = 32 << 20;
+  private static final int RUN_FILES = 1024;
+  private static final long PROGRESS_BYTES = 4 << 20;
+
+  private record Wanted(Path target, FileData data) {
+    Extent start() {
+      return data.getExtentsCount() == 0 ? Extent.getDefaultInstance() : data.getExtents(0);
+    }
+  }
+
+  public void get(String path, Path local) throws IOException {
+    try (EntryStream entries = namespace.list(path, true, true)) {
+      Entry first = entries.next();
+      if (first != null && first.getPath().equals(path)) {
+        checkFree(local, false);
+        Files.createDirectories(local.toAbsolutePath().resolveSibling(""));
+        progress.addFound(1, first.getData().getSize());
+        copy(List.of(new Wanted(local, first.getData())), scope(entries));
+        return;
+      }
+      boolean merging = Files.isDirectory(local);
+      if (!merging) {
+        checkFree(local, false);
+      }
+      // A listing can't stay open for hours of copying, and may not fit in memory.
+      Path spoolFile = Files.createTempFile("roost-get", ".list");
+      try (FileChannel spool = FileChannel.open(spoolFile, READ, WRITE, DELETE_ON_CLOSE)) {
+        OutputStream out = new BufferedOutputStream(Channels.newOutputStream(spool));
+        for (Entry entry = first; entry != null; entry = entries.next()) {
+          Path target = target(local, path, entry);
+          if (merging) {
+            checkFree(target, entry.getFolder());
+          }
+          progress.addFound(entry.getFolder() ? 0 : 1, entry.getData().getSize());
+          entry.writeDelimitedTo(out);
+        }
+        out.flush();
+        InputStream listing = new BufferedInputStream(Channels.newInputStream(spool.position(0)));
+        copyTree(listing, path, local, scope(entries));
+      }
+    }
+  }
+
+  private ReadScope scope(EntryStream entries) {
+    return new ReadScope(reader, entries.locations(), new ReadMeter());
+  }
+
+  private static Path target(Path local, String root, Entry entry) throws RoostException {
+    String relative = RoostPaths.below(root, entry.getPath());
+    String padded = "/" + relative + "/";
+    try {
+      if (!padded.contains("/../") && !padded.contains("/./") && !padded.contains("//")) {
+        return local.resolve(relative);
+      }
+    } catch (InvalidPathException ignored) {
+      // Refused below.
+    }
+    throw new RoostException(
+        ErrorCode.INTERNAL,
+        entry.getPath() + " can't be a local name. Rename it first. Nothing was copied.");
+  }
+
+  /** A link is in the way even if it leads to a folder, since that lies outside the target. */
+  private static void checkFree(Path target, boolean folder) throws RoostException {
+    if (Files.exists(target, NOFOLLOW_LINKS)
+        && !(folder && Files.isDirectory(target, NOFOLLOW_LINKS))) {
+      throw taken(target);
+    }
+  }
+
+  private static RoostException taken(Path target) {
+    return new RoostException(
+        ErrorCode.ALREADY_EXISTS,
+        target + " already exists, and get never overwrites. Remove it or choose another path.");
+  }
+
+  private void copyTree(InputStream listing, String path, Path local, ReadScope scope)
+      throws IOException {
+    Files.createDirectories(local);
+    try (Crew crew = new Crew("get", THREADS)) {
+      List<Wanted> wave = new ArrayList<>();
+      for (Entry entry; (entry = Entry.parseDelimitedFrom(listing)) != null; ) {
+        Path target = target(local, path, entry);
+        if (entry.getFolder()) {
+          Files.createDirectories(target);
+        } else {
+          wave.add(new Wanted(target, entry.getData()));
+        }
+        if (wave.size() == WAVE_FILES) {
+          start(wave, scope, crew);
+          wave = new ArrayList<>();
+        }
+      }
+      start(wave, scope, crew);
+      crew.finish();
+    }
+  }
+
+  private void start(List<Wanted> wave, ReadScope scope, Crew crew) throws IOException {
+    wave.sort(
+        Comparator.comparing(
+            Wanted::start,
+            Comparator.comparingLong(Extent::getBlock).thenComparingLong(Extent::getOffset)));
+    List<List<Wanted>> runs = new ArrayList<>();
+    for (int first = 0; first < wave.size(); ) {
+      int end = first;
+      for (long bytes = 0; end < wave.size() && bytes < RUN_BYTES && end - first < RUN_FILES; ) {
+        bytes += wave.get(end++).data().getSize();
+      }
+      runs.add(wave.subList(first, end));
+      first = end;
+    }
+    // Neighbouring runs are on the same disks.
+    Collections.shuffle(runs);
+    for (List<Wanted> run : runs) {
+      crew.start(() -> copy(run, scope));
+    }
+  }
+
+  private void copy(List<Wanted> run, ReadScope scope) throws IOException {
+    List<FileRange> ranges = new ArrayList<>();
+    for (Wanted file : run) {
+      ranges.add(FileRange.whole(file.data()));
+    }
+    String draftName = ".roost-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    try (RangeScan scan = scope.scan(ranges)) {
+      for (int i = 0; i < run.size(); i++) {
+        Path target = run.get(i).target();
+        save(scan.reader(i), target.resolveSibling(draftName), target);
+      }
+    }
+  }
+
+  private void save(FileReader source, Path draft, Path target) throws IOException {
+    FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE);
+    try {
+      try (out) {
+        for (long at = 0; at < source.size(); at += PROGRESS_BYTES) {
+          long end = Math.min(at + PROGRESS_BYTES, source.size());
+          source.transferTo(at, end, out);
+          progress.addCopied(end - at);
+        }
+      }
+      Files.move(draft, target);
+      progress.addSaved(1);
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      if (e instanceof FileAlreadyExistsException) {
+        throw taken(target);
+      }
+      throw new RoostException(
+          e instanceof RoostException known ? known.code() : ErrorCode.INTERNAL,
+          "Cannot get " + target + ": " + Skips.reason(e),
+          e);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import roost.client.Progress;
+import roost.client.cluster.EntryStream;
+import roost.client.cluster.Namespace;
+import roost.client.cluster.RoostPaths;
+import roost.client.cluster.Workers;
+import roost.client.write.Batch;
+import roost.client.write.BlockWriter;
+import roost.client.write.Draft;
+import roost.client.write.Lane;
+import roost.wire.RoostException;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.WorkerInfo;
+
+/** One put. A tree flows in waves: walk, {@link Spread}, {@link Loader}, {@link Committer}. */
+public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, Progress progress) {
+  private static final int WAVE_FILES = 32 << 10;
+  private static final int FEWEST_LANES = 4;
+  private static final int MOST_LANES = 128;
+  private static final long MEMORY_PER_LANE = 16 << 20;
+
+  public void put(InputStream source, String path) throws IOException {
+    putOne(Channels.newChannel(source), "the input", path);
+  }
+
+  public void put(Path local, String path) throws IOException {
+    BasicFileAttributes attributes = LocalWalk.attributes(local);
+    if (attributes.isDirectory()) {
+      putTree(local, path);
+    } else {
+      try (FileChannel source = FileChannel.open(local)) {
+        progress.addFound(1, attributes.size());
+        putOne(source, local.toString(), path);
+      }
+    }
+  }
+
+  private void putOne(ReadableByteChannel source, String name, String path) throws IOException {
+    namespace.checkFree(path);
+    try (Batch batch = writer.batch();
+        Lane lane = batch.lane(null)) {
+      Loader.copy(source, lane, Long.MAX_VALUE, progress);
+      Draft draft = lane.endFile();
+      lane.sync();
+      batch.commit(List.of(draft.named(path)), files -> Namespace.create(files, List.of()));
+      progress.addSaved(1);
+    } catch (Loader.Unreadable e) {
+      throw new RoostException(
+          ErrorCode.INTERNAL, "Cannot read " + name + ": " + e.reason + ". Nothing was saved.", e);
+    }
+  }
+
+  private void putTree(Path local, String path) throws IOException {
+    Skips skips = new Skips(progress);
+    Committer committer = new Committer(writer, progress);
+    Batch all = writer.batch();
+    try (all;
+        committer;
+        LocalWalk walk = new LocalWalk(local, path, skips, progress)) {
+      Entry existing = namespace.find(path);
+      if (existing != null) {
+        checkNoClash(existing, local);
+      }
+      load(walk, new Loader(heads(), committer, skips, progress), all);
+      committer.finish();
+      skips.failIfAny();
+    } catch (RoostException e) {
+      throw withOutcome(e, committer.changed(), path);
+    }
+  }
+
+  private void load(LocalWalk walk, Loader loader, Batch all) throws IOException {
+    Spread spread = new Spread(loader.heads().size(), workers.blockSize());
+    long wanted =
+        Math.min(2L * loader.heads().size(), Runtime.getRuntime().maxMemory() / MEMORY_PER_LANE);
+    try (Crew lanes = new Crew("put-lane", Math.clamp(wanted, FEWEST_LANES, MOST_LANES))) {
+      for (var wave = walk.take(WAVE_FILES); !wave.isEmpty(); wave = walk.take(WAVE_FILES)) {
+        for (Spread.Load load : spread.plan(wave)) {
+          Batch batch = all.part();
+          switch (load) {
+            case Spread.Run run -> lanes.start(() -> loader.write(run, batch));
+            case Spread.Cut cut -> {
+              for (Crew.Job piece : loader.jobsFor(cut, batch)) {
+                lanes.start(piece);
+              }
+            }
+          }
+        }
+      }
+      lanes.finish();
+    }
+  }
+
+  /** Shuffled, so that many small trees don't all start on the same worker. */
+  private List<WorkerInfo> heads() throws IOException {
+    workers.forget();
+    List<WorkerInfo> heads = new ArrayList<>(workers.live());
+    if (heads.isEmpty()) {
+      throw Workers.noneLive();
+    }
+    Collections.shuffle(heads);
+    return heads;
+  }
+
+  /** Folders may merge. Lists only those that both sides have. */
+  private void checkNoClash(Entry existing, Path local) throws IOException {
+    if (!existing.getFolder() || !Files.isDirectory(local)) {
+      throw Namespace.taken(existing.getPath());
+    }
+    List<Entry> shared = new ArrayList<>();
+    try (EntryStream entries = namespace.list(existing.getPath(), false, false)) {
+      for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+        if (existsIn(local, RoostPaths.below(existing.getPath(), entry.getPath()))) {
+          if (!entry.getFolder()) {
+            throw Namespace.taken(entry.getPath());
+          }
+          shared.add(entry);
+        }
+      }
+    }
+    for (Entry folder : shared) {
+      checkNoClash(folder, local.resolve(RoostPaths.below(existing.getPath(), folder.getPath())));
+    }
+  }
+
+  private static boolean existsIn(Path folder, String name) {
+    try {
+      return Files.exists(folder.resolve(name));
+    } catch (InvalidPathException e) {
+      return false;
+    }
+  }
+
+  private RoostException withOutcome(RoostException failure, boolean changed, String path) {
+    ErrorCode code = failure.code();
+    String outcome = "Nothing was saved.";
+    if (changed || code == ErrorCode.OUTCOME_UNKNOWN) {
+      outcome =
+          "%d file(s) are known to be saved, each whole; `roost ls -R %s` lists them."
+              .formatted(progress.filesSaved(), path);
+      // The other codes promise that nothing changed.
+      if (code != ErrorCode.ALREADY_EXISTS && code != ErrorCode.OUTCOME_UNKNOWN) {
+        code = ErrorCode.INTERNAL;
+      }
+    }
+    return new RoostException(code, failure.getMessage() + "\n" + outcome, failure);
+  }
+}
