@@ -5,6 +5,14 @@ import java.util.List;
 import roost.cli.cohorts.DemoCommand;
 import roost.cli.cohorts.GenerateCommand;
 import roost.cli.cohorts.VerifyCommand;
+import roost.cli.files.CatCommand;
+import roost.cli.files.FsckCommand;
+import roost.cli.files.GetCommand;
+import roost.cli.files.LocateCommand;
+import roost.cli.files.LsCommand;
+import roost.cli.files.MvCommand;
+import roost.cli.files.PutCommand;
+import roost.cli.files.RmCommand;
 import roost.cli.jobs.JobCommand;
 import roost.cli.jobs.RunCommand;
 import roost.cli.jobs.ScanCommand;
@@ -23,6 +31,14 @@ final class Subcommands {
           "cluster",
           "meta",
           "worker",
+          "put",
+          "get",
+          "cat",
+          "ls",
+          "rm",
+          "mv",
+          "locate",
+          "fsck",
           "scan",
           "stream",
           "run",
@@ -46,6 +62,14 @@ final class Subcommands {
       case "cluster" -> ClusterCommand.class;
       case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
+      case "put" -> PutCommand.class;
+      case "get" -> GetCommand.class;
+      case "cat" -> CatCommand.class;
+      case "ls" -> LsCommand.class;
+      case "rm" -> RmCommand.class;
+      case "mv" -> MvCommand.class;
+      case "locate" -> LocateCommand.class;
+      case "fsck" -> FsckCommand.class;
       case "scan" -> ScanCommand.class;
       case "stream" -> StreamCommand.class;
       case "run" -> RunCommand.class;
