@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +20,7 @@ import roost.meta.MetaNode;
 @Command(
     name = "meta",
     description = "Run one of the five metadata nodes in the foreground.",
+    subcommands = {MetaRecoverCommand.class, MetaReplaceCommand.class},
     footer = "%nExample:%n  roost meta --conf client.conf --name meta1 --dir /var/lib/roost/meta")
 public final class MetaCommand implements Callable<Integer> {
 
@@ -74,6 +76,8 @@ public final class MetaCommand implements Callable<Integer> {
             settings.blockSize,
             settings.repairDelay(),
             settings.deleteDelay()));
-    return Foreground.serve(name);
+    Foreground.announce(name);
+    new CountDownLatch(1).await();
+    return 0;
   }
 }

@@ -83,20 +83,22 @@ public final class WorkerCommand implements Callable<Integer> {
     String nodeName = name == null ? machineLabel : name;
     List<String> runnerOptions =
         List.of("-Xmx" + taskMemory * slots, "-XX:ActiveProcessorCount=" + Math.max(2, slots));
-    WorkerNode.start(
-        new WorkerConfig(
-            nodeName,
-            rack,
-            machineLabel,
-            dir.toAbsolutePath(),
-            listen == null ? address : listen,
-            address,
-            config.metaAddresses(),
-            config.secret(),
-            slots,
-            throttles.limits(),
-            uplinkFile,
-            Jvm.command("runner", runnerOptions, RunnerMain.class)));
-    return Foreground.serve(nodeName);
+    WorkerNode node =
+        WorkerNode.start(
+            new WorkerConfig(
+                nodeName,
+                rack,
+                machineLabel,
+                dir.toAbsolutePath(),
+                listen == null ? address : listen,
+                address,
+                config.metaAddresses(),
+                config.secret(),
+                slots,
+                throttles.limits(),
+                uplinkFile,
+                Jvm.command("runner", runnerOptions, RunnerMain.class)));
+    Foreground.announce(nodeName);
+    throw node.fenced().join();
   }
 }
