@@ -1,0 +1,170 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import roost.wire.Frames;
+import roost.wire.MetaClient;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.ListPage;
+import roost.wire.proto.ListRequest;
+import roost.wire.proto.Manifest;
+import roost.wire.proto.ManifestRequest;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.OpenBlock;
+import roost.wire.proto.OpenedBlock;
+import roost.wire.proto.RegisterWorker;
+import roost.wire.proto.StatReply;
+import roost.wire.proto.StatRequest;
+import roost.wire.proto.Upkeep;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+
+/** A real node, alone in its Raft group, called over loopback. */
+@Timeout(60)
+class MetaNodeTest {
+  private static final String SECRET = "test secret";
+
+  private final Rpc rpc = new Rpc(SECRET);
+  private final Map<String, Long> incarnations = new TreeMap<>();
+  private MetaConfig config;
+  private MetaNode node;
+  private MetaClient meta;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    String address;
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = free.getInetAddress().getHostAddress() + ":" + free.getLocalPort();
+    }
+    config =
+        new MetaConfig(
+            "m1",
+            folder,
+            address,
+            new TreeMap<>(Map.of("m1", address)),
+            SECRET,
+            8 << 20,
+            Duration.ofMinutes(1),
+            Duration.ofSeconds(7));
+    node = MetaNode.start(config);
+    meta = new MetaClient(rpc, List.of(address));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    rpc.close();
+    node.close();
+  }
+
+  @Test
+  void filesAreListedInPagesSurviveARestartAndAreReaped() throws Exception {
+    OpenedBlock block = openBlock("a", "b", "c");
+    NamedFile[] files =
+        IntStream.range(0, 20_000).mapToObj(i -> file(block, i)).toArray(NamedFile[]::new);
+    meta.mutate(TestLog.createFiles(files));
+    node.close();
+    node = MetaNode.start(config);
+
+    List<ListPage> pages = meta.retry(address -> list(address, "/in"));
+    assertThat(pages).hasSizeGreaterThan(1);
+    assertThat(pages.stream().flatMap(page -> page.getEntriesList().stream()).map(Entry::getData))
+        .isEqualTo(List.of(files).stream().map(NamedFile::getData).toList());
+    assertThat(pages.stream().flatMap(page -> page.getLocationsList().stream())).hasSize(1);
+    assertThat(stat("/in/00007").getLocations(0).getHoldersList()).isEqualTo(block.getPipelineList());
+    assertThat(manifest().getDeleteDelayMillis()).isEqualTo(7000);
+
+    meta.mutate(TestLog.remove("/in", true));
+    assertRefused(ErrorCode.NOT_FOUND, "/in/00007", () -> stat("/in/00007"));
+    while (manifest().getBlocks(0).getLiveCount() > 0) {
+      Thread.sleep(20);
+    }
+    assertThat(meta.call(MetaMethods.HEALTH, Empty.getDefaultInstance()).getBlocks()).isZero();
+  }
+
+  @Test
+  void refusesBlocksWithTooFewMachinesAndUpkeepFromClients() {
+    assertRefused(ErrorCode.UNAVAILABLE, "needs 3 machines", () -> openBlock("a", "b"));
+    assertRefused(ErrorCode.INVALID, "no client", () -> meta.mutate(Command.newBuilder()));
+    assertRefused(
+        ErrorCode.INVALID,
+        "no client",
+        () -> meta.mutate(Command.newBuilder().setUpkeep(Upkeep.newBuilder().addSeal(1))));
+  }
+
+  private OpenedBlock openBlock(String... workers) throws IOException {
+    for (String name : workers) {
+      WorkerInfo.Builder worker =
+          WorkerInfo.newBuilder().setName(name).setRack("r").setMachine(name).setAddress(name);
+      Command.Builder register =
+          Command.newBuilder().setRegisterWorker(RegisterWorker.newBuilder().setWorker(worker));
+      incarnations.put(name, meta.mutate(register).getRegistration().getIncarnation());
+    }
+    for (String name : workers) {
+      meta.call(
+          MetaMethods.HEARTBEAT,
+          Heartbeat.newBuilder()
+              .setWorker(name)
+              .setIncarnation(incarnations.get(name))
+              .setFreeBytes(1L << 40)
+              .build());
+    }
+    OpenBlock.Builder request =
+        OpenBlock.newBuilder().setHead(workers[0]).setIncarnation(incarnations.get(workers[0]));
+    return meta.mutate(Command.newBuilder().setOpenBlock(request)).getOpenedBlock();
+  }
+
+  private static NamedFile file(OpenedBlock block, int number) {
+    Extent.Builder extent =
+        Extent.newBuilder()
+            .setBlock(block.getBlock())
+            .setOffset(number * Frames.storedLength(1))
+            .setLength(1);
+    return NamedFile.newBuilder()
+        .setPath("/in/%05d".formatted(number))
+        .setData(FileData.newBuilder().setSize(1).addExtents(extent))
+        .build();
+  }
+
+  private List<ListPage> list(String address, String path) throws IOException {
+    ListRequest request = ListRequest.newBuilder().setPath(path).setWithExtents(true).build();
+    List<ListPage> pages = new ArrayList<>();
+    try (Exchange exchange = rpc.open(address, MetaMethods.LIST, request, Duration.ofSeconds(30))) {
+      do {
+        pages.add(exchange.receive(ListPage.parser()));
+      } while (!pages.getLast().getLast());
+    }
+    return pages;
+  }
+
+  private StatReply stat(String path) throws IOException {
+    return meta.call(MetaMethods.STAT, StatRequest.newBuilder().setPath(path).build());
+  }
+
+  private Manifest manifest() throws IOException {
+    return meta.call(MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(1).build());
+  }
+}
