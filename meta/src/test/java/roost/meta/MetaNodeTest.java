@@ -94,7 +94,8 @@ class MetaNodeTest {
     assertThat(pages.stream().flatMap(page -> page.getEntriesList().stream()).map(Entry::getData))
         .isEqualTo(List.of(files).stream().map(NamedFile::getData).toList());
     assertThat(pages.stream().flatMap(page -> page.getLocationsList().stream())).hasSize(1);
-    assertThat(stat("/in/00007").getLocations(0).getHoldersList()).isEqualTo(block.getPipelineList());
+    assertThat(stat("/in/00007").getLocations(0).getHoldersList())
+        .isEqualTo(block.getPipelineList());
     assertThat(manifest().getDeleteDelayMillis()).isEqualTo(7000);
 
     meta.mutate(TestLog.remove("/in", true));

@@ -94,13 +94,26 @@ class NamespaceTest {
     log.run(
         createFiles(
             IntStream.range(0, 1000)
-                .mapToObj(i -> log.file("/big/" + i % 3 + "/" + i, 10))
+                .mapToObj(i -> log.file("/big/%d/%03d".formatted(i / 400, i), 10))
                 .toArray(NamedFile[]::new)));
     log.run(remove("/big", true));
 
     assertThat(log.rows(Table.LINKS)).isEqualTo(1003);
-    assertThat(log.reap(100)).isBetween(10, 12);
+    assertThat(log.reap(100)).isBetween(10, 13);
     assertThat(log.rows(Table.LINKS) + log.rows(Table.HISTORY) + log.rows(Table.BLOCKS)).isZero();
+    assertThat(log.rows(Table.RANGES)).isZero();
+  }
+
+  @Test
+  void aDeepPinnedWalkResumesAtEveryLevel() throws IOException {
+    List<String> files =
+        IntStream.range(1, 40).mapToObj(depth -> "/d".repeat(40 - depth) + "/x").toList();
+    log.put(files.toArray(String[]::new));
+    JobRecord job = log.submit(JobSpec.newBuilder().setInput("/").setOutput("/out"));
+    log.run(remove("/d".repeat(30), true));
+    log.run(remove("/d".repeat(20) + "/x", false));
+
+    assertThat(log.input(job)).extracting(NamedFile::getPath).isEqualTo(files);
   }
 
   @Test

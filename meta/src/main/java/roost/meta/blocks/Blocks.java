@@ -2,9 +2,8 @@ package roost.meta.blocks;
 
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import roost.consensus.Transaction;
 import roost.meta.stored.BlockRecord;
 import roost.meta.stored.GroupRecord;
@@ -19,16 +18,19 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
 
 /**
- * One log entry's changes to the live ranges of blocks, each of which it reads and writes once. A
- * stored byte belongs to one file at most, so freeing needs no reference counts.
+ * One log entry's changes to the live bytes of blocks. It joins neighbouring extents before it
+ * touches the store. A stored byte belongs to one file at most, so freeing counts no references.
  */
 public final class Blocks {
   /** Far above any block's size, and far below overflow. */
   private static final long MOST_BYTES = 1L << 40;
 
+  /** What a search among a block's ranges costs, beside deleting one name. */
+  private static final int RANGE_COST = 8;
+
   private final Transaction store;
   private final Groups groups;
-  private final Map<Long, LiveRanges> touched = new TreeMap<>();
+  private final Map<Long, RangeSet> freed = new TreeMap<>();
 
   public Blocks(Transaction store, Groups groups) {
     this.store = store;
@@ -37,56 +39,90 @@ public final class Blocks {
 
   /** Makes the files' bytes live. A BLOCK_SEALED refusal names every block that takes no more. */
   public void commit(List<NamedFile> files) throws RoostException {
-    SortedSet<Long> sealed = new TreeSet<>();
+    Map<Long, RangeSet> added = new TreeMap<>();
     for (NamedFile file : files) {
       requireSound(file);
       for (Extent extent : file.getData().getExtentsList()) {
-        if (!groups.isOpen(extent.getBlock())) {
-          sealed.add(extent.getBlock());
-        } else if (!ranges(extent.getBlock()).add(extent.getOffset(), Frames.storedEnd(extent))) {
-          throw invalid(file, "its bytes belong to another file");
+        if (!rangesIn(added, extent).add(extent.getOffset(), Frames.storedEnd(extent))) {
+          throw taken(extent.getBlock());
         }
       }
     }
+    requireOpen(added.keySet());
+    for (Map.Entry<Long, RangeSet> block : added.entrySet()) {
+      LiveRanges live = new LiveRanges(store, block.getKey());
+      for (Map.Entry<Long, Long> range : block.getValue().ranges()) {
+        if (!live.add(range.getKey(), range.getValue())) {
+          throw taken(block.getKey());
+        }
+      }
+      count(block.getKey(), block.getValue().bytes());
+    }
+  }
+
+  /** Frees a file's bytes at {@link #save}, and returns roughly how much work it adds to that. */
+  public int free(FileData file) {
+    int work = 0;
+    for (Extent extent : file.getExtentsList()) {
+      RangeSet ranges = rangesIn(freed, extent);
+      int before = ranges.size();
+      if (!ranges.add(extent.getOffset(), Frames.storedEnd(extent))) {
+        throw new IllegalStateException("Two files share the extent " + extent);
+      }
+      work += ranges.size() > before ? RANGE_COST : 0;
+    }
+    return work;
+  }
+
+  /** Changes the groups too, so it comes before {@link Groups#save}. */
+  public void save() {
+    freed.forEach(
+        (block, ranges) -> {
+          LiveRanges live = new LiveRanges(store, block);
+          ranges.ranges().forEach(range -> live.remove(range.getKey(), range.getValue()));
+          count(block, -ranges.bytes());
+          groups.revise(Frames.group(block));
+        });
+  }
+
+  private static RangeSet rangesIn(Map<Long, RangeSet> blocks, Extent extent) {
+    return blocks.computeIfAbsent(extent.getBlock(), _ -> new RangeSet());
+  }
+
+  private void count(long block, long change) {
+    byte[] key = Table.BLOCKS.key(block);
+    long before = Values.orEmpty(store, key, BlockRecord.parser()).getLiveBytes();
+    long after = before + change;
+    if (after == 0) {
+      store.delete(key);
+    } else {
+      store.put(key, BlockRecord.newBuilder().setLiveBytes(after).build().toByteArray());
+    }
+    if (before == 0 || after == 0) {
+      GroupRecord.Builder group = groups.edit(Frames.group(block));
+      group.setLiveBlocks(group.getLiveBlocks() + Long.signum(change));
+    }
+  }
+
+  private void requireOpen(Set<Long> blocks) throws RoostException {
+    List<Long> sealed = blocks.stream().filter(block -> !groups.isOpen(block)).toList();
     if (!sealed.isEmpty()) {
       throw new RoostException(
           Failure.newBuilder()
               .setCode(ErrorCode.BLOCK_SEALED)
               .setMessage(
                   "Block %s was sealed before the commit. Nothing was saved. Write the bytes again"
-                      .formatted(Frames.blockName(sealed.first())))
+                      .formatted(Frames.blockName(sealed.getFirst())))
               .addAllBlocks(sealed)
               .build());
     }
   }
 
-  public void free(FileData file) {
-    for (Extent extent : file.getExtentsList()) {
-      ranges(extent.getBlock()).remove(extent.getOffset(), Frames.storedEnd(extent));
-      groups.revise(Frames.group(extent.getBlock()));
-    }
-  }
-
-  /** Changes the groups' counts too, so it comes before {@link Groups#save}. */
-  public void save() {
-    touched.forEach(
-        (block, ranges) -> {
-          if (ranges.isEmpty()) {
-            store.delete(Table.BLOCKS.key(block));
-          } else {
-            store.put(Table.BLOCKS.key(block), ranges.toRecord().toByteArray());
-          }
-          if (ranges.isEmpty() != ranges.wasEmpty()) {
-            GroupRecord.Builder group = groups.edit(Frames.group(block));
-            group.setLiveBlocks(group.getLiveBlocks() + (ranges.isEmpty() ? -1 : 1));
-          }
-        });
-  }
-
-  private LiveRanges ranges(long block) {
-    return touched.computeIfAbsent(
-        block,
-        _ -> new LiveRanges(Values.orEmpty(store, Table.BLOCKS.key(block), BlockRecord.parser())));
+  private static RoostException taken(long block) {
+    return new RoostException(
+        ErrorCode.INVALID,
+        "The commit names bytes of block %s that belong to another file. Write them again"
+            .formatted(Frames.blockName(block)));
   }
 
   private static void requireSound(NamedFile file) throws RoostException {

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import roost.consensus.View;
-import roost.meta.stored.BlockRecord;
 import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
 import roost.meta.tables.Table;
@@ -49,10 +48,10 @@ public final class Catalog {
     Map<Long, BlockState.Builder> blocks = new TreeMap<>();
     try (View.Cursor cursor =
         view.scan(
-            Table.BLOCKS.key(Frames.blockId(id, 0)), Table.BLOCKS.key(Frames.blockId(id + 1, 0)))) {
+            Table.RANGES.key(Frames.blockId(id, 0)), Table.RANGES.key(Frames.blockId(id + 1, 0)))) {
       while (cursor.next()) {
-        LiveRanges live = new LiveRanges(Values.parse(BlockRecord.parser(), cursor.value()));
-        state(blocks, Table.number(cursor.key())).addAllLive(live.bounds());
+        LiveRanges.Range live = LiveRanges.Range.at(cursor);
+        state(blocks, Table.number(cursor.key())).addLive(live.start()).addLive(live.end());
       }
     }
     group.getOpenList().forEach(block -> state(blocks, block).clearSealed().clearCollectable());

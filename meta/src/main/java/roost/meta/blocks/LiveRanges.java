@@ -1,80 +1,93 @@
 package roost.meta.blocks;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import roost.meta.stored.BlockRecord;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.meta.tables.Table;
 
-/** The stored ranges of a block that files use. Neighbours merge, so a full block has one. */
+/**
+ * The stored ranges of one block that files use. Neighbours merge, so a full block has one.
+ *
+ * <p>Each range has its own key, so a change costs the same however fragmented the block is. The
+ * key holds the end, because a forward scan from any offset then finds the range around it.
+ */
 final class LiveRanges {
-  private final TreeMap<Long, Long> endsByStart = new TreeMap<>();
-  private final boolean wasEmpty;
-
-  LiveRanges(BlockRecord record) {
-    long end = 0;
-    for (int i = 0; i < record.getRunsCount(); i += 2) {
-      long start = end + record.getRuns(i);
-      end = start + record.getRuns(i + 1);
-      endsByStart.put(start, end);
+  /** From {@code start} up to, but without, {@code end}. */
+  record Range(long start, long end) {
+    static Range at(View.Cursor cursor) {
+      return new Range(
+          ByteBuffer.wrap(cursor.value()).getLong(),
+          ByteBuffer.wrap(cursor.key()).getLong(Table.SUFFIX_AT));
     }
-    wasEmpty = isEmpty();
   }
 
-  boolean isEmpty() {
-    return endsByStart.isEmpty();
-  }
+  private final Transaction store;
+  private final long block;
 
-  boolean wasEmpty() {
-    return wasEmpty;
+  LiveRanges(Transaction store, long block) {
+    this.store = store;
+    this.block = block;
   }
 
   /** Returns false, and changes nothing, if a part of the range is live already. */
   boolean add(long start, long end) {
-    Map.Entry<Long, Long> before = endsByStart.lowerEntry(end);
-    if (before != null && before.getValue() > start) {
+    Range before = null;
+    Range after;
+    try (View.Cursor cursor = endingFrom(start)) {
+      after = next(cursor);
+      if (after != null && after.end == start) {
+        before = after;
+        after = next(cursor);
+      }
+    }
+    if (after != null && after.start < end) {
       return false;
     }
-    Long followingEnd = endsByStart.remove(end);
-    endsByStart.put(
-        before != null && before.getValue() == start ? before.getKey() : start,
-        followingEnd == null ? end : followingEnd);
+    if (before != null) {
+      store.delete(key(before.end));
+    }
+    put(
+        before == null ? start : before.start,
+        after != null && after.start == end ? after.end : end);
     return true;
   }
 
   void remove(long start, long end) {
-    Map.Entry<Long, Long> around = endsByStart.floorEntry(start);
-    if (around == null || around.getValue() < end) {
+    Range around;
+    try (View.Cursor cursor = endingFrom(end)) {
+      around = next(cursor);
+    }
+    if (around == null || around.start > start) {
       throw new IllegalStateException("Bytes " + start + " to " + end + " are not live");
     }
-    if (around.getKey() == start) {
-      endsByStart.remove(start);
+    if (around.start < start) {
+      put(around.start, start);
+    }
+    if (around.end > end) {
+      put(end, around.end);
     } else {
-      endsByStart.put(around.getKey(), start);
-    }
-    if (around.getValue() > end) {
-      endsByStart.put(end, around.getValue());
+      store.delete(key(end));
     }
   }
 
-  /** Start, end, start, end. */
-  List<Long> bounds() {
-    List<Long> bounds = new ArrayList<>();
-    endsByStart.forEach(
-        (start, end) -> {
-          bounds.add(start);
-          bounds.add(end);
-        });
-    return bounds;
+  private View.Cursor endingFrom(long offset) {
+    return Table.RANGES.scan(store, block, bytes(offset));
   }
 
-  BlockRecord toRecord() {
-    BlockRecord.Builder record = BlockRecord.newBuilder();
-    long previous = 0;
-    for (long bound : bounds()) {
-      record.addRuns(bound - previous);
-      previous = bound;
-    }
-    return record.build();
+  private static @Nullable Range next(View.Cursor cursor) {
+    return cursor.next() ? Range.at(cursor) : null;
+  }
+
+  private void put(long start, long end) {
+    store.put(key(end), bytes(start));
+  }
+
+  private byte[] key(long end) {
+    return Table.RANGES.key(block, bytes(end));
+  }
+
+  private static byte[] bytes(long offset) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(offset).array();
   }
 }

@@ -1,10 +1,8 @@
 package roost.meta.namespace;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
@@ -27,15 +25,19 @@ public final class Reaper {
   static final Fifo<Departure> DEPARTURES = new Fifo<>(Table.DEPARTURES, Departure.parser());
   static final Fifo<Orphan> ORPHANS = new Fifo<>(Table.ORPHANS, Orphan.parser());
 
-  /** What taking or adding one queue item costs, beside freeing one extent. */
+  /** What taking or adding one queue item costs, beside deleting one name. */
   private static final int QUEUE_COST = 4;
 
   private final Transaction store;
-  private final Consumer<FileData> free;
+  private final ToIntFunction<FileData> free;
   private int budget;
 
-  /** A reaper that does about {@code budget} units of work, and hands files to {@code free}. */
-  public Reaper(Transaction store, Consumer<FileData> free, int budget) {
+  /**
+   * A reaper that does about as much work as deleting {@code budget} names.
+   *
+   * @param free takes the files, and says how much work each one adds
+   */
+  public Reaper(Transaction store, ToIntFunction<FileData> free, int budget) {
     this.store = store;
     this.free = free;
     this.budget = budget;
@@ -75,22 +77,17 @@ public final class Reaper {
     }
     store.delete(key);
     DEPARTURES.removeFirst(store);
-    budget -= QUEUE_COST + cost(link);
+    budget -= QUEUE_COST;
   }
 
   private void drain(Orphan orphan) {
-    List<Child> batch = new ArrayList<>();
     Child rest;
     try (Children children =
         Tree.current(store).children(orphan.getFolder(), orphan.getResume().toByteArray())) {
       for (rest = children.next(); rest != null && budget > 0; rest = children.next()) {
-        batch.add(rest);
-        budget -= cost(rest.link);
+        store.delete(Table.LINKS.key(orphan.getFolder(), rest.name));
+        release(rest.link);
       }
-    }
-    for (Child child : batch) {
-      store.delete(Table.LINKS.key(orphan.getFolder(), child.name));
-      release(child.link);
     }
     if (rest == null) {
       ORPHANS.removeFirst(store);
@@ -103,13 +100,10 @@ public final class Reaper {
 
   private void release(Link link) {
     if (link.hasFile()) {
-      free.accept(link.getFile());
+      budget -= 1 + free.applyAsInt(link.getFile());
     } else {
       ORPHANS.add(store, Orphan.newBuilder().setFolder(link.getFolder()).build());
+      budget -= QUEUE_COST;
     }
-  }
-
-  private static int cost(Link link) {
-    return link.hasFile() ? Math.max(1, link.getFile().getExtentsCount()) : QUEUE_COST;
   }
 }

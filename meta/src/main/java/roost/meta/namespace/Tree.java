@@ -22,20 +22,49 @@ public final class Tree {
   static final byte[] FIRST_NAME = {};
   private static final long NOW = Long.MAX_VALUE;
 
+  /** Deeper levels of a walk give up their cursors while it is below them, to bound its memory. */
+  private static final int MOST_OPEN_LEVELS = 16;
+
   /** Receives the entries of a walk. */
   public interface Visitor {
     void visit(String path, Link link) throws IOException;
   }
 
-  /** A folder that a walk is inside of. It holds no cursor, so depth costs little. */
-  private static final class Level {
+  /** A folder that a walk is inside of. */
+  private final class Level implements AutoCloseable {
     final long folder;
     final int pathLength;
-    byte[] from = FIRST_NAME;
+    private byte[] from = FIRST_NAME;
+    private @Nullable Children children;
 
     Level(long folder, int pathLength) {
       this.folder = folder;
       this.pathLength = pathLength;
+    }
+
+    /** Returns the folder to descend into, or null at the end of the level. */
+    @Nullable Child visitUpToFolder(String prefix, boolean recursive, Visitor visitor)
+        throws IOException {
+      if (children == null) {
+        children = children(folder, from);
+      }
+      for (Child child = children.next(); child != null; child = children.next()) {
+        visitor.visit(prefix + new String(child.name, UTF_8), child.link);
+        if (recursive && child.link.hasFolder()) {
+          from = Children.after(child.name);
+          return child;
+        }
+      }
+      return null;
+    }
+
+    /** Gives up the cursor. A later visit opens another at the same place. */
+    @Override
+    public void close() {
+      if (children != null) {
+        children.close();
+        children = null;
+      }
     }
   }
 
@@ -90,31 +119,23 @@ public final class Tree {
     StringBuilder path = new StringBuilder(start.isRoot() ? "" : start.toString());
     Deque<Level> levels = new ArrayDeque<>();
     levels.push(new Level(top.getFolder(), path.length()));
-    while (!levels.isEmpty()) {
-      Level level = levels.element();
-      path.setLength(level.pathLength);
-      Child folder = visitUpToFolder(level, path.append('/').toString(), recursive, visitor);
-      if (folder == null) {
-        levels.pop();
-      } else {
-        level.from = Children.after(folder.name);
-        path.append(new String(folder.name, UTF_8));
-        levels.push(new Level(folder.link.getFolder(), path.length()));
-      }
-    }
-  }
-
-  /** Returns the folder to descend into, or null at the end of the level. */
-  private @Nullable Child visitUpToFolder(
-      Level level, String prefix, boolean recursive, Visitor visitor) throws IOException {
-    try (Children children = children(level.folder, level.from)) {
-      for (Child child = children.next(); child != null; child = children.next()) {
-        visitor.visit(prefix + new String(child.name, UTF_8), child.link);
-        if (recursive && child.link.hasFolder()) {
-          return child;
+    try {
+      while (!levels.isEmpty()) {
+        Level level = levels.element();
+        path.setLength(level.pathLength);
+        Child folder = level.visitUpToFolder(path.append('/').toString(), recursive, visitor);
+        if (folder == null) {
+          levels.pop().close();
+        } else {
+          if (levels.size() > MOST_OPEN_LEVELS) {
+            level.close();
+          }
+          path.append(new String(folder.name, UTF_8));
+          levels.push(new Level(folder.link.getFolder(), path.length()));
         }
       }
-      return null;
+    } finally {
+      levels.forEach(Level::close);
     }
   }
 

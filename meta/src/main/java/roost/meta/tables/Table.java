@@ -27,6 +27,8 @@ public enum Table {
   GROUPS('G'),
   /** Block id to BlockRecord, for blocks with live bytes. */
   BLOCKS('B'),
+  /** Block id and the end of a live range, to its start. */
+  RANGES('E'),
   /** Job id to JobRecord. */
   JOBS('J'),
   /** The one JobIndex. */
