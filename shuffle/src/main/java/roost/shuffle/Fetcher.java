@@ -26,7 +26,7 @@ import roost.wire.rpc.Exchange;
 final class Fetcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
   private static final int FAN_IN = 16;
-  private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REEXAMINE = Duration.ofMillis(500);
 
   /** The pieces of consecutive maps for one partition, up to but without {@code nextMap}. */
@@ -45,7 +45,9 @@ final class Fetcher implements AutoCloseable {
   private final Holdings holdings;
   private final SliceStreams streams;
   private final Consumer<WorkerEvent> scheduler;
+  private final Arrivals arrivals;
   private final FetchPlan plan;
+  private volatile Homes homes = Homes.NONE;
   private @Nullable MapOutputs outputs;
   private @Nullable RoostException ownFailure;
   private long examinedNanos = System.nanoTime();
@@ -62,7 +64,25 @@ final class Fetcher implements AutoCloseable {
     this.site = site;
     this.holdings = holdings;
     this.streams = streams;
-    this.plan = new FetchPlan(holdings::lacking, new Random());
+    this.arrivals = new Arrivals(holdings);
+    this.plan = new FetchPlan(arrivals::unclaimed, new Random());
+  }
+
+  void homes(Homes latest) {
+    homes = latest;
+  }
+
+  /** Returns what is wanted of a push, which is not fetched until {@link #pushEnded}. */
+  synchronized Slices pushStarts(Slices offered) {
+    return arrivals.claim(offered);
+  }
+
+  synchronized void pushEnded(Slices claimed, boolean complete) {
+    arrivals.release(claimed);
+    if (!complete) {
+      plan.reexamine();
+    }
+    changed();
   }
 
   synchronized void sources(MapOutputs latest) {
@@ -134,6 +154,7 @@ final class Fetcher implements AutoCloseable {
       if (fetch == null) {
         return;
       }
+      arrivals.claim(fetch.slices());
       Thread.startVirtualThread(() -> carryOut(fetch));
     }
   }
@@ -143,6 +164,7 @@ final class Fetcher implements AutoCloseable {
     RoostException noRoom = null;
     try {
       failed = fetchFrom(fetch.source(), fetch.slices());
+      failed = fetchFromHomes(new Slices(failed, fetch.slices().partitions()), fetch.source());
     } catch (RoostException e) {
       noRoom = e;
     } catch (InterruptedException | RuntimeException e) {
@@ -154,6 +176,21 @@ final class Fetcher implements AutoCloseable {
       report.setSource(fetch.source().getName());
       scheduler.accept(WorkerEvent.newBuilder().setOutputsMissing(report).build());
     }
+  }
+
+  /**
+   * Asks the partitions' homes for what was pushed to them. Returns the outputs of which none had
+   * anything. For the others the source is asked again, for less.
+   */
+  private List<OutputId> fetchFromHomes(Slices slices, WorkerInfo source)
+      throws RoostException, InterruptedException {
+    List<OutputId> failed = new ArrayList<>(slices.outputs());
+    for (var home : homes.split(slices.partitions()).entrySet()) {
+      if (!slices.outputs().isEmpty() && !home.getKey().getName().equals(source.getName())) {
+        failed.retainAll(fetchFrom(home.getKey(), new Slices(slices.outputs(), home.getValue())));
+      }
+    }
+    return failed;
   }
 
   /**
@@ -181,6 +218,7 @@ final class Fetcher implements AutoCloseable {
   /** Returns the maps to report. */
   private synchronized List<Integer> ended(
       Fetch fetch, List<OutputId> failed, @Nullable RoostException noRoom) {
+    arrivals.release(fetch.slices());
     List<Integer> missing = plan.ended(fetch, failed, System.nanoTime());
     if (noRoom != null) {
       ownFailure = noRoom;

@@ -16,8 +16,10 @@ import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
-import roost.wire.proto.PartitionHome;
 import roost.wire.proto.Piece;
+import roost.wire.proto.PushOffer;
+import roost.wire.proto.PushReply;
+import roost.wire.proto.SliceSet;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
 
@@ -28,6 +30,7 @@ public final class JobShuffle implements AutoCloseable {
   private final Holdings holdings;
   private final SliceStreams streams;
   private final Fetcher fetcher;
+  private final Pusher pusher;
   private final Runnable onClose;
   private volatile BitSet allPartitions = new BitSet();
   private volatile BitSet homedHere = new BitSet();
@@ -39,19 +42,22 @@ public final class JobShuffle implements AutoCloseable {
     holdings = new Holdings(space);
     streams = new SliceStreams(site, space, holdings);
     fetcher = new Fetcher(job, site, holdings, streams, scheduler);
+    pusher = new Pusher(job, site, streams, scheduler);
   }
 
   public void setUp(JobSetup setup) {
     BitSet all = new BitSet();
     all.set(0, setup.getReduces());
     allPartitions = all;
-    BitSet here = new BitSet();
-    for (PartitionHome home : setup.getHomesList()) {
-      if (home.getWorker().getName().equals(site.self().getName())) {
-        home.getPartitionsList().forEach(here::set);
-      }
-    }
-    homedHere = here;
+    Homes homes = Homes.of(setup.getHomesList(), site.self());
+    homedHere = homes.here();
+    fetcher.homes(homes);
+    pusher.homes(homes);
+  }
+
+  /** Tells a new scheduler which outputs have been pushed. */
+  public void reportAgain() {
+    pusher.reportAgain();
   }
 
   public void sources(MapOutputs outputs) {
@@ -97,7 +103,9 @@ public final class JobShuffle implements AutoCloseable {
       }
       OutputId output = new OutputId(map, header.getDigest());
       holdings.add(new Parcel(output, allPartitions, List.copyOf(pieces)));
+      long bytes = pieces.stream().mapToLong(HeldPiece::length).sum();
       pieces.clear();
+      pusher.made(output, bytes / Math.max(1, allPartitions.length()));
     } finally {
       space.release(pieces);
     }
@@ -114,6 +122,38 @@ public final class JobShuffle implements AutoCloseable {
     }
     if (!piece.matches(ByteBuffer.wrap(payload))) {
       throw damaged(piece);
+    }
+  }
+
+  /** Takes what it lacks of the slices that a peer offers. */
+  void acceptPush(PushOffer offer, Exchange peer) throws RoostException, InterruptedException {
+    peer.timeout(Fetcher.SOURCE_TIMEOUT);
+    List<OutputId> failed;
+    try (Pulse _ = Pulse.start(peer, PushReply.getDefaultInstance())) {
+      site.pushesIn().acquire();
+      try {
+        failed = receivePush(offer.getSlices(), peer);
+      } finally {
+        site.pushesIn().release();
+      }
+    }
+    if (!offer.getWard().isEmpty()) {
+      pusher.guard(offer.getWard(), Slices.from(offer.getSlices()));
+    }
+    SliceSet reply = new Slices(failed, new BitSet()).toMessage(offer.getSlices().getJob(), "");
+    peer.send(PushReply.newBuilder().setFailed(reply).build());
+  }
+
+  private List<OutputId> receivePush(SliceSet offered, Exchange peer)
+      throws RoostException, InterruptedException {
+    Slices wanted = fetcher.pushStarts(Slices.from(offered));
+    List<OutputId> failed = wanted.outputs();
+    try {
+      peer.send(PushReply.newBuilder().setWanted(wanted.toMessage(offered.getJob(), "")).build());
+      failed = streams.receive(peer, wanted, offered.getRack());
+      return failed;
+    } finally {
+      fetcher.pushEnded(wanted, failed.isEmpty());
     }
   }
 
@@ -167,6 +207,7 @@ public final class JobShuffle implements AutoCloseable {
   public void close() {
     onClose.run();
     fetcher.close();
+    pusher.close();
     Thread.startVirtualThread(space::close);
   }
 }

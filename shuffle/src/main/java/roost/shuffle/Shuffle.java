@@ -52,6 +52,9 @@ public final class Shuffle {
     server.stream(RunnerMethods.PUT_MAP_OUTPUT, this::put);
     server.stream(RunnerMethods.READ_PARTITION, this::read);
     server.stream(ShuffleMethods.FETCH, this::serveFetch);
+    server.stream(
+        ShuffleMethods.PUSH,
+        (offer, peer) -> job(offer.getSlices().getJob()).acceptPush(offer, peer));
   }
 
   /**

@@ -45,7 +45,13 @@ final class TestWorker implements AutoCloseable {
 
   TestWorker(String name, String rack, Path folder, long memoryBytes) throws IOException {
     this.folder = folder;
-    info = WorkerInfo.newBuilder().setName(name).setRack(rack).setAddress(server.address()).build();
+    info =
+        WorkerInfo.newBuilder()
+            .setName(name)
+            .setRack(rack)
+            .setMachine(name)
+            .setAddress(server.address())
+            .build();
     Shuffle shuffle = new Shuffle(info, folder, memoryBytes, rpc, Throttle.NONE);
     shuffle.serveOn(server);
     job = shuffle.open(JOB, events::add);
@@ -81,7 +87,8 @@ final class TestWorker implements AutoCloseable {
     ByteArrayOutputStream input = new ByteArrayOutputStream();
     try (Exchange exchange =
         rpc.open(info.getAddress(), RunnerMethods.READ_PARTITION, request.build(), PATIENCE)) {
-      for (Piece piece; !(piece = exchange.receive(Piece.parser())).getLast(); ) {
+      Piece piece = exchange.receive(Piece.parser());
+      for (; !piece.getLast(); piece = exchange.receive(Piece.parser())) {
         byte[] payload = exchange.readPayload();
         assertThat(checksum(payload)).isEqualTo(piece.getChecksum());
         input.write(payload);

@@ -1,6 +1,8 @@
 package roost.wire.methods;
 
 import roost.wire.proto.PieceBatch;
+import roost.wire.proto.PushOffer;
+import roost.wire.proto.PushReply;
 import roost.wire.proto.SliceSet;
 import roost.wire.rpc.Method;
 
@@ -9,6 +11,10 @@ public final class ShuffleMethods {
   /** A stream. */
   public static final Method<SliceSet, PieceBatch> FETCH =
       new Method<>(80, SliceSet::parser, PieceBatch::parser);
+
+  /** A stream. */
+  public static final Method<PushOffer, PushReply> PUSH =
+      new Method<>(81, PushOffer::parser, PushReply::parser);
 
   private ShuffleMethods() {}
 }

@@ -89,6 +89,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       reportUsage(job);
       job.outcomes.forNewSession().forEach(this::report);
       job.outcomes.takeUnsent();
+      job.shuffle.reportAgain();
     }
   }
 
