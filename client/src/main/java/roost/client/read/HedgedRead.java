@@ -189,7 +189,10 @@ final class HedgedRead {
         throttle.receiveAcrossRacks(request.getTraffic(), length);
       }
       Distance distance = Distance.between(request, source.worker());
-      boolean relayed = header.hasCameFrom() && distance == Distance.LOCAL;
+      // A cache may have brought the bytes from further away than it is itself.
+      boolean relayed =
+          header.hasCameFrom()
+              && (distance == Distance.LOCAL || header.getCameFrom().getRemote() > 0);
       events.add(new Chunk(this, frames, relayed ? header.getCameFrom() : distance.of(length)));
       consumed.acquire();
       return length;

@@ -15,6 +15,7 @@ import java.util.PriorityQueue;
  */
 final class Spread {
   private static final int RUNS_PER_SHARE = 32;
+  private static final int LARGE_FILES_PER_SHARE = 64;
   private static final long SHORTEST_RUN_BYTES = 64 << 10;
   private static final long LONGEST_RUN_BYTES = 4 << 20;
   private static final int MOST_FILES_IN_RUN = 2048;
@@ -53,8 +54,9 @@ final class Spread {
       totalBytes += file.size();
     }
     long share = Math.ceilDiv(totalBytes, emptiest.size());
-    long runBytes = Math.clamp(share / RUNS_PER_SHARE, SHORTEST_RUN_BYTES, LONGEST_RUN_BYTES);
-    long largeBytes = Math.clamp(share / RUNS_PER_SHARE, runBytes, longestPieceBytes);
+
+    long largeBytes =
+        Math.clamp(share / LARGE_FILES_PER_SHARE, SHORTEST_RUN_BYTES, longestPieceBytes);
     List<LocalFile> large = new ArrayList<>();
     List<LocalFile> small = new ArrayList<>();
     for (LocalFile file : wave) {
@@ -67,7 +69,7 @@ final class Spread {
     for (LocalFile file : large) {
       loads.add(place(file, share));
     }
-    pack(small, runBytes, loads);
+    pack(small, share, loads);
     return loads;
   }
 
@@ -76,8 +78,10 @@ final class Spread {
     for (long start = 0; start < file.size(); ) {
       long room = share - emptiest.element().bytes();
       long end = start + Math.clamp(room, SHORTEST_PIECE_BYTES, longestPieceBytes);
-      if (file.size() - end < SHORTEST_PIECE_BYTES / 2) {
+      if (end >= file.size() || file.size() - start < 2 * SHORTEST_PIECE_BYTES) {
         end = file.size();
+      } else {
+        end = Math.min(end, file.size() - SHORTEST_PIECE_BYTES);
       }
       pieces.add(new Piece(assign(end - start), start, end));
       start = end;
@@ -87,8 +91,10 @@ final class Spread {
         : new Run(pieces.getFirst().worker(), List.of(file));
   }
 
-  private void pack(List<LocalFile> files, long runBytes, List<Load> loads) {
+  private void pack(List<LocalFile> files, long share, List<Load> loads) {
+    long longest = Math.clamp(share / RUNS_PER_SHARE, SHORTEST_RUN_BYTES, LONGEST_RUN_BYTES);
     for (int first = 0; first < files.size(); ) {
+      long runBytes = Math.clamp(share - emptiest.element().bytes(), SHORTEST_RUN_BYTES, longest);
       int end = first;
       long bytes = 0;
       while (end < files.size() && bytes < runBytes && end - first < MOST_FILES_IN_RUN) {

@@ -1,0 +1,151 @@
+package roost.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.CreateFiles;
+import roost.wire.proto.Empty;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.Failure;
+import roost.wire.proto.FileData;
+import roost.wire.proto.ListPage;
+import roost.wire.proto.ListRequest;
+import roost.wire.proto.Locations;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Reply;
+import roost.wire.proto.StatReply;
+import roost.wire.proto.WorkerList;
+import roost.wire.proto.WorkerState;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.RpcServer;
+
+/** A namespace in memory. */
+final class FakeMeta {
+  final RpcServer server = new RpcServer("127.0.0.1:0", FakeCluster.SECRET);
+  final NavigableMap<String, Entry> entries = new ConcurrentSkipListMap<>();
+  final Set<Long> sealed = ConcurrentHashMap.newKeySet();
+  final BlockingQueue<Long> kept = new LinkedBlockingQueue<>();
+
+  /** Runs after the next listing's second page, whose connection is then cut. */
+  final AtomicReference<Runnable> onListingBreak = new AtomicReference<>();
+
+  final AtomicInteger commitsLeft = new AtomicInteger(Integer.MAX_VALUE);
+  private final FakeCluster cluster;
+
+  FakeMeta(FakeCluster cluster) throws IOException {
+    this.cluster = cluster;
+    addFolder("/");
+    server.handle(MetaMethods.MUTATE, command -> create(command.getCreateFiles()));
+    server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
+    server.stream(MetaMethods.LIST, this::list);
+    server.handle(MetaMethods.WORKERS, _ -> workers());
+    server.handle(
+        MetaMethods.LOCATE,
+        request ->
+            Locations.newBuilder().addLocations(cluster.location(request.getGroups(0))).build());
+    server.handle(
+        MetaMethods.KEEP_BLOCKS,
+        request -> {
+          kept.addAll(request.getBlocksList());
+          return Empty.getDefaultInstance();
+        });
+    server.start();
+  }
+
+  String address() {
+    return server.address();
+  }
+
+  FileData data(String path) {
+    return entries.get(path).getData();
+  }
+
+  void addFolder(String path) {
+    addParents(path);
+    entries.putIfAbsent(path, Entry.newBuilder().setPath(path).setFolder(true).build());
+  }
+
+  private void addParents(String path) {
+    if (path.lastIndexOf('/') > 0) {
+      addFolder(path.substring(0, path.lastIndexOf('/')));
+    }
+  }
+
+  private synchronized Reply create(CreateFiles command) {
+    Failure.Builder failure = Failure.newBuilder();
+    if (commitsLeft.getAndDecrement() <= 0) {
+      failure.setCode(ErrorCode.UNAVAILABLE).setMessage("No quorum");
+    }
+    for (NamedFile file : command.getFilesList()) {
+      if (entries.containsKey(file.getPath())) {
+        failure.setCode(ErrorCode.ALREADY_EXISTS).setMessage(file.getPath() + " exists");
+      }
+      for (Extent extent : file.getData().getExtentsList()) {
+        if (sealed.contains(extent.getBlock())) {
+          failure.setCode(ErrorCode.BLOCK_SEALED).addBlocks(extent.getBlock());
+        }
+      }
+    }
+    if (failure.getCode() != ErrorCode.INTERNAL) {
+      return Reply.newBuilder().setFailure(failure).build();
+    }
+    command.getFoldersList().forEach(this::addFolder);
+    for (NamedFile file : command.getFilesList()) {
+      addParents(file.getPath());
+      entries.put(
+          file.getPath(),
+          Entry.newBuilder().setPath(file.getPath()).setData(file.getData()).build());
+    }
+    return Reply.getDefaultInstance();
+  }
+
+  private StatReply stat(String path) throws RoostException {
+    Entry entry = entries.get(path);
+    if (entry == null) {
+      throw new RoostException(ErrorCode.NOT_FOUND, path + " does not exist");
+    }
+    return StatReply.newBuilder()
+        .setEntry(entry)
+        .addAllLocations(cluster.locations(entry.getData()))
+        .build();
+  }
+
+  private void list(ListRequest request, Exchange exchange) throws RoostException {
+    Entry root = stat(request.getPath()).getEntry();
+    List<Entry> found = new ArrayList<>(List.of(root));
+    if (root.getFolder()) {
+      String prefix = root.getPath() + "/";
+      found = new ArrayList<>(entries.subMap(prefix, root.getPath() + "0").values());
+      found.removeIf(e -> !request.getRecursive() && e.getPath().indexOf('/', prefix.length()) > 0);
+    }
+    for (int i = 0; i < found.size(); i++) {
+      Runnable hook = i == 2 ? onListingBreak.getAndSet(null) : null;
+      if (hook != null) {
+        hook.run();
+        exchange.close();
+      }
+      exchange.send(ListPage.newBuilder().addEntries(found.get(i)).build());
+    }
+    exchange.send(ListPage.newBuilder().setLast(true).build());
+  }
+
+  private WorkerList workers() {
+    WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(FakeCluster.BLOCK_BYTES);
+    for (FakeWorker worker : cluster.workers) {
+      list.addWorkers(WorkerState.newBuilder().setWorker(worker.info));
+    }
+    return list.build();
+  }
+}

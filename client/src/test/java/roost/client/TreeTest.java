@@ -1,0 +1,163 @@
+package roost.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.client.FakeCluster.bytes;
+import static roost.client.FakeCluster.read;
+import static roost.client.FakeCluster.write;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.client.FakeWorker.Fault;
+import roost.wire.Frames;
+import roost.wire.proto.ErrorCode;
+
+class TreeTest extends ClusterTestBase {
+  @TempDir Path source;
+  @TempDir Path target;
+
+  @Test
+  void aTreeSurvivesARoundTripWhileWorkersFail() throws IOException {
+    for (int i = 0; i < 1500; i++) {
+      file("d" + i % 7 + "/deep/f" + i, i * 7);
+    }
+    file("empty", 0);
+    file("large", 45_000_000);
+    file("odd \n\t* name", 5);
+    Files.createDirectories(source.resolve("hollow/inside"));
+    worker(1).failAfter(1_000_000, Fault.MATE_FAILS);
+    worker(4).failAfter(100_000, Fault.HANGS_UP);
+    Progress progress = new Progress();
+    client.put(source, "/t", progress);
+    worker(2).close();
+    cluster.meta.onListingBreak.set(() -> {});
+    client.get("/t", target.resolve("new/copy"));
+    assertThat(contents(target.resolve("new/copy"))).isEqualTo(contents(source));
+    assertThat(progress.filesSaved()).isEqualTo(1503);
+    assertThat(cluster.workers).allMatch(worker -> !worker.writes.isEmpty());
+  }
+
+  @Test
+  void anEmptyFolderAndASingleFileSurviveToo() throws IOException {
+    client.put(source, "/t");
+    client.get("/t", target.resolve("t"));
+    assertThat(target.resolve("t")).isEmptyDirectory();
+    client.put(file("f", 70_000), "/f");
+    client.get("/f", target.resolve("a/f"));
+    assertThat(target.resolve("a/f")).hasBinaryContent(bytes(70_000));
+  }
+
+  @Test
+  void aClashFailsBeforeAnyUploadButFoldersMerge() throws IOException {
+    write(client, "/t/d/old", bytes(1));
+    file("d/new", 2);
+    client.put(source, "/t");
+    cluster.workers.forEach(worker -> worker.writes.clear());
+    file("other", 3);
+    assertFails(ErrorCode.ALREADY_EXISTS, "/t/d/new", () -> client.put(source, "/t"));
+    assertFails(ErrorCode.ALREADY_EXISTS, "/t/d/old", () -> client.put(source, "/t/d/old"));
+    assertFails(
+        ErrorCode.ALREADY_EXISTS, "/t/d", () -> client.put(source.resolve("other"), "/t/d"));
+    assertThat(cluster.workers).allMatch(worker -> worker.writes.isEmpty());
+    assertThat(read(client, "/t/d/new")).isEqualTo(bytes(2));
+  }
+
+  @Test
+  void followsLinksAndNamesEveryFileThatItLeavesOut() throws Exception {
+    file("d/good", 10);
+    Files.createSymbolicLink(source.resolve("to-folder"), Path.of("d"));
+    Files.createSymbolicLink(source.resolve("to-file"), Path.of("d/good"));
+    Files.createSymbolicLink(source.resolve("dangling"), Path.of("nothing"));
+    Files.createSymbolicLink(source.resolve("loop"), Path.of("."));
+    // A regular file, of which the first read fails even for root.
+    Files.createSymbolicLink(source.resolve("unreadable"), Path.of("/proc/self/mem"));
+    Files.createFile(Path.of(URI.create(source.toUri() + "latin%E9")));
+    assertThat(new ProcessBuilder("mkfifo", source + "/pipe").start().waitFor()).isZero();
+    List<String> problems = new CopyOnWriteArrayList<>();
+    Progress progress =
+        new Progress() {
+          @Override
+          public void skipped(String problem) {
+            problems.add(problem.substring(source.toString().length() + 1, problem.indexOf(':')));
+          }
+        };
+    assertFails(
+        ErrorCode.INTERNAL,
+        "3 file(s) are known to be saved",
+        () -> client.put(source, "/t", progress));
+    assertThat(problems)
+        .containsExactlyInAnyOrder("dangling", "loop", "unreadable", "latin\uFFFD", "pipe");
+    assertThat(cluster.meta.entries)
+        .containsOnlyKeys(
+            "/", "/t", "/t/d", "/t/d/good", "/t/to-folder", "/t/to-folder/good", "/t/to-file");
+    assertThat(read(client, "/t/to-file")).isEqualTo(bytes(10));
+  }
+
+  @Test
+  void aRefusalPromisesNoChangeOnlyIfNothingWasSaved() throws IOException {
+    for (int i = 0; i < 200; i++) {
+      file("f" + i, 70_000);
+    }
+    cluster.meta.commitsLeft.set(0);
+    assertFails(ErrorCode.UNAVAILABLE, "Nothing was saved", () -> client.put(source, "/t"));
+    cluster.meta.commitsLeft.set(1);
+    assertFails(ErrorCode.INTERNAL, "are known to be saved", () -> client.put(source, "/t"));
+  }
+
+  @Test
+  void getNeverOverwritesNorFollowsALinkOutOfItsTarget() throws IOException {
+    write(client, "/t/a", bytes(1));
+    write(client, "/t/d/f", bytes(2));
+    Path mine = Files.writeString(target.resolve("mine"), "mine");
+    Files.createSymbolicLink(target.resolve("d"), source);
+    assertFails(ErrorCode.ALREADY_EXISTS, "mine", () -> client.get("/t/a", mine));
+    assertFails(ErrorCode.ALREADY_EXISTS, "mine", () -> client.get("/t", mine));
+    assertFails(ErrorCode.ALREADY_EXISTS, "/d", () -> client.get("/t", target));
+    assertThat(mine).hasContent("mine");
+    assertThat(target.resolve("a")).doesNotExist();
+    assertThat(source).isEmptyDirectory();
+  }
+
+  @Test
+  void getRefusesANameThatClimbsOutOfItsTarget() {
+    cluster.meta.addFolder("/t/../escaped");
+    assertFails(ErrorCode.INTERNAL, "local name", () -> client.get("/t", target.resolve("t")));
+    assertThat(target).isEmptyDirectory();
+  }
+
+  @Test
+  void aFailedGetLeavesNoPartOfTheFile() throws IOException {
+    write(client, "/f", bytes(5_000_000));
+    for (FakeWorker holder : cluster.members(1)) {
+      holder.flipBit(Frames.blockId(1, 1), 4_500_000);
+    }
+    assertFails(ErrorCode.UNAVAILABLE, "good copy", () -> client.get("/f", target.resolve("f")));
+    assertThat(target).isEmptyDirectory();
+  }
+
+  private Path file(String name, int size) throws IOException {
+    Files.createDirectories(source.resolve(name).getParent());
+    return Files.write(source.resolve(name), bytes(size));
+  }
+
+  private static Map<Path, Integer> contents(Path root) throws IOException {
+    Map<Path, Integer> hashes = new TreeMap<>();
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        hashes.put(
+            root.relativize(path),
+            Files.isDirectory(path) ? 0 : Arrays.hashCode(Files.readAllBytes(path)));
+      }
+    }
+    return hashes;
+  }
+}

@@ -1,0 +1,199 @@
+package roost.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.client.FakeCluster.bytes;
+import static roost.client.FakeCluster.read;
+import static roost.client.FakeCluster.write;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.client.FakeWorker.Fault;
+import roost.client.cluster.Namespace;
+import roost.wire.Frames;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.WriteRequest;
+
+class WriteTest extends ClusterTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 65_535, 65_536, 65_537, 1 << 20, (1 << 20) + 1, 8 << 20, 30_000_001})
+  void filesComeBackWithOneExtentPerBlock(int size) throws IOException {
+    write(client, "/f", bytes(size));
+    assertThat(read(client, "/f")).isEqualTo(bytes(size));
+    assertThat(cluster.meta.data("/f").getExtentsList())
+        .extracting(Extent::getBlock)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFileStartsOnTheOwnWorkerAndStaysInAGroupForEightBlocks() throws IOException {
+    write(client, "/f", new byte[9 * FakeCluster.BLOCK_BYTES]);
+    assertThat(worker(0).writes)
+        .extracting(WriteRequest::getPreferGroup)
+        .containsExactly(0, 1, 1, 1, 1, 1, 1, 1, 0, 1);
+  }
+
+  @Test
+  void aClientOutsideTheClusterSpreadsItsFiles() throws IOException {
+    RoostClient outside = cluster.client(null);
+    for (int i = 0; i < 6; i++) {
+      write(outside, "/f" + i, bytes(10));
+    }
+    assertThat(cluster.workers).allSatisfy(worker -> assertThat(worker.writes).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_000_000, 6_000_000, 9_000_000, 19_999_000})
+  void goesOnWithoutTheWorkerThatBrokeThePipeline(int failAt) throws IOException {
+    worker(0).failAfter(failAt, Fault.MATE_FAILS);
+    write(client, "/f", bytes(20_000_000));
+    assertThat(read(client, "/f")).isEqualTo(bytes(20_000_000));
+    assertThat(worker(0).writes.getLast().getAvoidList()).containsExactly("w1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HANGS_UP", "STALLS"})
+  void movesToARackMateWhenTheHeadFails(Fault fault) throws IOException {
+    worker(0).failAfter(5_000_000, fault);
+    write(client, "/f", bytes(20_000_000));
+    assertThat(read(client, "/f")).isEqualTo(bytes(20_000_000));
+    assertThat(Frames.group(cluster.meta.data("/f").getExtentsList().getLast().getBlock()))
+        .isIn(2, 3);
+  }
+
+  @Test
+  void picksAnotherHeadWhenItsOwnIsGone() throws IOException {
+    worker(0).close();
+    write(client, "/f", bytes(100));
+    assertThat(read(client, "/f")).isEqualTo(bytes(100));
+  }
+
+  @Test
+  void bytesInASealedBlockAreWrittenAgain() throws IOException {
+    long sealed;
+    try (Upload upload = client.upload()) {
+      for (int size : new int[] {100, 12_000_000, 0, 70_000}) {
+        try (OutputStream out = upload.create("/f" + size)) {
+          out.write(bytes(size));
+        }
+      }
+      sealed = upload.finish().getFirst().getData().getExtents(0).getBlock();
+      cluster.meta.sealed.add(sealed);
+      upload.commit(files -> Namespace.create(files, List.of()));
+    }
+    for (int size : new int[] {100, 12_000_000, 0, 70_000}) {
+      assertThat(read(client, "/f" + size)).isEqualTo(bytes(size));
+    }
+    assertThat(worker(0).writes.getLast().getSealedBlocksList()).containsExactly(sealed);
+  }
+
+  @Test
+  void anUploadPacksFilesAndLeavesAbortedOnesOut() throws IOException {
+    try (Upload upload = cluster.clientOn(0).upload()) {
+      for (String path : List.of("/a", "/aborted", "/b")) {
+        try (RoostOutputStream out = upload.create(path)) {
+          out.write(bytes(92));
+          if (path.equals("/aborted")) {
+            out.abort();
+          }
+        }
+      }
+      List<NamedFile> files = upload.finish();
+      assertThat(files).extracting(NamedFile::getPath).containsExactly("/a", "/b");
+      assertThat(files)
+          .extracting(file -> file.getData().getExtents(0).getOffset())
+          .containsExactly(0L, 200L);
+      assertThat(upload.crossRackBytes()).isEqualTo(300);
+      assertThat(worker(0).writes).hasSize(1);
+    }
+  }
+
+  @Test
+  void streamsThatAreOpenTogetherStayApart() throws IOException {
+    byte[] first = bytes(3_000_000);
+    byte[] second = bytes(3_000_001);
+    try (Upload upload = client.upload()) {
+      try (OutputStream a = upload.create("/a");
+          OutputStream b = upload.create("/b")) {
+        for (int at = 0; at < first.length; at += 1000) {
+          a.write(first, at, 1000);
+          b.write(second, at, 1000);
+        }
+        b.write(second[3_000_000]);
+      }
+      upload.commit(files -> Namespace.create(files, List.of()));
+    }
+    assertThat(read(client, "/a")).isEqualTo(first);
+    assertThat(read(client, "/b")).isEqualTo(second);
+  }
+
+  @Test
+  void anAbortedStreamSavesNothing() throws IOException {
+    try (RoostOutputStream out = client.create("/f")) {
+      out.write(bytes(5_000_000));
+      out.abort();
+    }
+    assertThat(client.exists("/f")).isFalse();
+  }
+
+  @Test
+  void aStreamWhoseWriteFailedSavesNothingEvenOnceTheClusterIsBack() throws IOException {
+    cluster.workers.forEach(worker -> worker.refusal = "Only 2 machines have space");
+    OutputStream out = client.create("/f");
+    assertFails(
+        ErrorCode.UNAVAILABLE, "Only 2 machines have space", () -> out.write(bytes(3_000_000)));
+    cluster.workers.forEach(worker -> worker.refusal = null);
+    assertThatThrownBy(out::close).hasMessageContaining("not saved");
+    assertThat(client.exists("/f")).isFalse();
+  }
+
+  @Test
+  void aSourceThatFailsSavesNothing() throws IOException {
+    InputStream broken = InputStream.nullInputStream();
+    broken.close();
+    InputStream source =
+        new SequenceInputStream(new ByteArrayInputStream(bytes(5_000_000)), broken);
+    assertFails(
+        ErrorCode.INTERNAL, "Nothing was saved", () -> client.put(source, "/f", new Progress()));
+    assertThat(client.exists("/f")).isFalse();
+  }
+
+  @Test
+  void anIdleWriterKeepsItsBlock() throws Exception {
+    try (OutputStream out = client.create("/f")) {
+      out.write(bytes(2_000_000));
+      assertThat(cluster.meta.kept.take()).isEqualTo(Frames.blockId(1, 1));
+    }
+    assertThat(read(client, "/f")).isEqualTo(bytes(2_000_000));
+    assertThat(worker(0).writes).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 5_000_000})
+  void neverOverwrites(int size) throws IOException {
+    write(client, "/f", bytes(1));
+    assertFails(ErrorCode.ALREADY_EXISTS, "/f", () -> write(client, "/f", bytes(size)));
+    assertThat(read(client, "/f")).isEqualTo(bytes(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "relative", "/nul\0", "/half\ud800"})
+  void refusesBadPaths(String path) {
+    assertFails(ErrorCode.INVALID, "not a path", () -> client.create(path));
+  }
+
+  @Test
+  void refusesAnUnknownNode() {
+    assertFails(ErrorCode.INVALID, "w9", () -> write(cluster.client("w9"), "/f", bytes(1)));
+  }
+}
