@@ -25,8 +25,8 @@ import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
 /**
- * Puts a member's parts together, and runs its two threads: one looks after its standing, and one
- * tells the application of its role.
+ * Puts a member's parts together, and runs its threads: one looks after its standing, one tells the
+ * application of its role, and one logs proposals.
  */
 public final class Member implements ReplicatedLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -108,6 +108,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
         MemberMethods.SNAPSHOT, new SnapshotReceiver(peers, engine, folder.scratch())::receive);
     repeat("steward", this::tend);
     repeat("leadership", this::announce);
+    repeat("proposer", () -> proposer.logQueued(TICK));
   }
 
   private void repeat(String name, Chore chore) {
@@ -215,6 +216,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
+    proposer.stop();
     tending.signal();
     announcing.signal();
     try (folder;

@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -175,15 +176,17 @@ final class Ratis implements AutoCloseable {
 
   /** The entry is in the leader's log, in order, by the time this returns. */
   CompletableFuture<RaftClientReply> submit(ByteString entry) throws IOException {
-    return server.submitClientRequestAsync(
-        RaftClientRequest.newBuilder()
-            .setClientId(client)
-            .setServerId(server.getId())
-            .setGroupId(LogFolder.GROUP)
-            .setCallId(CallId.getAndIncrement())
-            .setMessage(Message.valueOf(entry))
-            .setType(RaftClientRequest.writeRequestType())
-            .build());
+    // The server's own method would pass each request through a thread pool, and wait.
+    return ((RaftClientAsynchronousProtocol) division)
+        .submitClientRequestAsync(
+            RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(LogFolder.GROUP)
+                .setCallId(CallId.getAndIncrement())
+                .setMessage(Message.valueOf(entry))
+                .setType(RaftClientRequest.writeRequestType())
+                .build());
   }
 
   /** Ratis makes this check only while it is idle, so proposals would keep a leader in office. */

@@ -35,8 +35,7 @@ final class RatisSettings {
     // Proposer's limits come first. These are only a backstop, with room for rounding.
     RaftServerConfigKeys.Write.setElementLimit(settings, 2 * MOST_PROPOSALS);
     RaftServerConfigKeys.Write.setByteLimit(settings, SizeInBytes.valueOf("16GB"));
-    RaftServerConfigKeys.ThreadPool.setClientCached(settings, false);
-    RaftServerConfigKeys.ThreadPool.setClientSize(settings, 1);
+
     // No call id is ever sent twice: retries are the state machine's business.
     RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(100));
 

@@ -38,6 +38,10 @@ final class Reign {
     senders.put(follower, wakeup);
   }
 
+  void wakeSenders() {
+    senders.values().forEach(Wakeup::signal);
+  }
+
   long round() {
     return round.get();
   }
@@ -51,7 +55,7 @@ final class Reign {
   /** Whether a quorum followed this leader at some moment after the call began. */
   boolean confirm(Duration patience) throws InterruptedException {
     long asked = round.incrementAndGet();
-    senders.values().forEach(Wakeup::signal);
+    wakeSenders();
     Predicate<Answer> confirms = answer -> answer.round() >= asked;
     Monitors.await(this, () -> over || quorum(confirms), patience);
     return quorum(confirms);

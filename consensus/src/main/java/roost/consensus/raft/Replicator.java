@@ -48,7 +48,7 @@ final class Replicator extends LogAppenderBase {
   private boolean matched;
 
   private boolean reachable = true;
-  private boolean voter;
+  private volatile boolean voter;
   private long sentRound;
   private long sentCommit;
   private long heartbeatDueNanos = System.nanoTime();
@@ -149,7 +149,8 @@ final class Replicator extends LogAppenderBase {
   private List<LogEntryProto> entriesFrom(long first) throws RaftLogIOException {
     List<LogEntryProto> entries = new ArrayList<>();
     long bytes = 0;
-    for (long index = first; index < getRaftLog().getNextIndex(); index++) {
+    long end = getRaftLog().getNextIndex();
+    for (long index = first; index < end; index++) {
       LogEntryProto entry = getRaftLog().get(index);
       if (entry == null || (bytes > 0 && bytes + entry.getSerializedSize() > BATCH_BYTES)) {
         break;
@@ -212,9 +213,12 @@ final class Replicator extends LogAppenderBase {
     getFollower().setNextIndex(getRaftLog().getNextIndex());
   }
 
+  /** Ratis calls this for each entry and commit. Proposer wakes us for entries, in batches. */
   @Override
   public void notifyLogAppender() {
-    wakeup.signal();
+    if (!voter) {
+      wakeup.signal();
+    }
   }
 
   @Override
