@@ -1,6 +1,7 @@
 package roost.scheduler;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,10 @@ import roost.wire.proto.Failure;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.TaskResult;
 
 /** Carries out one core's actions on other threads, and posts what comes of them as events. */
 final class Effects implements AutoCloseable {
@@ -35,6 +38,8 @@ final class Effects implements AutoCloseable {
 
   /** Bounds planning's memory, yet lets small jobs pass a few large ones. */
   private static final int PLANNING_THREADS = 4;
+
+  private static final Duration PLANNING_PAUSE = Duration.ofMillis(200);
 
   private final JobLedger ledger;
   private final Planner planner;
@@ -121,21 +126,10 @@ final class Effects implements AutoCloseable {
   private void plan(JobRecord job) {
     long id = job.getId();
     try {
-      Plan plan =
-          planner.plan(
-              job,
-              files ->
-                  ledger.walkInput(
-                      job,
-                      file -> {
-                        if (!wantedPlans.contains(id)) {
-                          throw new CancellationException();
-                        }
-                        files.accept(file);
-                      }));
-      openPlans.add(plan);
-      events.accept(new Event.Planned(id, plan, ledger.results(id)));
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      while (wantedPlans.contains(id) && !tryToPlan(job)) {
+        Thread.sleep(PLANNING_PAUSE);
+      }
+    } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
       if (wantedPlans.contains(id)) {
         LOG.warn("Job {} can't be planned", id, e);
         events.accept(new Event.PlanFailed(id, failure("The job can't be planned", e)));
@@ -143,6 +137,34 @@ final class Effects implements AutoCloseable {
     } finally {
       wantedPlans.remove(id);
     }
+  }
+
+  /** Returns false if the metadata can't be read just now, which is no fault of the job's. */
+  private boolean tryToPlan(JobRecord job) throws IOException {
+    try {
+      List<TaskResult> recorded = ledger.results(job.getId());
+      Plan plan = planner.plan(job, files -> walkWhileWanted(job, files));
+      openPlans.add(plan);
+      events.accept(new Event.Planned(job.getId(), plan, recorded));
+      return true;
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE || e.code() == ErrorCode.NOT_LEADER) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private void walkWhileWanted(JobRecord job, Consumer<NamedFile> files) throws IOException {
+    long id = job.getId();
+    ledger.walkInput(
+        job,
+        file -> {
+          if (!wantedPlans.contains(id)) {
+            throw new CancellationException();
+          }
+          files.accept(file);
+        });
   }
 
   private Reply propose(Action.Propose propose) {

@@ -44,6 +44,10 @@ final class Attempt {
     }
   }
 
+  double costLeft() {
+    return task.cost * (1 - fraction);
+  }
+
   String status() {
     return status;
   }

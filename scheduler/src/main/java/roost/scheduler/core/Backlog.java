@@ -2,63 +2,50 @@ package roost.scheduler.core;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stage's waiting tasks, filed by where they should run. Choosing a worker's next task looks only
- * at the sites that the worker belongs to.
+ * A stage's waiting tasks. Each is earmarked for the least busy of its holders, which tells how
+ * much every worker has ahead of it. Another holder takes it if that evens the two out, so load
+ * flows away from slow workers from the start. A choice looks only at the chooser's own sites.
  */
 final class Backlog {
-  /** The tasks that have the same holders. With no holders, any worker will do. */
-  static final class Site {
-    final List<String> holders;
-    final NavigableSet<Task> tasks = new TreeSet<>(Task.LONGEST_FIRST);
-    private long cost;
+  private static final List<String> ANYWHERE = List.of();
+  private static final String NO_ONE = "";
 
-    private Site(List<String> holders) {
-      this.holders = holders;
-    }
-
-    /** The longest task that this worker may run. */
-    @Nullable Task longestFor(Worker worker) {
-      for (Task task : tasks) {
-        if (task.suits(worker)) {
-          return task;
-        }
-      }
-      return null;
-    }
-  }
+  private record Filing(Site site, String holder) {}
 
   private static final class Share {
     final Set<Site> sites = new LinkedHashSet<>();
-    double cost;
+    long earmarkedCost;
   }
-
-  private static final List<String> ANYWHERE = List.of();
 
   private final Roster roster;
   private final Function<Task, List<String>> holdersOf;
+  private final ToDoubleFunction<Worker> runningCost;
   private final Map<List<String>, Site> sites = new LinkedHashMap<>();
-  private final Map<Task, Site> siteByTask = new HashMap<>();
-  private final Map<String, Share> shareByHolder = new HashMap<>();
+  private final Map<Task, Filing> filings = new HashMap<>();
+  private final Map<String, Share> shares = new HashMap<>();
 
-  Backlog(Roster roster, Function<Task, List<String>> holdersOf) {
+  /** {@code runningCost} is what remains of the stage's attempts on a worker. */
+  Backlog(
+      Roster roster, Function<Task, List<String>> holdersOf, ToDoubleFunction<Worker> runningCost) {
     this.roster = roster;
     this.holdersOf = holdersOf;
+    this.runningCost = runningCost;
   }
 
-  int size() {
-    return siteByTask.size();
+  boolean isEmpty() {
+    return filings.isEmpty();
   }
 
   /** Those that have tasks. */
@@ -66,108 +53,116 @@ final class Backlog {
     return sites.values();
   }
 
-  /** Where a task should run: on these of its holders, or anywhere if there are none. */
-  List<String> placeOf(Task task) {
+  /** The cost that waits for a worker. */
+  double shareOf(Worker worker) {
+    return share(worker.name()).earmarkedCost
+        + (double) share(NO_ONE).earmarkedCost / roster.live().size();
+  }
+
+  /** Adding the longest tasks first gives the most even shares. */
+  void add(Task task) {
+    Site site = sites.computeIfAbsent(placeOf(task), Site::new);
+    List<Worker> live = roster.findAll(site.holders);
+    String holder =
+        live.stream()
+            .filter(task::suits)
+            .min(Comparator.comparingDouble(this::ahead))
+            .map(Worker::name)
+            .orElse(site.holders.isEmpty() ? NO_ONE : site.holders.getFirst());
+    if (site.tasks.isEmpty()) {
+      site.holders.forEach(name -> share(name).sites.add(site));
+    }
+    site.tasks.add(task);
+    site.earmarkedFor(holder).add(task);
+    share(holder).earmarkedCost += task.cost;
+    filings.put(task, new Filing(site, holder));
+    live.forEach(roster::wake);
+    if (site.holders.isEmpty()) {
+      roster.wakeAll();
+    }
+  }
+
+  void remove(Task task) {
+    Filing filing = filings.remove(task);
+    if (filing != null) {
+      Site site = filing.site;
+      site.tasks.remove(task);
+      site.earmarkedFor(filing.holder).remove(task);
+      share(filing.holder).earmarkedCost -= task.cost;
+      if (site.tasks.isEmpty()) {
+        sites.remove(site.holders);
+        site.holders.forEach(name -> share(name).sites.remove(site));
+      }
+    }
+  }
+
+  /**
+   * The worker's best local task, which stays in the backlog. It gets none that would leave it with
+   * more to do than the task's own holder has: attempts share a disk, so a free slot is not free
+   * time.
+   */
+  @Nullable Task choose(Worker worker) {
+    double ahead = ahead(worker);
+    Task own = null;
+    Task relief = null;
+    double widestGap = 0;
+    for (Site site : share(worker.name()).sites) {
+      for (String holder : site.holders) {
+        Task task = firstFor(worker, site.earmarkedFor(holder));
+        if (task != null && holder.equals(worker.name())) {
+          own = own == null || task.cost > own.cost ? task : own;
+        } else if (task != null) {
+          Worker other = roster.find(holder);
+          double gap = other == null ? Double.MAX_VALUE : ahead(other) - ahead - task.cost;
+          if (gap >= widestGap) {
+            relief = task;
+            widestGap = gap;
+          }
+        }
+      }
+    }
+    if (relief != null) {
+      return relief;
+    }
+    Site anywhere = sites.get(ANYWHERE);
+    return own != null || anywhere == null ? own : firstFor(worker, anywhere.tasks);
+  }
+
+  private static @Nullable Task firstFor(Worker worker, Set<Task> tasks) {
+    for (Task task : tasks) {
+      if (task.suits(worker)) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private double ahead(Worker worker) {
+    return share(worker.name()).earmarkedCost + runningCost.applyAsDouble(worker);
+  }
+
+  private Share share(String holder) {
+    return shares.computeIfAbsent(holder, _ -> new Share());
+  }
+
+  /** Where a task should run. One that has failed wherever it could go may go there again. */
+  private List<String> placeOf(Task task) {
     List<String> holders = holdersOf.apply(task);
     if (task.avoided.isEmpty()) {
       return holders;
     }
-    List<String> live = roster.findAll(holders).stream().map(Worker::name).toList();
-    if (task.input != null && !holders.isEmpty()) {
-      // A further try is worth less than a local read.
-      if (task.avoided.containsAll(live)) {
-        task.avoided.clear();
-      }
-      return holders;
-    }
-    if (roster.live().stream().allMatch(worker -> task.avoided.contains(worker.name()))) {
+    // A fourth machine is worth less to a map than a local read.
+    boolean bound = task.input != null && !holders.isEmpty();
+    if ((bound ? roster.findAll(holders) : roster.live()).stream().noneMatch(task::suits)) {
       task.avoided.clear();
     }
     return task.avoided.containsAll(holders) ? ANYWHERE : holders;
   }
 
-  void add(Task task) {
-    Site site = sites.computeIfAbsent(placeOf(task), Site::new);
-    if (site.tasks.isEmpty() || !task.avoided.isEmpty() || !site.holders.isEmpty()) {
-      wake(site);
-    }
-    site.tasks.add(task);
-    siteByTask.put(task, site);
-    account(site, task.cost);
-  }
-
-  private void wake(Site site) {
-    if (site.holders.isEmpty()) {
-      roster.wakeAll();
-    }
-    site.holders.forEach(name -> roster.wake(roster.find(name)));
-  }
-
-  void remove(Task task) {
-    Site site = siteByTask.remove(task);
-    if (site != null) {
-      site.tasks.remove(task);
-      account(site, -task.cost);
-      if (site.tasks.isEmpty()) {
-        sites.remove(site.holders);
-      }
-    }
-  }
-
-  private void account(Site site, long cost) {
-    site.cost += cost;
-    for (String holder : site.holders) {
-      Share share = shareByHolder.computeIfAbsent(holder, _ -> new Share());
-      share.cost += (double) cost / site.holders.size();
-      if (site.tasks.isEmpty()) {
-        share.sites.remove(site);
-      } else {
-        share.sites.add(site);
-      }
-    }
-  }
-
-  /** The cost that waits for a worker, if each site's tasks go evenly to its holders. */
-  double shareOf(Worker worker) {
-    Share share = shareByHolder.get(worker.name());
-    Site anywhere = sites.get(ANYWHERE);
-    return (share == null ? 0 : share.cost)
-        + (anywhere == null ? 0 : (double) anywhere.cost / roster.live().size());
-  }
-
-  /** The worker's best local task, which stays in the backlog. */
-  @Nullable Task choose(Worker worker) {
-    Task best = null;
-    double bestUrgency = -1;
-    Share share = shareByHolder.get(worker.name());
-    for (Site site : share == null ? Set.<Site>of() : share.sites) {
-      Task task = site.longestFor(worker);
-      double urgency = task == null ? -1 : urgency(site, task, worker);
-      if (urgency > bestUrgency) {
-        best = task;
-        bestUrgency = urgency;
-      }
-    }
-    Site anywhere = sites.get(ANYWHERE);
-    return best == null && anywhere != null ? anywhere.longestFor(worker) : best;
-  }
-
-  /** How late the task would end if it were left to the least busy of its other holders. */
-  private double urgency(Site site, Task task, Worker chooser) {
-    double soonest = Double.MAX_VALUE;
-    for (String name : site.holders) {
-      Worker other = roster.find(name);
-      if (other != null && !other.equals(chooser)) {
-        soonest = Math.min(soonest, (shareOf(other) + other.load()) / other.slots());
-      }
-    }
-    return soonest + task.cost;
-  }
-
-  /** Files the tasks again that may no longer be where they belong. */
+  /** Files the tasks again whose groups have moved. */
   void refile() {
     for (Site site : new ArrayList<>(sites.values())) {
-      if (!site.tasks.isEmpty() && !placeOf(site.tasks.first()).equals(site.holders)) {
+      if (!placeOf(site.tasks.first()).equals(site.holders)) {
         refile(site);
       }
     }

@@ -37,7 +37,7 @@ final class Dispatcher {
       return;
     }
     List<Job> waiting = new ArrayList<>(jobs.planned());
-    waiting.removeIf(job -> job.stages.stream().allMatch(stage -> stage.backlog.size() == 0));
+    waiting.removeIf(job -> job.stages.stream().allMatch(stage -> stage.backlog.isEmpty()));
     Queue<Worker> hungry = new PriorityQueue<>(LEAST_LOADED_FIRST);
     woken.stream().filter(Worker::attached).forEach(hungry::add);
     while (!hungry.isEmpty()) {
@@ -53,7 +53,7 @@ final class Dispatcher {
     waiting.sort(Comparator.comparingInt(Job::attemptsRunning).thenComparingLong(job -> job.id));
     for (Job job : waiting) {
       for (Stage stage : job.stages) {
-        Task task = stage.backlog.choose(worker);
+        Task task = stage.backlog.isEmpty() ? null : stage.backlog.choose(worker);
         Lane lane = task == null ? null : laneFor(job, task, worker);
         if (task != null && lane != null) {
           launcher.launch(job, task, worker, lane);

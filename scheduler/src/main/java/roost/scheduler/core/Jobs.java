@@ -1,6 +1,5 @@
 package roost.scheduler.core;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,9 +18,6 @@ import roost.wire.proto.TaskResult;
 
 /** The running jobs, from submission through planning to their end. */
 final class Jobs {
-  /** How long a new scheduler waits for workers, which may hold finished work, to attach. */
-  private static final long GATHERING_NANOS = Duration.ofSeconds(3).toNanos();
-
   /** What a worker said of a job that had no plan yet. It stands only while its session does. */
   private record Deferred(Worker worker, long session, Consumer<Job> step) {}
 
@@ -115,7 +111,7 @@ final class Jobs {
     if (job.started() || job.recorder.ending()) {
       return;
     }
-    if (context.now() >= GATHERING_NANOS || job.partsDone() || holdersAttached(job)) {
+    if (roster.gathered() || job.partsDone() || holdersAttached(job)) {
       job.start();
     }
   }

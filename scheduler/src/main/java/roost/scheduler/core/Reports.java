@@ -53,7 +53,7 @@ final class Reports {
     List<String> reasons = new ArrayList<>();
     for (Stage stage : job.stages) {
       int forSlots = 0;
-      for (Backlog.Site site : stage.backlog.sites()) {
+      for (Site site : stage.backlog.sites()) {
         if (site.holders.isEmpty() || !roster.findAll(site.holders).isEmpty()) {
           forSlots += site.tasks.size();
         } else if (reasons.size() < MOST_LINES) {

@@ -17,12 +17,15 @@ import roost.wire.proto.Attach;
 final class Roster {
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long REATTACH_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Context context;
   private final SortedMap<String, Worker> inNameOrder = new TreeMap<>();
   private final Map<String, Worker> byName = new HashMap<>();
   private final Map<Long, Worker> bySession = new HashMap<>();
-  private final Set<Worker> woken = new LinkedHashSet<>();
+  private Set<Worker> woken = new LinkedHashSet<>();
+  private boolean allWoken;
+  private long lastNewcomerAt;
 
   Roster(Context context) {
     this.context = context;
@@ -30,6 +33,9 @@ final class Roster {
 
   /** Returns null if the session is refused. */
   @Nullable Worker attach(long session, Attach attach) {
+    if (!byName.containsKey(attach.getWorker().getName())) {
+      lastNewcomerAt = context.now();
+    }
     Worker worker =
         byName.computeIfAbsent(attach.getWorker().getName(), _ -> new Worker(attach.getWorker()));
     if (attach.getEpoch() > context.epoch || attach.getIncarnation() < worker.incarnation) {
@@ -94,6 +100,11 @@ final class Roster {
     return names.stream().map(byName::get).filter(worker -> worker != null && worker.live).toList();
   }
 
+  /** Whether workers are here and have stopped arriving, as they do after a failover or a start. */
+  boolean gathered() {
+    return !inNameOrder.isEmpty() && context.now() - lastNewcomerAt >= GATHERING_NANOS;
+  }
+
   /** In name order. */
   Collection<Worker> live() {
     return inNameOrder.values();
@@ -107,12 +118,14 @@ final class Roster {
   }
 
   void wakeAll() {
-    woken.addAll(live());
+    allWoken = true;
   }
 
   List<Worker> takeWoken() {
-    List<Worker> taken = List.copyOf(woken);
-    taken.forEach(woken::remove);
+    List<Worker> taken = List.copyOf(allWoken ? live() : woken);
+    // Clearing a set that was once large would take as long each time.
+    woken = new LinkedHashSet<>();
+    allWoken = false;
     return taken;
   }
 }

@@ -139,6 +139,8 @@ public final class SchedulerCore {
       job.advance();
       job.briefings.announceOutputsIfDue();
     }
+    // What these passed up before may be theirs by now, as attempts have progressed.
+    roster.live().stream().filter(worker -> worker.hasRoom(Lane.SLOT)).forEach(roster::wake);
     dispatcher.dispatch();
     useIdleSlots();
   }

@@ -31,7 +31,7 @@ final class Spillover {
     if (stage.nanosOpen() < SHORTEST_WAIT_NANOS) {
       return;
     }
-    for (Backlog.Site site : List.copyOf(stage.backlog.sites())) {
+    for (Site site : List.copyOf(stage.backlog.sites())) {
       while (!site.tasks.isEmpty()) {
         // The shortest task is the one that would wait the longest, and the cheapest to move.
         Task task = site.tasks.last();

@@ -42,7 +42,7 @@ final class Stage {
     this.context = context;
     this.roster = roster;
     this.tasks = tasks;
-    this.backlog = new Backlog(roster, holdersOf);
+    this.backlog = new Backlog(roster, holdersOf, worker -> worker.costLeftIn(this));
   }
 
   boolean isOpen() {
@@ -59,7 +59,7 @@ final class Stage {
       open = wanted;
       if (open) {
         openedAt = context.now();
-        tasks.forEach(this::requeue);
+        tasks.stream().sorted(Task.LONGEST_FIRST).forEach(this::requeue);
       } else {
         killAll();
         tasks.forEach(backlog::remove);

@@ -78,6 +78,15 @@ final class Worker {
     return load;
   }
 
+  /** The cost that its attempts in one stage still have to get through. */
+  double costLeftIn(Stage stage) {
+    double cost = 0;
+    for (Attempt attempt : attempts.values()) {
+      cost += attempt.stage.equals(stage) ? attempt.costLeft() : 0;
+    }
+    return cost;
+  }
+
   boolean hasRoom(Lane lane) {
     return attached()
         && countByLane.getOrDefault(lane, 0) < (lane == Lane.EXPRESS ? EXPRESS_ROOM : slots);

@@ -1,0 +1,224 @@
+package roost.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.scheduler.Inputs.extent;
+import static roost.scheduler.Inputs.file;
+import static roost.scheduler.Inputs.spec;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import roost.wire.RoostException;
+import roost.wire.methods.SchedulerMethods;
+import roost.wire.proto.Attach;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobState;
+import roost.wire.proto.JobStatusRequest;
+import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Reply;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.TaskResult;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
+
+/** The shell, over real sockets, with the test as its one worker. */
+@Timeout(60)
+class SchedulerHostTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(50);
+  private static final WorkerInfo WORKER = WorkerInfo.newBuilder().setName("w").build();
+  private static final NamedFile INPUT = file("/in/a", extent(1, 1, 0, 100));
+
+  private final Ledger ledger = new Ledger();
+  private final Rpc rpc = new Rpc("secret");
+  private RpcServer server;
+  private SchedulerHost host;
+
+  @BeforeEach
+  void start(@TempDir Path scratch) throws IOException {
+    server = new RpcServer("127.0.0.1:0", "secret");
+    host = new SchedulerHost(ledger, server, scratch);
+    server.start();
+    host.lead(3);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    host.close();
+    server.close();
+    rpc.close();
+  }
+
+  @Test
+  void aJobRunsAndItsEndAnswersTheWaitingCaller() throws IOException {
+    try (Exchange session = attach(0)) {
+      submit(1);
+      Launch launch = nextLaunch(session);
+      assertThat(launch.getSplits(0).getFile()).isEqualTo(INPUT);
+      assertThat(launch.getLocationsList()).containsExactly(ledger.locate(1));
+      JobRecord listed =
+          rpc.call(
+                  server.address(),
+                  SchedulerMethods.LIST_JOBS,
+                  Empty.getDefaultInstance(),
+                  PATIENCE)
+              .getJobs(0);
+      assertThat(listed.getReport().getMaps()).isEqualTo(1);
+
+      AttemptEnded.Builder ended =
+          AttemptEnded.newBuilder()
+              .setAttempt(launch.getAttempt())
+              .setResult(TaskResult.getDefaultInstance());
+      session.send(WorkerEvent.newBuilder().setEnded(ended).build());
+
+      assertThat(awaitEnd(1).getState()).isEqualTo(JobState.SUCCEEDED);
+    }
+  }
+
+  @Test
+  void aBugInPlanningFailsOnlyThatJob() throws IOException {
+    ledger.walkFailures.add(new IllegalStateException("broken walk"));
+    submit(1);
+    assertThat(awaitEnd(1).getReport().getError()).contains("can't be planned", "broken walk");
+
+    try (Exchange session = attach(0)) {
+      submit(2);
+      assertThat(nextLaunch(session).getAttempt().getJob()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void planningOutlastsAMomentWithoutAQuorum() throws IOException {
+    ledger.walkFailures.add(new RoostException(ErrorCode.UNAVAILABLE, "no quorum"));
+    submit(1);
+
+    try (Exchange session = attach(0)) {
+      assertThat(nextLaunch(session).getAttempt().getJob()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aNewTermEndsOldSessionsAndTakesUpRunningJobs() throws IOException {
+    submit(1);
+    try (Exchange old = attach(0)) {
+      nextLaunch(old);
+      host.lead(4);
+      assertThatThrownBy(() -> nextLaunch(old)).isInstanceOf(RoostException.class);
+    }
+
+    try (Exchange session = attach(3)) {
+      assertThat(nextLaunch(session).getAttempt().getEpoch()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void aFollowerOrADeposedLeaderSendsCallersOn() throws IOException {
+    try (Exchange session = attach(4)) {
+      assertThatThrownBy(() -> nextLaunch(session)).hasMessage("not the leader");
+    }
+    host.follow();
+    assertThatThrownBy(() -> awaitEnd(1)).hasMessage("not the leader");
+  }
+
+  private void submit(long id) {
+    ledger.jobs.put(id, Inputs.job(id, spec().setReduces(0)));
+    host.jobChanged(ledger.job(id));
+  }
+
+  private Exchange attach(long epoch) throws RoostException {
+    Attach attach = Attach.newBuilder().setWorker(WORKER).setSlots(1).setEpoch(epoch).build();
+    return rpc.open(server.address(), SchedulerMethods.ATTACH, attach, PATIENCE);
+  }
+
+  private static Launch nextLaunch(Exchange session) throws RoostException {
+    while (true) {
+      SchedulerOrder order = session.receive(SchedulerOrder.parser());
+      if (order.hasLaunch()) {
+        return order.getLaunch();
+      }
+      session.send(WorkerEvent.getDefaultInstance());
+    }
+  }
+
+  private JobRecord awaitEnd(long job) throws RoostException {
+    JobStatusRequest request =
+        JobStatusRequest.newBuilder().setJob(job).setWaitMillis(60_000).build();
+    return rpc.call(server.address(), SchedulerMethods.JOB_STATUS, request, PATIENCE);
+  }
+
+  private final class Ledger implements JobLedger {
+    final Map<Long, JobRecord> jobs = new ConcurrentSkipListMap<>();
+    final Queue<Exception> walkFailures = new ConcurrentLinkedQueue<>();
+
+    @Override
+    public JobRecord job(long id) {
+      return jobs.get(id);
+    }
+
+    @Override
+    public List<JobRecord> jobs() {
+      return List.copyOf(jobs.values());
+    }
+
+    @Override
+    public List<TaskResult> results(long job) {
+      return List.of();
+    }
+
+    @Override
+    public void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException {
+      switch (walkFailures.poll()) {
+        case IOException e -> throw e;
+        case RuntimeException e -> throw e;
+        case null, default -> files.accept(INPUT);
+      }
+    }
+
+    @Override
+    public GroupLocation locate(int group) {
+      return GroupLocation.newBuilder().setGroup(group).addHolders(WORKER).build();
+    }
+
+    @Override
+    public CompletableFuture<Reply> propose(Command.Builder command) {
+      if (command.hasEndJob()) {
+        EndJob end = command.getEndJob();
+        jobs.put(
+            end.getJob(),
+            job(end.getJob()).toBuilder()
+                .setState(end.getState())
+                .setReport(end.getReport())
+                .build());
+        host.jobChanged(job(end.getJob()));
+      }
+      return CompletableFuture.completedFuture(Reply.getDefaultInstance());
+    }
+
+    @Override
+    public RoostException notLeader() {
+      return new RoostException(ErrorCode.NOT_LEADER, "not the leader");
+    }
+  }
+}

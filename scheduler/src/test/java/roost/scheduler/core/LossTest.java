@@ -1,0 +1,193 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.EPOCH;
+import static roost.scheduler.core.Script.JOB;
+import static roost.scheduler.core.Script.hello;
+import static roost.scheduler.core.Script.resultOf;
+import static roost.wire.proto.Phase.MAP;
+import static roost.wire.proto.Phase.REDUCE;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.scheduler.core.Script.Run;
+import roost.wire.proto.Counter;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.OutputsPushed;
+import roost.wire.proto.SchedulerOrder.KindCase;
+import roost.wire.proto.WorkerEvent;
+
+class LossTest {
+  private final Script script = new Script("a1", "a2", "b1");
+
+  @Test
+  void aSilentWorkerLosesItsAttemptsAndOutputsTogetherAfterThreeSeconds() {
+    script.submit(spec().setMaps(6).setReduces(3));
+    script.finish(script.runs.getFirst());
+    script.silence("a1");
+
+    script.pass(Duration.ofMillis(2900));
+    assertThat(script.core.report(JOB).getMapsDone()).isEqualTo(1);
+    script.pass(Duration.ofMillis(100));
+
+    assertThat(script.dropped).containsExactly("a1");
+    assertThat(script.core.report(JOB).getMapsDone()).isZero();
+    assertThat(script.core.report(JOB).getAttemptsRunning()).isEqualTo(2);
+    assertThat(script.lastOrder("a2", KindCase.SETUP).getSetup().getHomesList())
+        .extracting(home -> home.getWorker().getName())
+        .containsOnly("a2", "b1");
+  }
+
+  @Test
+  void theSchedulersOwnPauseIsBlamedOnNoOne() {
+    script.freeze(Duration.ofMinutes(2));
+    script.on(new Event.Tick());
+
+    assertThat(script.dropped).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatReattachesInTimeKeepsItsWork() {
+    script.submit(spec().setMaps(3));
+    List<Run> before = List.copyOf(script.runs);
+    script.disconnect("a1");
+    script.pass(Duration.ofMillis(300));
+
+    script.attach(hello("a1").addJobs(JOB).addRunning(before.getFirst().id()));
+    script.pass(Duration.ofMillis(500));
+    script.finish(before.getFirst());
+
+    assertThat(script.runs).isEqualTo(before.subList(1, 3));
+    assertThat(script.core.report(JOB).getMapsDone()).isEqualTo(1);
+  }
+
+  @Test
+  void aLaterEpochOrAnEarlierIncarnationIsRefused() {
+    script.attach(hello("c1").setEpoch(EPOCH + 1));
+    script.attach(hello("c2").setIncarnation(2));
+    script.attach(hello("c2").setIncarnation(1));
+
+    assertThat(script.dropped).containsExactly("c1", "c2");
+  }
+
+  @Test
+  void aLostMapStartsAtOnceThoughReducersFillEverySlot() {
+    startReducing(9);
+
+    script.kill("a1");
+
+    assertThat(script.running(REDUCE)).hasSize(2);
+    assertThat(script.only(MAP).launch().getAtOnce()).isTrue();
+    assertThat(outputs().getSourcesList()).containsOnlyOnce(-1);
+  }
+
+  @Test
+  void aRerunWithTheSameBytesLeavesTheReducersAlone() {
+    startReducing(9);
+    script.kill("a1");
+    List<Run> reducers = script.running(REDUCE);
+
+    script.finish(script.only(MAP));
+
+    assertThat(script.running(REDUCE)).isEqualTo(reducers);
+    assertThat(outputs().getSourcesList()).doesNotContain(-1);
+    assertThat(script.core.report(JOB).getMapsRerun()).isEqualTo(1);
+  }
+
+  @Test
+  void aRerunWithOtherBytesMakesRunningAndRecordedReducesRunAgain() {
+    startReducing(9);
+    script.finish(script.runs.getLast());
+    long oldDigest = script.commitResults().getFirst().getDigest();
+    script.kill("a1");
+
+    script.finish(script.only(MAP), resultOf(script.only(MAP)).setDigest(99));
+
+    assertThat(script.core.report(JOB).getReducesDone()).isZero();
+    assertThat(outputs().getDigest()).isNotEqualTo(oldDigest);
+    script.finishAll(REDUCE);
+    assertThat(script.commitResults())
+        .hasSize(9)
+        .allMatch(r -> r.getDigest() == outputs().getDigest());
+  }
+
+  @Test
+  void reducersThatEndDespiteALostMapEndTheJobWithItsCounters() {
+    startReducing(3);
+    script.finish(script.runs.getFirst());
+    script.kill("a1");
+
+    script.finishAll(REDUCE);
+
+    assertThat(script.runs).isEmpty();
+    script.commitResults();
+    assertThat(script.proposed.remove().getEndJob().getReport().getCountersList())
+        .extracting(Counter::getValue)
+        .containsExactly(3L, 3L);
+  }
+
+  @Test
+  void aPushedMapPassesToItsMateAndRunsAgainOnlyIfReportedMissing() {
+    int map = startReducing(9);
+    script.say(
+        "a1",
+        WorkerEvent.newBuilder()
+            .setOutputsPushed(
+                OutputsPushed.newBuilder().setJob(JOB).addMaps(map).addDigests(0).setMate("a2")));
+
+    script.kill("a1");
+    assertThat(script.running(MAP)).isEmpty();
+    assertThat(outputs().getWorkers(outputs().getSources(map)).getName()).isEqualTo("a2");
+
+    reportMissing("b1", "a1", map);
+    assertThat(script.running(MAP)).isEmpty();
+    reportMissing("b1", "a2", map);
+    assertThat(script.only(MAP).id().getTask()).isEqualTo(map);
+  }
+
+  @Test
+  void anOutputThatCannotBeReadIsMadeAgainOnAnotherHolder() {
+    int map = startReducing(3);
+
+    reportMissing("b1", "a1", map);
+
+    assertThat(script.only(MAP).worker()).isNotEqualTo("a1");
+  }
+
+  @Test
+  void aReaderThatCanReachNoOneLosesItsReducers() {
+    script.attach(hello("c1"));
+    startReducing(4);
+    MapOutputs before = outputs();
+
+    for (int map = 0; map < 3; map++) {
+      reportMissing("c1", before.getWorkers(before.getSources(map)).getName(), map);
+    }
+
+    assertThat(script.running(MAP)).hasSize(2);
+    assertThat(script.running(REDUCE)).extracting(Run::worker).doesNotContain("c1");
+  }
+
+  /** Runs one map on each holder, and returns the one that ran on a1. */
+  private int startReducing(int reduces) {
+    script.submit(spec().setMaps(3).setReduces(reduces));
+    int onA1 = script.runs.getFirst().id().getTask();
+    script.finishAll(MAP);
+    return onA1;
+  }
+
+  private MapOutputs outputs() {
+    return script.lastOrder("b1", KindCase.MAP_OUTPUTS).getMapOutputs();
+  }
+
+  private void reportMissing(String reader, String source, int map) {
+    script.say(
+        reader,
+        WorkerEvent.newBuilder()
+            .setOutputsMissing(
+                OutputsMissing.newBuilder().setJob(JOB).setSource(source).addMaps(map)));
+  }
+}

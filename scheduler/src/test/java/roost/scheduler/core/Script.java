@@ -1,0 +1,222 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import roost.scheduler.Inputs;
+import roost.wire.proto.Attach;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Command;
+import roost.wire.proto.Counter;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Phase;
+import roost.wire.proto.Reply;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.TaskResult;
+import roost.wire.proto.Usage;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.proto.WorkerInfo;
+
+/** Drives a core by hand. A worker's name starts with its rack's letter, and it has one slot. */
+final class Script {
+  static final long EPOCH = 5;
+  static final long JOB = 1;
+
+  record Run(String worker, Launch launch) {
+    AttemptId id() {
+      return launch.getAttempt();
+    }
+  }
+
+  /** Launched, and not yet ended or killed. */
+  final List<Run> runs = new ArrayList<>();
+
+  final Deque<Command> proposed = new ArrayDeque<>();
+  final List<String> dropped = new ArrayList<>();
+  final Map<Integer, List<String>> groups = new HashMap<>();
+  final SchedulerCore core = new SchedulerCore(EPOCH, 1, 0, this::locate);
+  private final Map<String, List<SchedulerOrder>> orders = new HashMap<>();
+  private final Map<String, Long> speaking = new LinkedHashMap<>();
+  private final List<String> workerBySession = new ArrayList<>();
+  private long now;
+
+  /** Group 1 is on a1, a2 and b1. */
+  Script(String... workers) {
+    groups.put(1, List.of("a1", "a2", "b1"));
+    Stream.of(workers).forEach(name -> attach(hello(name)));
+    pass(Duration.ofSeconds(3));
+  }
+
+  static WorkerInfo info(String name) {
+    return WorkerInfo.newBuilder()
+        .setName(name)
+        .setMachine(name)
+        .setRack(name.substring(0, 1))
+        .build();
+  }
+
+  static Attach.Builder hello(String name) {
+    return Attach.newBuilder().setWorker(info(name)).setSlots(1);
+  }
+
+  private GroupLocation locate(int group) {
+    return GroupLocation.newBuilder()
+        .setGroup(group)
+        .addAllHolders(groups.get(group).stream().map(Script::info).toList())
+        .build();
+  }
+
+  void on(Event event) {
+    for (Action action : core.on(event, now)) {
+      switch (action) {
+        case Action.Start start -> runs.add(new Run(workerOn(start.session()), start.launch()));
+        case Action.Send send -> {
+          ordersTo(workerOn(send.session())).add(send.order());
+          runs.removeIf(run -> run.id().equals(send.order().getKill()));
+        }
+        case Action.Drop drop -> dropped.add(workerOn(drop.session()));
+        case Action.Propose propose -> proposed.add(propose.command().build().build());
+        default -> {}
+      }
+    }
+  }
+
+  private String workerOn(long session) {
+    return workerBySession.get((int) session);
+  }
+
+  List<SchedulerOrder> ordersTo(String worker) {
+    return orders.computeIfAbsent(worker, _ -> new ArrayList<>());
+  }
+
+  SchedulerOrder lastOrder(String worker, SchedulerOrder.KindCase kind) {
+    return ordersTo(worker).stream()
+        .filter(order -> order.getKindCase() == kind)
+        .toList()
+        .getLast();
+  }
+
+  void attach(Attach.Builder attach) {
+    long session = workerBySession.size();
+    workerBySession.add(attach.getWorker().getName());
+    speaking.put(attach.getWorker().getName(), session);
+    on(new Event.Attached(session, attach.build()));
+  }
+
+  void silence(String worker) {
+    speaking.remove(worker);
+  }
+
+  void disconnect(String worker) {
+    on(new Event.Detached(speaking.remove(worker)));
+  }
+
+  /** Disconnects a worker, and waits until it is given up. */
+  void kill(String worker) {
+    runs.removeIf(run -> run.worker.equals(worker));
+    disconnect(worker);
+    pass(Duration.ofMillis(600));
+  }
+
+  void pass(Duration time) {
+    for (long left = time.toNanos(); left > 0; left -= Event.Tick.INTERVAL.toNanos()) {
+      now += Event.Tick.INTERVAL.toNanos();
+      speaking.keySet().forEach(worker -> say(worker, WorkerEvent.newBuilder()));
+      on(new Event.Tick());
+    }
+  }
+
+  /** Time in which the scheduler itself does not run. */
+  void freeze(Duration time) {
+    now += time.toNanos();
+  }
+
+  void say(String worker, WorkerEvent.Builder event) {
+    on(new Event.Heard(speaking.get(worker), event.build()));
+  }
+
+  /** Submits a job whose input is one large file in group 1. */
+  JobRecord submit(JobSpec.Builder spec, TaskResult... recorded) {
+    return submit(JOB, spec, Inputs.file("/in/big", Inputs.extent(1, 1, 0, 1L << 30)), recorded);
+  }
+
+  JobRecord submit(long id, JobSpec.Builder spec, NamedFile input, TaskResult... recorded) {
+    JobRecord job = Inputs.job(id, spec);
+    on(new Event.JobChanged(job));
+    on(new Event.Planned(id, Inputs.plan(job, List.of(input)), List.of(recorded)));
+    return job;
+  }
+
+  List<Run> running(Phase phase) {
+    return runs.stream().filter(run -> run.id().getPhase() == phase).toList();
+  }
+
+  Run only(Phase phase) {
+    assertThat(running(phase)).hasSize(1);
+    return running(phase).getFirst();
+  }
+
+  static TaskResult.Builder resultOf(Run run) {
+    return TaskResult.newBuilder()
+        .setAttempt(run.id())
+        .setDigest(run.launch.getDigest())
+        .addCounters(Counter.newBuilder().setName(run.id().getPhase().name()).setValue(1));
+  }
+
+  void finish(Run run) {
+    finish(run, resultOf(run));
+  }
+
+  void finish(Run run, TaskResult.Builder result) {
+    end(run, AttemptEnded.newBuilder().setResult(result));
+  }
+
+  void finishAll(Phase phase) {
+    while (!running(phase).isEmpty()) {
+      finish(running(phase).getFirst());
+    }
+  }
+
+  void fail(Run run, AttemptFailure.Blame blame, String message) {
+    AttemptFailure.Builder failure =
+        AttemptFailure.newBuilder().setBlame(blame).setMessage(message);
+    end(run, AttemptEnded.newBuilder().setFailure(failure).setLog("last words"));
+  }
+
+  /** Each attempt has made one metadata call. */
+  private void end(Run run, AttemptEnded.Builder ended) {
+    runs.remove(run);
+    ended.setAttempt(run.id()).setUsage(Usage.newBuilder().setMetadataCalls(1));
+    say(run.worker, WorkerEvent.newBuilder().setEnded(ended));
+  }
+
+  /** Answers the command in flight, and returns it. */
+  Command reply(Reply.Builder reply) {
+    Command command = proposed.remove();
+    on(new Event.Replied(JOB, reply.build()));
+    return command;
+  }
+
+  /** Accepts all results that are proposed, and returns them. */
+  List<TaskResult> commitResults() {
+    List<TaskResult> results = new ArrayList<>();
+    while (!proposed.isEmpty() && proposed.peek().hasRecordResults()) {
+      results.addAll(reply(Reply.newBuilder()).getRecordResults().getResultsList());
+    }
+    return results;
+  }
+}

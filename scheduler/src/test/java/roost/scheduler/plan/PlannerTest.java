@@ -1,0 +1,211 @@
+package roost.scheduler.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.scheduler.Inputs.MIB;
+import static roost.scheduler.Inputs.extent;
+import static roost.scheduler.Inputs.file;
+import static roost.scheduler.Inputs.job;
+import static roost.scheduler.Inputs.spec;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.scheduler.Inputs;
+import roost.wire.Frames;
+import roost.wire.proto.Extent;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.NamedFile;
+
+class PlannerTest {
+  @TempDir Path scratch;
+
+  @Test
+  void everyByteAndEveryEmptyFileIsInExactlyOneSplit() throws IOException {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      List<NamedFile> files = untidyFiles(random, random.nextInt(60));
+      JobSpec.Builder spec = spec().setSplittable(random.nextBoolean());
+      if (random.nextBoolean()) {
+        spec.setMaps(1 + random.nextInt(300));
+      }
+      List<InputSplit> splits = new ArrayList<>();
+      splitsOf(plan(spec, files).maps()).forEach(splits::addAll);
+      splits.sort(Comparator.comparingLong(InputSplit::getStart));
+
+      for (int i = 0; i < files.size(); i++) {
+        long index = i;
+        List<InputSplit> own = splits.stream().filter(s -> s.getFileIndex() == index).toList();
+        long size = files.get(i).getData().getSize();
+        long covered = 0;
+        for (InputSplit split : own) {
+          assertThat(split.getFile()).isEqualTo(files.get(i));
+          assertThat(split.getStart()).as("seed %d", seed).isEqualTo(covered);
+          assertThat(split.getEnd()).isGreaterThan(size == 0 ? -1 : covered);
+          covered = split.getEnd();
+        }
+        assertThat(covered).as("seed %d", seed).isEqualTo(size);
+        assertThat(own).hasSizeBetween(1, spec.getSplittable() && size > 0 ? splits.size() : 1);
+      }
+    }
+  }
+
+  @Test
+  void aTaskReadsOneGroupInBlockOrder() throws IOException {
+    List<NamedFile> files =
+        List.of(
+            file("/in/a", extent(1, 2, 0, 10)),
+            file("/in/b", extent(2, 1, 0, 10), extent(1, 1, 50, 20)),
+            file("/in/c", extent(1, 1, 0, 10)));
+
+    Plan plan = plan(spec(), files);
+
+    assertThat(plan.maps()).extracting(PlannedTask::group).containsExactly(1, 2);
+    assertThat(plan.maps().getFirst().splits())
+        .extracting(s -> s.getFile().getPath() + " " + s.getStart() + "-" + s.getEnd())
+        .containsExactly("/in/c 0-10", "/in/b 10-30", "/in/a 0-10");
+  }
+
+  @Test
+  void anUnsplittableFileGoesToTheGroupWithMostOfItsBytes() {
+    NamedFile file = file("/in/a", extent(1, 1, 0, 50), extent(2, 1, 0, 30), extent(2, 2, 0, 30));
+
+    Plan plan = plan(spec().setSplittable(false).setMaps(5), List.of(file));
+
+    assertThat(plan.maps()).extracting(PlannedTask::group).containsExactly(2);
+  }
+
+  @Test
+  void theDefaultIsThreeEvenMapsForEachGroupAndAReduceForEveryFour() {
+    List<NamedFile> files =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> file("/in/" + i, extent(1 + i % 200, i, 0, MIB + i)))
+            .toList();
+
+    Plan plan = plan(spec(), files);
+
+    assertThat(plan.maps()).hasSize(600);
+    assertThat(plan.reduces()).isEqualTo(50);
+    LongSummaryStatistics costs =
+        plan.maps().stream().mapToLong(PlannedTask::cost).summaryStatistics();
+    assertThat((double) costs.getMax()).isLessThan(1.05 * costs.getAverage());
+  }
+
+  @Test
+  void aTinyInputGetsOneMapAndOneReduce() {
+    Plan plan = plan(spec(), List.of(file("/in/a", extent(1, 1, 0, 100_000))));
+
+    assertThat(plan.maps()).hasSize(1);
+    assertThat(plan.reduces()).isEqualTo(1);
+  }
+
+  @Test
+  void oneFileIsCutIntoAsManyMapsAsWereAskedFor() {
+    for (long size : new long[] {1000, 300_000, 2048 * MIB}) {
+      assertThat(plan(spec().setMaps(7), List.of(file("/in/a", extent(1, 1, 0, size)))).maps())
+          .as("%d bytes", size)
+          .hasSize(7);
+    }
+  }
+
+  @Test
+  void noTaskGetsMoreThanFiftyThousandFiles() throws IOException {
+    List<NamedFile> files =
+        IntStream.range(0, 120_000).mapToObj(i -> file("/" + i, extent(1, 1, i, 1))).toList();
+
+    assertThat(splitsOf(plan(spec().setMaps(1), files).maps()))
+        .hasSize(3)
+        .allMatch(splits -> splits.size() <= 50_000);
+  }
+
+  @Test
+  void anEmptyFolderHasNoMapsButStillReduces() {
+    Plan plan = plan(spec().setRangePartitioned(true).setReduces(3), List.of());
+
+    assertThat(plan.maps()).isEmpty();
+    assertThat(plan.sample().tasks()).isEmpty();
+    assertThat(plan.reduces()).isEqualTo(3);
+  }
+
+  @Test
+  void aJobWithoutInputGetsTheMapsThatItAskedFor() throws IOException {
+    assertThat(splitsOf(plan(spec().clearInput().setMaps(4), List.of()).maps()))
+        .hasSize(4)
+        .allMatch(List::isEmpty);
+  }
+
+  @Test
+  void tooManyTasksAreRefused() {
+    assertThatThrownBy(() -> plan(spec().setMaps(1_000_001), List.of()))
+        .hasMessageContaining("1 to 1,000,000 maps, not 1,000,001");
+    assertThatThrownBy(() -> plan(spec().setReduces(100_001), List.of()))
+        .hasMessageContaining("0 to 100,000 reduces, not 100,001");
+  }
+
+  @Test
+  void spillingChangesNothingAndLeavesNothingBehind() throws IOException {
+    List<NamedFile> files = untidyFiles(new Random(1), 3000);
+    JobRecord job = job(1, spec().setRangePartitioned(true).setReduces(5));
+    Plan inMemory = Inputs.plan(job, files);
+
+    try (Plan spilled = new Planner(scratch, 4096).plan(job, files::forEach)) {
+      assertThat(scratch).isNotEmptyDirectory();
+      assertThat(splitsOf(spilled.maps())).isEqualTo(splitsOf(inMemory.maps()));
+      assertThat(splitsOf(spilled.sample().tasks())).isEqualTo(splitsOf(inMemory.sample().tasks()));
+    }
+
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  @Test
+  void aDamagedScratchFileIsNoticed() throws IOException {
+    List<NamedFile> files = List.of(file("/in/a", extent(1, 1, 0, 10)));
+    try (Plan plan = new Planner(scratch, 0).plan(job(1, spec()), files::forEach);
+        Stream<Path> left = Files.list(scratch)) {
+      Path file = left.findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[10] ^= 1;
+      Files.write(file, bytes);
+
+      assertThatThrownBy(() -> plan.maps().getFirst().splits())
+          .hasMessageContaining("Bad checksum");
+    }
+  }
+
+  private static List<NamedFile> untidyFiles(Random random, int count) {
+    List<NamedFile> files = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Extent[] extents = new Extent[random.nextInt(4)];
+      for (int e = 0; e < extents.length; e++) {
+        long length = 1 + random.nextLong(1L << random.nextInt(27));
+        extents[e] =
+            extent(1 + random.nextInt(5), random.nextInt(9), Frames.FULL_BYTES * (long) i, length);
+      }
+      files.add(file("/in/" + i, extents));
+    }
+    return files;
+  }
+
+  private static Plan plan(JobSpec.Builder spec, List<NamedFile> files) {
+    return Inputs.plan(job(1, spec), files);
+  }
+
+  static List<List<InputSplit>> splitsOf(List<PlannedTask> tasks) throws IOException {
+    List<List<InputSplit>> splits = new ArrayList<>();
+    for (PlannedTask task : tasks) {
+      splits.add(task.splits());
+    }
+    return splits;
+  }
+}

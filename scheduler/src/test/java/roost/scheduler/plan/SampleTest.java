@@ -1,0 +1,87 @@
+package roost.scheduler.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.MIB;
+import static roost.scheduler.Inputs.extent;
+import static roost.scheduler.Inputs.file;
+import static roost.scheduler.Inputs.job;
+import static roost.scheduler.Inputs.plan;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.plan.PlannerTest.splitsOf;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.TaskResult;
+
+class SampleTest {
+  private static final List<NamedFile> FILES =
+      List.of(file("/in/a", extent(1, 1, 0, 900 * MIB)), file("/in/b", extent(2, 1, 0, 100 * MIB)));
+
+  @Test
+  void windowsAreSpreadByBytesAndGatheredByGroup() throws IOException {
+    List<List<InputSplit>> tasks = splitsOf(plan(job(1, ranged(20)), FILES).sample().tasks());
+
+    assertThat(tasks).extracting(List::size).containsExactly(180, 20);
+    assertThat(tasks.getFirst())
+        .allMatch(window -> window.getEnd() - window.getStart() == 64 << 10);
+  }
+
+  @Test
+  void anotherJobOnTheSameInputDrawsTheSameWindows() throws IOException {
+    assertThat(splitsOf(plan(job(1, ranged(4)), FILES).sample().tasks()))
+        .isEqualTo(splitsOf(plan(job(2, ranged(4)), FILES).sample().tasks()));
+  }
+
+  @Test
+  void anUnsplittableFileIsReadOnceAndWeighedByItsSize() throws IOException {
+    Sample sample = plan(job(1, ranged(4).setSplittable(false)), FILES).sample();
+
+    assertThat(splitsOf(sample.tasks())).extracting(List::size).containsExactly(1, 1);
+    assertThat(sample.hits()).containsExactly(90, 10);
+  }
+
+  @Test
+  void oneReduceNeedsNoSample() {
+    assertThat(plan(job(1, ranged(1)), FILES).sample().tasks()).isEmpty();
+  }
+
+  @Test
+  void aWindowWeighsTheSameHoweverManyKeysItGave() {
+    Sample sample = new Sample(List.of(), List.of(1, 1, 1));
+    TaskResult result =
+        keys("a", "b", "c", "d", "e", "f", "x").addAllKeysPerSplit(List.of(6, 0, 1)).build();
+
+    assertThat(boundaries(sample, result, 2)).containsExactly("x");
+  }
+
+  @Test
+  void aHotKeyGivesNoDuplicateBoundariesAndLeavesTheRestEven() {
+    Sample sample = new Sample(List.of(), List.of(1));
+    TaskResult hot =
+        keys("a", "a", "a", "a", "a", "a", "b", "c", "d", "e").addKeysPerSplit(10).build();
+
+    assertThat(boundaries(sample, hot, 3)).containsExactly("b", "d");
+    assertThat(boundaries(sample, keys("a", "a", "a").addKeysPerSplit(3).build(), 3)).isEmpty();
+  }
+
+  private static JobSpec.Builder ranged(int reduces) {
+    return spec().setRangePartitioned(true).setReduces(reduces);
+  }
+
+  private static TaskResult.Builder keys(String... keys) {
+    return TaskResult.newBuilder()
+        .addAllSampledKeys(Stream.of(keys).map(ByteString::copyFromUtf8).toList());
+  }
+
+  private static List<String> boundaries(Sample sample, TaskResult result, int reduces) {
+    return sample.boundaries(List.of(result), reduces).getKeysList().stream()
+        .map(ByteString::toStringUtf8)
+        .toList();
+  }
+}

@@ -1,0 +1,132 @@
+package roost.scheduler.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Command;
+import roost.wire.proto.Counter;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.Phase;
+import roost.wire.proto.RecordResults;
+import roost.wire.proto.Reply;
+import roost.wire.proto.TaskResult;
+
+/** The metadata log, which also judges each job that claims to have succeeded. */
+final class FakeLog {
+  private record Key(Phase phase, int task) {}
+
+  final Map<Long, JobRecord> jobs = new TreeMap<>();
+  final Set<Long> sealedBlocks = new HashSet<>();
+  private final Map<Long, Map<Key, TaskResult>> results = new HashMap<>();
+  private final Set<AttemptId> replaced = new HashSet<>();
+  private final Simulation world;
+
+  FakeLog(Simulation world) {
+    this.world = world;
+  }
+
+  List<TaskResult> results(long job) {
+    return new ArrayList<>(resultsByTask(job).values());
+  }
+
+  private Map<Key, TaskResult> resultsByTask(long job) {
+    return results.computeIfAbsent(job, _ -> new LinkedHashMap<>());
+  }
+
+  Reply apply(long job, Command command) {
+    if (jobs.get(job).getState() != JobState.RUNNING) {
+      return command.hasEndJob()
+          ? reply(job)
+          : refusal(Failure.newBuilder().setCode(ErrorCode.NOT_FOUND));
+    }
+    if (command.hasRecordResults()) {
+      return record(command.getRecordResults());
+    }
+    JobRecord.Builder record = jobs.get(job).toBuilder();
+    if (command.hasEndJob()) {
+      EndJob end = command.getEndJob();
+      if (end.getState() == JobState.SUCCEEDED) {
+        judge(record.build(), end.getReport());
+      }
+      record.setState(end.getState()).setReport(end.getReport());
+    } else if (!record.hasBoundaries()) {
+      record.setBoundaries(command.getSetBoundaries().getBoundaries());
+    }
+    jobs.put(job, record.build());
+    return reply(job);
+  }
+
+  private Reply record(RecordResults command) {
+    Failure.Builder sealed = Failure.newBuilder().setCode(ErrorCode.BLOCK_SEALED);
+    command.getResultsList().stream()
+        .map(result -> result.getFiles(0).getData().getExtents(0).getBlock())
+        .filter(sealedBlocks::contains)
+        .forEach(sealed::addBlocks);
+    if (sealed.getBlocksCount() > 0) {
+      world.reached("a sealed block");
+      return refusal(sealed);
+    }
+    for (TaskResult result : command.getResultsList()) {
+      AttemptId id = result.getAttempt();
+      assertThat(replaced).as("results whose bytes were given up").doesNotContain(id);
+      TaskResult old = resultsByTask(id.getJob()).put(new Key(id.getPhase(), id.getTask()), result);
+      if (old != null && !old.getAttempt().equals(id)) {
+        world.reached("a replaced " + id.getPhase());
+        replaced.add(old.getAttempt());
+      }
+    }
+    return Reply.getDefaultInstance();
+  }
+
+  private void judge(JobRecord job, JobReport report) {
+    Map<Key, TaskResult> recorded = resultsByTask(job.getId());
+    Phase last = report.getReduces() == 0 ? Phase.MAP : Phase.REDUCE;
+    List<TaskResult> parts =
+        IntStream.range(0, last == Phase.MAP ? report.getMaps() : report.getReduces())
+            .mapToObj(task -> recorded.get(new Key(last, task)))
+            .toList();
+    assertThat(parts).as("the job's parts").doesNotContainNull();
+    if (last == Phase.REDUCE) {
+      assertThat(parts.stream().map(TaskResult::getSummary).distinct())
+          .as("the map outputs that reducers read")
+          .hasSize(1);
+    }
+    List<Counter> once = new ArrayList<>();
+    if (report.getMaps() > 0) {
+      once.add(Counter.newBuilder().setName("MAP").setValue(report.getMaps()).build());
+    }
+    if (report.getReduces() > 0) {
+      once.add(Counter.newBuilder().setName("REDUCE").setValue(report.getReduces()).build());
+    }
+    assertThat(report.getCountersList()).as("counters").containsAll(once);
+    if (job.getSpec().getHasFinisher()) {
+      List<ByteString> notes = parts.stream().map(TaskResult::getNote).toList();
+      assertThat(recorded.get(new Key(Phase.FINISH, 0)).getSummary())
+          .as("what the finisher saw")
+          .isEqualTo(FakeAttempt.finisherSummary(once, notes));
+    }
+  }
+
+  private Reply reply(long job) {
+    return Reply.newBuilder().setJob(jobs.get(job)).build();
+  }
+
+  static Reply refusal(Failure.Builder failure) {
+    return Reply.newBuilder().setFailure(failure).build();
+  }
+}
