@@ -30,11 +30,9 @@ final class KeySorter {
     return (int) word & (MOST_RECORDS - 1);
   }
 
-  /** The record's word for its key bytes from {@code depth} on. */
-  long word(int record, int depth) {
-    int start = arena.keyStart(record);
-    int left = arena.keyLength(start) - depth;
-    long bytes = Keys.prefix(arena.data(), start + depth, left) & KEY_MASK;
+  /** The record's word for the {@code left} bytes of its key that start at {@code offset}. */
+  static long word(int record, byte[] array, int offset, int left) {
+    long bytes = Keys.prefix(array, offset, left) & KEY_MASK;
     return bytes | ((long) Math.min(left, MORE) << NUMBER_BITS) | record;
   }
 
@@ -88,7 +86,9 @@ final class KeySorter {
       }
     }
     for (int i = from; i < to; i++) {
-      words[i] = word(record(words[i]), shared);
+      int record = record(words[i]);
+      int start = arena.keyStart(record);
+      words[i] = word(record, data, start + shared, arena.keyLength(start) - shared);
     }
     return shared;
   }

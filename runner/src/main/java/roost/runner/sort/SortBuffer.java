@@ -39,7 +39,7 @@ public final class SortBuffer {
       words = Arrays.copyOf(words, record * 4);
       partitions = Arrays.copyOf(partitions, record * 4);
     }
-    words[record] = sorter.word(record, 0);
+    words[record] = KeySorter.word(record, key.array(), key.offset(), key.length());
     partitions[record] = partition;
     highestPartition = Math.max(highestPartition, partition);
   }
