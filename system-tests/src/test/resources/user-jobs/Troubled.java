@@ -33,7 +33,7 @@ public class Troubled implements Job {
       case "reject" -> throw new BadInputException("line 1 is wrong");
       case "hoard" -> {
         while (true) {
-          hoard.add(new long[1 << 26]);
+          hoard.add(new long[Integer.MAX_VALUE - 8]);
         }
       }
       case "spin" -> {

@@ -13,7 +13,7 @@ final class RecordArena {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   // Few, long steps: what is outgrown has been copied and paged in for nothing.
-  private static final int GROWTH = 8;
+  private static final int GROWTH = 4;
 
   private final int mostBytes;
   private byte[] data = new byte[32 << 10];

@@ -9,6 +9,7 @@ import roost.api.Bytes;
  */
 public final class SortBuffer {
   private static final int TOUCH_AHEAD = 32;
+  private static final int TOUCHED_LINES = 3;
   private static final int CACHE_LINE = 64;
 
   private final SortLimits limits;
@@ -114,7 +115,9 @@ public final class SortBuffer {
       int sum = 0;
       for (int i = 0; i < batch; i++) {
         int header = keyStarts[i] - RecordArena.HEADER_BYTES;
-        sum += data[header] + data[Math.min(header + CACHE_LINE, data.length - 1)];
+        for (int line = 0; line < TOUCHED_LINES; line++) {
+          sum += data[Math.min(header + line * CACHE_LINE, data.length - 1)];
+        }
       }
       touched = sum;
     }
