@@ -58,6 +58,19 @@ class LivenessTest {
   }
 
   @Test
+  void aVerdictWaitsUntilAWorkerThatJustDiedIsSilent() throws IOException {
+    cluster.stop("r1w2");
+    long asked = cluster.leader.nowMillis();
+    cluster.run(1);
+    assertThat(cluster.leader.hasHeardSince(asked)).isFalse();
+
+    cluster.run(1);
+
+    assertThat(cluster.leader.hasHeardSince(asked)).isTrue();
+    assertThat(cluster.health()).isEqualTo(health(1, 1, 0));
+  }
+
+  @Test
   void damageCountsBlockByBlockAndOnlyWithLiveBytes() throws IOException {
     long first = cluster.log.block;
     cluster.write(cluster.request("r1w1").setPreferGroup(1));

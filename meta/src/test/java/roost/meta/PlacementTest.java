@@ -60,7 +60,7 @@ class PlacementTest {
     Map<String, Integer> places = new TreeMap<>();
     for (String head : cluster.workers.keySet()) {
       for (int i = 0; i < 8; i++) {
-        OpenBlock chosen = cluster.leader.place(cluster.request(head).build(), false).orElseThrow();
+        OpenBlock chosen = cluster.leader.place(cluster.request(head).build()).orElseThrow();
         chosen.getMembersList().forEach(member -> places.merge(member, 1, Integer::sum));
       }
     }
@@ -93,9 +93,10 @@ class PlacementTest {
       cluster.beat(cluster.workers.get(name));
     }
 
-    assertThat(cluster.leader.place(request, false)).isEmpty();
-    assertThat(cluster.leader.place(request, true)).as("one rack is not enough yet").isEmpty();
+    assertThat(cluster.leader.isReadyToPlace()).isFalse();
+    assertThat(cluster.leader.place(request)).as("one rack is not enough yet").isEmpty();
     cluster.run(1);
+    assertThat(cluster.leader.isReadyToPlace()).isTrue();
     cluster.writeEverywhere(8);
     assertThat(cluster.groups()).hasSize(96).allMatch(group -> group.getLiveBlocks() == 2);
   }

@@ -104,7 +104,7 @@ final class TestCluster {
 
   /** Saves a file in a new block, and returns the block's group. */
   GroupRecord write(OpenBlock.Builder request) throws RoostException {
-    int id = Frames.group(log.openBlock(leader.place(request.build(), false).orElseThrow()));
+    int id = Frames.group(log.openBlock(leader.place(request.build()).orElseThrow()));
     log.put("/" + ++files);
     GroupRecord group = group(id);
     if (group.getLiveBlocks() == 1) {

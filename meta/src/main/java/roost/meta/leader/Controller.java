@@ -83,18 +83,20 @@ public final class Controller {
     leases.renew(blocks, roster.nowMillis());
   }
 
+  /** False for a moment after a start or an election, when few workers have reported. */
+  public boolean isReadyToPlace() {
+    readClock();
+    return !roster.awaitsAny(GATHER_MILLIS);
+  }
+
   /**
    * Completes a request for a block, ready to be logged.
    *
-   * @param eager whether to make do with the workers that have reported, if they are enough
-   * @return empty if the caller should ask again after more heartbeats
+   * @return empty if workers that have yet to report may make it possible
    */
-  public Optional<OpenBlock> place(OpenBlock request, boolean eager) throws RoostException {
+  public Optional<OpenBlock> place(OpenBlock request) throws RoostException {
     readClock();
     Groups.requireCurrent(topology, request.getHead(), request.getIncarnation());
-    if (!eager && roster.awaitsAny(GATHER_MILLIS)) {
-      return Optional.empty();
-    }
     try {
       return Optional.of(placement.choose(request).setCapacity(settings.blockSize).build());
     } catch (RoostException refusal) {
@@ -114,14 +116,31 @@ public final class Controller {
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }
 
+  /** The present moment, for {@link #hasHeardSince}. */
+  public long nowMillis() {
+    readClock();
+    return roster.nowMillis();
+  }
+
+  /**
+   * Whether every worker has reported since that moment or is silent. Until then, {@link #health}
+   * would count the copies of a worker that has just died.
+   */
+  public boolean hasHeardSince(long millis) {
+    long waited = nowMillis() - millis;
+    return topology.workers().stream()
+        .map(WorkerInfo::getName)
+        .allMatch(
+            name ->
+                roster.status(name) == Status.SILENT
+                    || (roster.isLive(name) && roster.quietMillis(name) <= waited));
+  }
+
   /** Empty while bad news may only mean that this leader is new. */
   public Optional<Health> health(LongPredicate hasLiveBytes) {
-    readClock();
-    Health health = copies.health(hasLiveBytes);
-    boolean good = health.getUnderReplicated() + health.getMissing() == 0;
-    return good || roster.nowMillis() >= Roster.FIRST_CONTACT_MILLIS
-        ? Optional.of(health)
-        : Optional.empty();
+    boolean settled = nowMillis() >= Roster.FIRST_CONTACT_MILLIS;
+    return Optional.of(copies.health(hasLiveBytes))
+        .filter(health -> settled || health.getUnderReplicated() + health.getMissing() == 0);
   }
 
   public WorkerList workers() {

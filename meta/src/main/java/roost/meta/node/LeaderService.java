@@ -1,7 +1,6 @@
 package roost.meta.node;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.ReplicatedLog;
@@ -31,7 +30,7 @@ final class LeaderService {
   private static final int COMMAND_ID_BYTES = 16;
 
   /** Less than a caller waits for one member, so that it hears why. */
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Proposer proposer;
   private final ReplicatedLog log;
@@ -102,22 +101,25 @@ final class LeaderService {
     }
     Command.Builder complete = command.toBuilder();
     if (command.hasOpenBlock()) {
-      OpenBlock request = command.getOpenBlock();
-      confirmIfUnknown(request.getHead(), request.getIncarnation());
-      Optional<OpenBlock> placed;
       try {
-        placed = current.await(PATIENCE, leader -> leader.place(request, false));
-        if (placed.isEmpty()) {
-          placed = current.call(leader -> leader.place(request, true));
-        }
+        complete.setOpenBlock(place(current, command.getOpenBlock()));
       } catch (RoostException e) {
+        if (e.code() == ErrorCode.NOT_LEADER) {
+          throw e;
+        }
         // A leader that is cut off hears no workers, and must not speak for the cluster.
         confirmLeadership();
         return refusal(e);
       }
-      complete.setOpenBlock(placed.orElseThrow(LeaderService::stillListening));
     }
     return proposer.await(complete);
+  }
+
+  private OpenBlock place(Term current, OpenBlock request)
+      throws RoostException, InterruptedException {
+    confirmIfUnknown(request.getHead(), request.getIncarnation());
+    current.await(PATIENCE, Controller::isReadyToPlace);
+    return current.call(leader -> leader.place(request)).orElseThrow(LeaderService::stillListening);
   }
 
   private Empty keep(KeepBlocks request) throws RoostException {
@@ -149,9 +151,13 @@ final class LeaderService {
 
   private Health health() throws RoostException, InterruptedException {
     Term current = term();
+    long asked = current.call(Controller::nowMillis);
+    if (!current.await(PATIENCE, leader -> leader.hasHeardSince(asked))) {
+      throw stillListening();
+    }
     try (View.Snapshot snapshot = log.readLatest()) {
       return current
-          .await(PATIENCE, leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))
+          .call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))
           .orElseThrow(LeaderService::stillListening);
     }
   }

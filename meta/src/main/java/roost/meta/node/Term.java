@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
@@ -59,15 +60,15 @@ final class Term implements AutoCloseable {
     }
   }
 
-  /** Repeats a call until it gives an answer, the time is up, or the term is over. */
-  <R> Optional<R> await(Duration patience, Call<Optional<R>, RoostException> call)
-      throws RoostException, InterruptedException {
+  /** Returns false if the time is up, or the term is over, before the condition holds. */
+  boolean await(Duration patience, Predicate<Controller> condition) throws InterruptedException {
     long start = System.nanoTime();
-    Optional<R> answer = call(call);
-    while (answer.isEmpty() && System.nanoTime() - start < patience.toNanos() && rest(LOOK_AGAIN)) {
-      answer = call(call);
+    while (!call(condition::test)) {
+      if (System.nanoTime() - start > patience.toNanos() || !rest(LOOK_AGAIN)) {
+        return false;
+      }
     }
-    return answer;
+    return true;
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {
