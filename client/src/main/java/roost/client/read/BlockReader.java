@@ -57,9 +57,10 @@ public final class BlockReader {
     return found.getFirst();
   }
 
-  void load(List<Page> pages, GroupLocation location, ReadScope scope) throws IOException {
+  /** Returns whether the local disk had the pages. */
+  boolean load(List<Page> pages, GroupLocation location, ReadScope scope) throws IOException {
     if (local != null && local.load(pages, location, scope.meter())) {
-      return;
+      return true;
     }
     ReadRequest.Builder request = ReadRequest.newBuilder().setBlock(pages.getFirst().block);
     WorkerInfo own = workers.own();
@@ -90,6 +91,7 @@ public final class BlockReader {
             scope.meter().add(cameFrom);
           });
     }
+    return false;
   }
 
   private List<Source> sources(

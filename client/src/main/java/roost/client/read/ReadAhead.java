@@ -15,7 +15,8 @@ import roost.client.RangeScan;
 import roost.client.cluster.Pause;
 
 /**
- * Loads a plan's pages on another thread, one sweep after another, a little ahead of the reader.
+ * Loads a plan's pages one sweep after another, as far ahead of the reader as {@link SweepSize}
+ * says.
  *
  * <p>The cursor is the page being read. It moves one page at a time, so a look at a file's far end
  * doesn't drag it along, and the page before it is kept for readers that step back.
@@ -65,10 +66,14 @@ final class ReadAhead implements RangeScan {
 
   private @Nullable Page find(long block, long offset, int lastPage) throws IOException {
     checkOpen();
-    for (int index = released; index < loads.size(); index++) {
+    int reach = Math.max(loads.size(), Math.min(cursor + 1, lastPage) + 1);
+    for (int index = released; index < reach; index++) {
       if (pages.get(index).holds(block, offset)) {
         if (index == cursor + 1 && index <= lastPage) {
           moveTo(index);
+        }
+        while (loads.size() <= index) {
+          order(1, Runnable::run);
         }
         await(loads.get(index));
         return pages.get(index);
@@ -84,14 +89,15 @@ final class ReadAhead implements RangeScan {
       loads.add(lastLoad);
       released++;
     }
-    while (loads.size() < pages.size() && loads.size() <= cursor + scope.sweepPages()) {
-      orderSweep();
+    int ahead = scope.sweepPages();
+    while (ahead > 0 && loads.size() < pages.size() && loads.size() <= cursor + ahead) {
+      order(ahead, LOADERS);
     }
   }
 
-  private void orderSweep() {
+  private void order(int mostPages, Executor loader) {
     int first = loads.size();
-    int limit = Math.min(pages.size(), first + scope.sweepPages());
+    int limit = Math.min(pages.size(), first + mostPages);
     int end = first + 1;
     while (end < limit && pages.get(end - 1).leadsTo(pages.get(end).block, pages.get(end).start)) {
       end++;
@@ -103,8 +109,8 @@ final class ReadAhead implements RangeScan {
     // One disk is best read in order, while a shared file's chunks come from many caches at once.
     lastLoad =
         scope.shared()
-            ? CompletableFuture.supplyAsync(() -> load(sweep), LOADERS)
-            : lastLoad.handleAsync((_, _) -> load(sweep), LOADERS);
+            ? CompletableFuture.supplyAsync(() -> load(sweep), loader)
+            : lastLoad.handleAsync((_, _) -> load(sweep), loader);
     while (loads.size() < end) {
       loads.add(lastLoad);
     }

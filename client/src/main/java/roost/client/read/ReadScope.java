@@ -90,13 +90,17 @@ public final class ReadScope {
   /** Loads a scan's pages, and learns from the time how long its next sweeps should be. */
   void sweep(List<Page> pages) throws IOException {
     long start = System.nanoTime();
-    load(pages);
+    boolean local = load(pages);
     long bytes = pages.getLast().end() - pages.getFirst().start;
-    blocks.sweepSize().observe(bytes, System.nanoTime() - start);
+    blocks.sweepSize().observe(bytes, System.nanoTime() - start, local);
   }
 
-  /** Fills ascending pages of one block. When no holder delivers, asks where the group is now. */
-  void load(List<Page> pages) throws IOException {
+  /**
+   * Fills ascending pages of one block. When no holder delivers, asks where the group is now.
+   *
+   * @return whether the local disk had them
+   */
+  boolean load(List<Page> pages) throws IOException {
     int group = Frames.group(pages.getFirst().block);
     GroupLocation location = locations.get(group);
     long start = System.nanoTime();
@@ -106,8 +110,7 @@ public final class ReadScope {
         locations.put(group, location);
       }
       try {
-        blocks.load(pages, location, this);
-        return;
+        return blocks.load(pages, location, this);
       } catch (RoostException e) {
         boolean tired = round > 1 && System.nanoTime() - start > PATIENCE_NANOS;
         if (e.code() != ErrorCode.UNAVAILABLE || round == MOST_ROUNDS || tired) {
