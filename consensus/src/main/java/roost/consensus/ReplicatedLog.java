@@ -8,7 +8,8 @@ public interface ReplicatedLog {
   /**
    * Logs and applies a command. Fails with a {@link RoostException}: NOT_LEADER, with a hint, if
    * the command was certainly not logged, else OUTCOME_UNKNOWN. Commands proposed one after another
-   * by one thread apply in that order, if they apply.
+   * by one thread apply in that order, if they apply. A command over 32 MiB is INVALID. The call
+   * waits while too many are in flight, so the state machine must not make it.
    */
   CompletableFuture<byte[]> propose(byte[] command);
 

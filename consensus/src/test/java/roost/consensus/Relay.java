@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,7 @@ final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Supplier<Optional<String>> target;
+  private volatile long nanosPerByte;
 
   /** The target is asked for each connection and each read, and is empty while the way is cut. */
   Relay(Supplier<Optional<String>> target) throws IOException {
@@ -24,6 +26,11 @@ final class Relay implements AutoCloseable {
 
   String address() {
     return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+  }
+
+  /** Limits each connection. */
+  void slowDown(long bytesPerSecond) {
+    nanosPerByte = 1_000_000_000 / bytesPerSecond;
   }
 
   private void accept() {
@@ -58,10 +65,11 @@ final class Relay implements AutoCloseable {
       byte[] buffer = new byte[64 << 10];
       int length = from.getInputStream().read(buffer);
       while (length > 0 && target.get().isPresent()) {
+        Thread.sleep(Duration.ofNanos(nanosPerByte * length));
         to.getOutputStream().write(buffer, 0, length);
         length = from.getInputStream().read(buffer);
       }
-    } catch (IOException cut) {
+    } catch (IOException | InterruptedException cut) {
       // Both ends see their connection close.
     }
   }

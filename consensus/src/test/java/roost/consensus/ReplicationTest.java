@@ -105,6 +105,20 @@ class ReplicationTest {
   }
 
   @Test
+  void anEntryThatTakesLongerThanAnElectionTimeoutDeposesNobody() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      TestNode leader = group.leader();
+      for (String follower : group.followers()) {
+        group.relay(leader.name, follower).slowDown(250_000);
+      }
+      assertThat(leader.member.propose(new byte[1_000_000]).join())
+          .asString(UTF_8)
+          .isEqualTo("took 1000000");
+      assertThat(leader.roles).containsExactly("lead");
+    }
+  }
+
+  @Test
   void moreProposalsThanFitInFlightApplyInOrder() throws IOException {
     try (TestGroup group = new TestGroup(root, 3).startAll()) {
       group.write(10_000);

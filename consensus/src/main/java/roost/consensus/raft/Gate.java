@@ -49,6 +49,10 @@ final class Gate {
     RaftAnswer.Builder answer = begin(call);
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
+    if (!request.hasPreviousLog() && request.getEntriesCount() == 0) {
+      // It names no entry, so it need not wait for an append that is being synced.
+      return answer.setBody(Transport.wrap(engine.with(ratis -> ratis.append(request)))).build();
+    }
     synchronized (appending) {
       if (request.getLeaderTerm() >= engine.role().term() && diverges(request, replica.applied())) {
         return answer.setDiverged(true).build();

@@ -131,7 +131,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     }
     boolean wasVoter = standing.voter();
     try {
-      engine.with(ratis -> ratis.stepDownIfAlone(LONGEST_SILENCE));
+      engine.with(ratis -> ratis.stepDownIfStuck(LONGEST_SILENCE));
       steward.step();
     } catch (IOException e) {
       LOG.debug("{} will try again: {}", peers.self(), e.toString());

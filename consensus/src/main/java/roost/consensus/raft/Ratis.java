@@ -47,6 +47,7 @@ import roost.wire.proto.ErrorCode;
 final class Ratis implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Ratis.class);
   private static final Duration LEADER_SILENCE = Duration.ofMillis(1500);
+  private static final Duration DISK_STALL = Duration.ofSeconds(10);
   private static final TimeDuration FLUSH_TIMEOUT = TimeDuration.valueOf(30, TimeUnit.SECONDS);
 
   private final ClientId client = ClientId.randomId();
@@ -57,6 +58,8 @@ final class Ratis implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private volatile long heardNanos = System.nanoTime();
+  private long lastFlushed;
+  private long flushedNanos = System.nanoTime();
 
   Ratis(
       MemberFolder folder,
@@ -124,7 +127,9 @@ final class Ratis implements AutoCloseable {
     return reply;
   }
 
-  /** Answers success only for entries that are on disk. One call at a time. */
+  /**
+   * Answers success only for entries that are on disk. Calls that name entries come one at a time.
+   */
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     AppendEntriesReplyProto reply =
         IOUtils.getFromFuture(server.appendEntriesAsync(request), () -> "an append", FLUSH_TIMEOUT);
@@ -137,7 +142,9 @@ final class Ratis implements AutoCloseable {
         && log().getFlushIndex() < previous + request.getEntriesCount()) {
       throw new RoostException(ErrorCode.UNAVAILABLE, peers.self() + " is still syncing its log");
     }
-    files.syncTruncation();
+    if (request.getEntriesCount() > 0) {
+      files.syncTruncation();
+    }
     return reply;
   }
 
@@ -189,14 +196,18 @@ final class Ratis implements AutoCloseable {
                 .build());
   }
 
-  /** Ratis makes this check only while it is idle, so proposals would keep a leader in office. */
-  boolean stepDownIfAlone(Duration silence) throws IOException {
+  /** Ratis looks for a quorum only while it is idle, and never at its own disk. */
+  boolean stepDownIfStuck(Duration silence) throws IOException {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
-    if (!info.isLeader() || transport.reign(term).heardFromQuorum(silence)) {
+    boolean diskStalled = diskStalled();
+    if (!info.isLeader() || (!diskStalled && transport.reign(term).heardFromQuorum(silence))) {
       return false;
     }
-    LOG.warn("{} steps down: no quorum has answered for {} ms", peers.self(), silence.toMillis());
+    LOG.warn(
+        "{} steps down: {}",
+        peers.self(),
+        diskStalled ? "its disk has stalled" : "no quorum answers");
     return server
         .transferLeadership(
             new TransferLeadershipRequest(
@@ -207,6 +218,16 @@ final class Ratis implements AutoCloseable {
                 null,
                 silence.toMillis()))
         .isSuccess();
+  }
+
+  /** Ratis commits nothing that the leader has not synced. One thread asks, again and again. */
+  private boolean diskStalled() {
+    long flushed = log().getFlushIndex();
+    if (flushed != lastFlushed || flushed >= log().getNextIndex() - 1) {
+      lastFlushed = flushed;
+      flushedNanos = System.nanoTime();
+    }
+    return System.nanoTime() - flushedNanos > DISK_STALL.toNanos();
   }
 
   /** Ratis declines if its last term left no entry; its timer then starts the election. */

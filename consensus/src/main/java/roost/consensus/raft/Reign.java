@@ -48,7 +48,8 @@ final class Reign {
 
   /** A follower whose word counts has accepted an append that was sent in this round. */
   synchronized void answered(String follower, long sentInRound) {
-    answers.put(follower, new Answer(sentInRound, System.nanoTime()));
+    Answer last = answers.getOrDefault(follower, new Answer(0, 0));
+    answers.put(follower, new Answer(Math.max(last.round(), sentInRound), System.nanoTime()));
     notifyAll();
   }
 

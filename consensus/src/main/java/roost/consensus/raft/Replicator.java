@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
@@ -17,14 +16,9 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.admission.Standing;
-import roost.wire.RoostException;
-import roost.wire.methods.MemberMethods;
-import roost.wire.proto.RaftAnswer;
-import roost.wire.proto.RaftCall;
 
 /**
  * The leader's thread for one follower, with one append in flight. It takes the place of Ratis's
@@ -34,13 +28,12 @@ final class Replicator extends LogAppenderBase {
   private static final Logger REPLICATION = LoggerFactory.getLogger(Replicator.class);
   private static final Duration HEARTBEAT = Duration.ofMillis(200);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+
   private static final int BATCH_BYTES = 4 << 20;
 
   private final String member;
   private final Reign reign;
-  private final Peers peers;
-  private final Standing standing;
+  private final FollowerLink link;
   private final SnapshotSender snapshots;
   private final Wakeup wakeup = new Wakeup();
 
@@ -64,14 +57,22 @@ final class Replicator extends LogAppenderBase {
     super(server, state, follower);
     this.member = follower.getId().toString();
     this.reign = reign;
-    this.peers = peers;
-    this.standing = standing;
+    this.link = new FollowerLink(state, follower, reign, peers, standing);
     this.snapshots = snapshots;
     reign.addSender(member, wakeup);
   }
 
   @Override
   public void run() throws InterruptedException {
+    Thread keepAlive = Thread.startVirtualThread(() -> link.keepAlive(HEARTBEAT));
+    try {
+      feed();
+    } finally {
+      keepAlive.interrupt();
+    }
+  }
+
+  private void feed() throws InterruptedException {
     while (isRunning()) {
       long idleNanos = heartbeatDueNanos - System.nanoTime();
       if (idleNanos > 0 && !hasNews()) {
@@ -83,7 +84,8 @@ final class Replicator extends LogAppenderBase {
         reachable = true;
       } catch (IOException | UncheckedIOException e) {
         if (reachable && isRunning()) {
-          REPLICATION.info("{} cannot replicate to {}: {}", peers.self(), member, e.getMessage());
+          REPLICATION.info(
+              "{} cannot replicate to {}: {}", getServer().getId(), member, e.getMessage());
         }
         reachable = false;
         matched = false;
@@ -122,24 +124,24 @@ final class Replicator extends LogAppenderBase {
     long last = next - 1 + entries.size();
     sentRound = reign.round();
     heartbeatDueNanos = System.nanoTime() + HEARTBEAT.toNanos();
-    RaftAnswer answer = append(previous, entries, last);
-    voter = answer.getVoter();
-    if (answer.getDiverged()) {
+    sentCommit = getRaftLog().getLastCommittedIndex();
+    FollowerLink.Outcome outcome = link.append(previous, entries, sentCommit);
+    voter = outcome.voter();
+    AppendEntriesReplyProto reply = outcome.reply();
+    if (reply == null) {
       sendSnapshot();
       return;
     }
-    AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(answer.getBody().asReadOnlyByteBuffer());
     matched = reply.getResult() == AppendResult.SUCCESS;
     if (reply.getResult() == AppendResult.NOT_LEADER) {
-      onFollowerTerm(reply.getTerm());
+      // This takes the server's lock, which Ratis holds while it waits for this thread to end.
+      Thread.startVirtualThread(() -> onFollowerTerm(reply.getTerm()));
       Thread.sleep(RETRY_PAUSE);
-      return;
-    }
-    if (standing.counts(reign.term(), member, answer)) {
-      count(last);
-    }
-    if (matched) {
+    } else if (matched) {
+      if (outcome.counts() && getFollower().updateMatchIndex(last)) {
+        getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+      }
+
       getFollower().updateNextIndex(last + 1);
     } else {
       backUp(next, reply);
@@ -159,37 +161,6 @@ final class Replicator extends LogAppenderBase {
       entries.add(entry);
     }
     return entries;
-  }
-
-  private RaftAnswer append(@Nullable TermIndex previous, List<LogEntryProto> entries, long last)
-      throws RoostException {
-    sentCommit = getRaftLog().getLastCommittedIndex();
-    AppendEntriesRequestProto request =
-        getLeaderState()
-            .newAppendEntriesRequestProto(
-                getFollower(), entries, previous, CallId.getAndIncrement())
-            .toBuilder()
-            // Ratis's figure is one too high at the start of the log.
-            .setLeaderCommit(Math.min(sentCommit, last))
-            .setInitializing(false)
-            .clearCommitInfos()
-            .build();
-    RaftCall call =
-        RaftCall.newBuilder()
-            .setRoute(peers.routeTo(member))
-            .setBody(Transport.wrap(request))
-            .setLeaderCommit(sentCommit)
-            .build();
-    getFollower().updateLastRpcSendTime(entries.isEmpty());
-    return peers.call(member, MemberMethods.APPEND, call, APPEND_TIMEOUT);
-  }
-
-  private void count(long last) {
-    getFollower().updateLastRpcResponseTime();
-    reign.answered(member, sentRound);
-    if (matched && getFollower().updateMatchIndex(last)) {
-      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-    }
   }
 
   /** Believes the follower over its match index, since its folder may have been rolled back. */

@@ -12,7 +12,7 @@ import org.rocksdb.WriteBatch;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 
-/** Changes kept in memory, over a view. Keys may be put and deleted while a cursor is open. */
+/** Changes kept in memory, over a view. */
 public final class BufferedTransaction implements Transaction {
   private final View base;
 

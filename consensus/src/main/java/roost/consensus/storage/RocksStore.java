@@ -80,6 +80,9 @@ public final class RocksStore implements AutoCloseable {
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(64 * MIB)
         .setMaxWriteBufferNumber(4)
+        // Every new name is first looked up, and missed.
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.05)
         .setMaxBackgroundJobs(4)
         .setBytesPerSync(MIB)
         .setAllowFAllocate(false)

@@ -1,0 +1,115 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.admission.Standing;
+import roost.wire.methods.MemberMethods;
+import roost.wire.proto.RaftAnswer;
+import roost.wire.proto.RaftCall;
+
+/** A leader's appends to one follower. Each answer that counts is evidence for the reign. */
+final class FollowerLink {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final LeaderState state;
+  private final FollowerInfo follower;
+  private final String member;
+  private final Reign reign;
+  private final Peers peers;
+  private final Standing standing;
+  private volatile long sentNanos = System.nanoTime();
+
+  /**
+   * What the follower said.
+   *
+   * @param reply null if its history has diverged
+   */
+  record Outcome(@Nullable AppendEntriesReplyProto reply, boolean voter, boolean counts) {}
+
+  FollowerLink(
+      LeaderState state, FollowerInfo follower, Reign reign, Peers peers, Standing standing) {
+    this.state = state;
+    this.follower = follower;
+    this.member = follower.getId().toString();
+    this.reign = reign;
+    this.peers = peers;
+    this.standing = standing;
+  }
+
+  Outcome append(@Nullable TermIndex previous, List<LogEntryProto> entries, long commitIndex)
+      throws IOException {
+    long round = reign.round();
+    sentNanos = System.nanoTime();
+    follower.updateLastRpcSendTime(entries.isEmpty());
+    RaftAnswer answer =
+        peers.call(member, MemberMethods.APPEND, call(previous, entries, commitIndex), TIMEOUT);
+    if (answer.getDiverged()) {
+      return new Outcome(null, answer.getVoter(), false);
+    }
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(answer.getBody().asReadOnlyByteBuffer());
+    boolean counts =
+        reply.getResult() != AppendResult.NOT_LEADER
+            && standing.counts(reign.term(), member, answer);
+    if (counts) {
+      follower.updateLastRpcResponseTime();
+      reign.answered(member, round);
+    }
+    return new Outcome(reply, answer.getVoter(), counts);
+  }
+
+  private RaftCall call(
+      @Nullable TermIndex previous, List<LogEntryProto> entries, long commitIndex) {
+    long last = (previous == null ? -1 : previous.getIndex()) + entries.size();
+    AppendEntriesRequestProto request =
+        state
+            .newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement())
+            .toBuilder()
+            // Ratis's figure is one too high when there is no previous entry.
+            .setLeaderCommit(Math.min(commitIndex, last))
+            .setInitializing(false)
+            .clearCommitInfos()
+            .build();
+    return RaftCall.newBuilder()
+        .setRoute(peers.routeTo(member))
+        .setBody(Transport.wrap(request))
+        .setLeaderCommit(commitIndex)
+        .build();
+  }
+
+  /**
+   * Until interrupted, fills any silence with appends that name no entry, so that a large entry, a
+   * slow sync or a snapshot doesn't look like a death to either side.
+   */
+  void keepAlive(Duration interval) {
+    try {
+      while (true) {
+        Thread.sleep(interval);
+        if (System.nanoTime() - sentNanos > interval.toNanos()) {
+          tryEmptyAppend();
+        }
+      }
+    } catch (InterruptedException leadershipEnded) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void tryEmptyAppend() {
+    try {
+      append(null, List.of(), RaftLog.INVALID_LOG_INDEX);
+    } catch (IOException | IllegalStateException e) {
+      // The follower is away, or the term is over. The replicator finds out for itself.
+    }
+  }
+}
