@@ -25,7 +25,7 @@ public final class Leases {
 
   public Leases(Topology topology, Duration deleteDelay) {
     this.topology = topology;
-    this.leaseMillis = Math.max(SHORTEST_MILLIS, deleteDelay.toMillis());
+    this.leaseMillis = Math.max(SHORTEST_MILLIS, deleteDelay.toMillis() / 2);
   }
 
   public void renew(List<Long> blocks, long nowMillis) {
