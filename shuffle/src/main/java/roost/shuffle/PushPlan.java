@@ -24,9 +24,14 @@ import roost.wire.proto.WorkerInfo;
 final class PushPlan {
   private static final long LARGE_BYTES = 1 << 20;
   private static final long BATCH_BYTES = 32 << 20;
+
+  /** Assumed for wards' slices, so that they are passed on soon and in bounded batches. */
+  private static final long WARD_SLICE_BYTES = 256 << 10;
+
   private static final long MILLISECOND = 1_000_000;
   private static final long SMALL_PUSH_NANOS_PER_PAIR = 200_000;
-  private static final long SHORTEST_PAUSE = 250 * MILLISECOND;
+  private static final long SHORTEST_PAUSE = 500 * MILLISECOND;
+  private static final long FIRST_BACKOFF = 100 * MILLISECOND;
   private static final long LONGEST_PAUSE = 60_000 * MILLISECOND;
 
   /** Partitions of one worker's outputs that belong on another worker. */
@@ -90,7 +95,7 @@ final class PushPlan {
     routes = new LinkedHashMap<>();
     for (Route route : wanted) {
       Progress fresh = new Progress();
-      fresh.dueNanos = nowNanos + random.nextLong(pauseNanos());
+      fresh.dueNanos = nowNanos + pauseNanos() + random.nextLong(pauseNanos());
       routes.put(route, earlier.getOrDefault(route, fresh));
     }
   }
@@ -102,7 +107,7 @@ final class PushPlan {
   /** Notes slices kept for a ward, which go on to their partitions' next home. */
   void guard(String ward, Slices slices, long nowNanos) {
     Origin origin = origin(ward);
-    slices.outputs().forEach(output -> origin.add(output, LARGE_BYTES / 16));
+    slices.outputs().forEach(output -> origin.add(output, WARD_SLICE_BYTES));
     int before = origin.partitions.cardinality();
     origin.partitions.or(slices.partitions());
     if (origin.partitions.cardinality() > before) {
@@ -167,7 +172,7 @@ final class PushPlan {
     busy.remove(push.route());
     Progress progress = routes.get(push.route());
     if (progress != null) {
-      progress.dueNanos = nowNanos + (SHORTEST_PAUSE << Math.min(progress.failures++, 6));
+      progress.dueNanos = nowNanos + (FIRST_BACKOFF << Math.min(progress.failures++, 7));
     }
   }
 

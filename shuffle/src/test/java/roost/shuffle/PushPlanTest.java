@@ -1,0 +1,96 @@
+package roost.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import roost.shuffle.PushPlan.Push;
+import roost.shuffle.held.OutputId;
+import roost.wire.proto.PartitionHome;
+import roost.wire.proto.WorkerInfo;
+
+class PushPlanTest {
+  private static final long SECOND = 1_000_000_000L;
+  private static final long LARGE = 4 << 20;
+  private static final OutputId OUTPUT = new OutputId(0, 1);
+
+  private final PushPlan plan = new PushPlan(worker(0), new Random(1));
+
+  @Test
+  void smallOutputsShareOnePushForEachDestination() {
+    house(600);
+    List<Push> pushes = new ArrayList<>();
+    for (int map = 0; map < 25; map++) {
+      plan.made(new OutputId(map, map), 300);
+      pushes.addAll(deliverAll(map * SECOND));
+    }
+    pushes.addAll(deliverAll(200 * SECOND));
+
+    assertThat(pushes).hasSize(599).allMatch(push -> push.slices().outputs().size() == 25);
+    assertThat(plan.takeSafe()).hasSize(25);
+  }
+
+  @Test
+  void largeOutputsGoAtOnceAndTheMateGetsTheOwnPartitionToo() {
+    house(3);
+    plan.made(OUTPUT, LARGE);
+
+    assertThat(deliverAll(0))
+        .extracting(push -> push.route().partitions() + " " + push.toMate())
+        .containsExactlyInAnyOrder("{0, 1} true", "{2} false");
+  }
+
+  @Test
+  void anOutputIsSafeOnlyOnceEveryDestinationHasIt() {
+    house(3);
+    plan.made(OUTPUT, LARGE);
+    plan.failed(plan.next(0), 0);
+
+    assertThat(deliverAll(0)).hasSize(1);
+    assertThat(plan.takeSafe()).isEmpty();
+    assertThat(deliverAll(SECOND)).hasSize(1);
+    assertThat(plan.takeSafe()).containsExactly(OUTPUT);
+    assertThat(plan.takeSafe()).isEmpty();
+  }
+
+  @Test
+  void anOutputThatArrivedDamagedIsNotSafe() {
+    house(2);
+    plan.made(OUTPUT, LARGE);
+
+    plan.ended(plan.next(0), List.of(OUTPUT), 0);
+
+    assertThat(plan.takeSafe()).isEmpty();
+  }
+
+  private List<Push> deliverAll(long nowNanos) {
+    List<Push> pushes = new ArrayList<>();
+    for (Push push = plan.next(nowNanos); push != null; push = plan.next(nowNanos)) {
+      pushes.add(push);
+      plan.ended(push, List.of(), nowNanos);
+    }
+    return pushes;
+  }
+
+  /** Worker {@code i} is home to partition {@code i}, and the next one is its mate. */
+  private void house(int workers) {
+    List<PartitionHome> homes =
+        IntStream.range(0, workers)
+            .mapToObj(
+                i ->
+                    PartitionHome.newBuilder()
+                        .setWorker(worker(i))
+                        .addPartitions(i)
+                        .setMate(worker((i + 1) % workers))
+                        .build())
+            .toList();
+    plan.homes(Homes.of(homes, worker(0)), 0);
+  }
+
+  private static WorkerInfo worker(int index) {
+    return WorkerInfo.newBuilder().setName("w" + index).setMachine("m" + index).build();
+  }
+}
