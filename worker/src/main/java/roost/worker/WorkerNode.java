@@ -41,12 +41,15 @@ import roost.worker.staging.StagingCache;
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
   private static final double SHUFFLE_SHARE_OF_HEAP = 0.4;
+  private static final int IDLE_SECONDS_BEFORE_SHRINKING = 60;
   private static final Duration TICK = Duration.ofSeconds(1);
 
   /** The last one started comes first. */
   private final Deque<Closeable> parts = new ArrayDeque<>();
 
   private final CompletableFuture<RoostException> fenced = new CompletableFuture<>();
+
+  private long idleSeconds;
 
   private WorkerNode() {}
 
@@ -117,6 +120,7 @@ public final class WorkerNode implements AutoCloseable {
     eachSecond("remove ended jobs' folders", agent::removeFolders);
     eachSecond("evict staged files", cache::tick);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
+    eachSecond("give memory back", () -> shrinkHeapWhenIdle(agent.hasJobs()));
     var _ = store.fenced().thenAcceptAsync(this::stopFenced, Thread::startVirtualThread);
   }
 
@@ -144,6 +148,14 @@ public final class WorkerNode implements AutoCloseable {
   private static void keep(Set<Long> blocks, MetaClient meta) throws IOException {
     if (!blocks.isEmpty()) {
       meta.call(MetaMethods.KEEP_BLOCKS, KeepBlocks.newBuilder().addAllBlocks(blocks).build());
+    }
+  }
+
+  /** An idle JVM never collects, and would keep the memory of its last shuffle for good. */
+  private void shrinkHeapWhenIdle(boolean busy) {
+    idleSeconds = busy ? 0 : idleSeconds + 1;
+    if (idleSeconds == IDLE_SECONDS_BEFORE_SHRINKING) {
+      System.gc();
     }
   }
 

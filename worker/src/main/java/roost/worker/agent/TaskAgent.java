@@ -285,6 +285,10 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     }
   }
 
+  public boolean hasJobs() {
+    return !jobs.isEmpty();
+  }
+
   /** Removes the folders of ended jobs that nothing uses any more. */
   public void removeFolders() throws IOException {
     for (HostedJob job : takeRemovable()) {
