@@ -21,12 +21,18 @@ final class ProcessFamily {
   private static final int SESSION_FIELD = 3;
 
   private final Path marker;
-  // Looking into every process of a busy machine would cost more than a short command does.
-  private final Set<String> examined = processIds();
+  private final Set<String> examined;
   private final Process leader;
 
-  ProcessFamily(ProcessBuilder builder, Path marker) throws IOException {
+  /**
+   * Starts the command.
+   *
+   * @param examined processes that are older than it, which {@link #kill} skips and brings up to
+   *     date: looking into every process of a busy machine costs more than a short command does
+   */
+  ProcessFamily(ProcessBuilder builder, Path marker, Set<String> examined) throws IOException {
     this.marker = marker;
+    this.examined = examined;
     leader = builder.start();
   }
 
@@ -43,7 +49,9 @@ final class ProcessFamily {
     }
     for (boolean found = true; found; ) {
       found = false;
-      for (String pid : processIds()) {
+      Set<String> present = processIds();
+      examined.retainAll(present);
+      for (String pid : present) {
         if (examined.add(pid) && isMember(pid)) {
           ProcessHandle.of(Long.parseLong(pid)).ifPresent(ProcessHandle::destroyForcibly);
           found = true;
@@ -63,7 +71,7 @@ final class ProcessFamily {
     }
   }
 
-  private static Set<String> processIds() {
+  static Set<String> processIds() {
     String[] names = new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)));
     return new HashSet<>(Arrays.asList(Objects.requireNonNull(names, "/proc is not mounted")));
   }

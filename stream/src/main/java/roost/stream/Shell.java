@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
 
@@ -24,6 +25,7 @@ final class Shell {
   private final String role;
   private final Path folder;
   private final Path marker;
+  private final Set<String> olderProcesses = ProcessFamily.processIds();
 
   /** The role is "mapper", "combiner" or "reducer". */
   Shell(StreamSpec spec, TaskContext context, String role) throws IOException {
@@ -79,7 +81,8 @@ final class Shell {
       ProcessBuilder process, String command, String input, RunningCommand.Consumer stdout)
       throws IOException {
     String description = "The %s `%s`, reading %s,".formatted(role, command, input);
-    return new RunningCommand(new ProcessFamily(process, marker), description, stdout, context);
+    ProcessFamily family = new ProcessFamily(process, marker, olderProcesses);
+    return new RunningCommand(family, description, stdout, context);
   }
 
   private static String supervisor() {
