@@ -59,7 +59,8 @@ class ShuffleTest {
     worker.stream(
         RunnerMethods.PUT_MAP_OUTPUT,
         (_, exchange) -> {
-          for (Piece piece; !(piece = exchange.receive(Piece.parser())).getLast(); ) {
+          Piece piece = exchange.receive(Piece.parser());
+          for (; !piece.getLast(); piece = exchange.receive(Piece.parser())) {
             held.add(new Held(piece, ByteBuffer.wrap(exchange.readPayload())));
           }
           exchange.send(Empty.getDefaultInstance());
