@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
+import roost.store.disk.FrameSource;
 import roost.store.disk.ReadPacer;
 import roost.store.disk.Site;
 import roost.store.read.ReadStream;
@@ -24,7 +25,7 @@ import roost.wire.proto.Traffic;
  * One chunk in the cache: loading, in memory or on disk. Readers copy it out a piece at a time, so
  * a slow one pins no memory.
  */
-final class CachedChunk {
+final class CachedChunk implements FrameSource {
   private final Site site;
   private final Chunk chunk;
   private final Path file;
@@ -78,7 +79,7 @@ final class CachedChunk {
         new ReadPacer(site.throttle(), Traffic.FOREGROUND, fileId(), start, stream.end());
     boolean forOwnRack = !site.isAcrossRacksFrom(stream.request().getRack());
     stream.sendFrom(
-        this::read,
+        this,
         stream.end(),
         offset -> memory == null ? pacer.readyAt(offset) : System.nanoTime(),
         forOwnRack ? reportJourney(stream) : Origin.LOCAL);
@@ -113,7 +114,8 @@ final class CachedChunk {
     site.disk().run(() -> Files.deleteIfExists(file));
   }
 
-  private void read(ByteBuffer into, long offset) throws IOException {
+  @Override
+  public void read(ByteBuffer into, long offset) throws IOException {
     int at = (int) (offset - chunk.start());
     byte[] frames = memory;
     if (frames != null) {

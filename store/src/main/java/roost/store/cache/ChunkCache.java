@@ -162,8 +162,8 @@ final class ChunkCache {
         byte[] frames = new byte[entry.chunk().size()];
         Origin origin = loader.load(ByteBuffer.wrap(frames));
         synchronized (this) {
-          entry.fill(frames, origin);
           memory.add(entry);
+          entry.fill(frames, origin);
         }
         // Before the permit goes back, so that loads can't outrun the disk and fill the heap.
         trim(System.nanoTime());

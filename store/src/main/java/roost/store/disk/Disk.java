@@ -22,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
  */
 public class Disk {
   private static final int THREADS = 32;
+  private static final long JAMMED_NANOS = 2_000_000_000L;
 
   /** A blocking file operation with a result. */
   public interface Query<T> {
@@ -42,8 +43,15 @@ public class Disk {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("disk-", 0).factory());
 
+  private volatile long lastFinished = System.nanoTime();
+
   public Disk() {
     threads.allowCoreThreadTimeOut(true);
+  }
+
+  /** Whether every thread is stuck, so that even work that has not reached the disk won't end. */
+  public final boolean isJammed() {
+    return System.nanoTime() - lastFinished > JAMMED_NANOS && threads.getActiveCount() == THREADS;
   }
 
   public final BlockFile open(Path path, OpenOption... options) throws IOException {
@@ -110,6 +118,8 @@ public class Disk {
             return query.run();
           } catch (IOException e) {
             throw new CompletionException(e);
+          } finally {
+            lastFinished = System.nanoTime();
           }
         },
         threads);

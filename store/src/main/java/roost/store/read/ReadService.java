@@ -1,7 +1,5 @@
 package roost.store.read;
 
-import static java.nio.file.StandardOpenOption.READ;
-
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import roost.store.disk.BlockFile;
@@ -50,7 +48,7 @@ public final class ReadService {
     ReadPacer pacer =
         new ReadPacer(
             site.throttle(), stream.request().getTraffic(), block, stream.position(), stream.end());
-    try (BlockFile file = site.disk().open(site.folder().block(block), READ)) {
+    try (BlockFile file = stream.open(site.folder().block(block))) {
       stream.sendFrom(file, stream.end(), pacer::readyAt, ReadStream.Origin.LOCAL);
     } catch (IOException e) {
       if (!stream.readerGone()) {
@@ -73,7 +71,7 @@ public final class ReadService {
 
   private void readUnlessHot(ReadRequest request, Exchange exchange)
       throws IOException, InterruptedException {
-    if (heat.isHotAfterRead(request.getBlock(), request.getOffset(), System.nanoTime())) {
+    if (heat.isHotAfter(request, System.nanoTime())) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE, site.self().getName() + " leaves this hot range to the caches");
     }

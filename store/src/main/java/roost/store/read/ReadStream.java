@@ -2,10 +2,13 @@ package roost.store.read;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.FrameSource;
 import roost.store.disk.Site;
@@ -126,6 +129,16 @@ public final class ReadStream implements AutoCloseable {
     }
   }
 
+  /** Opens a file to send from, in silence, as for a read. */
+  BlockFile open(Path path) throws IOException {
+    reading = true;
+    try {
+      return site.disk().open(path, StandardOpenOption.READ);
+    } finally {
+      reading = false;
+    }
+  }
+
   /** Passes on the next frames, which the caller has verified. */
   public void relay(ByteBuffer frames, Origin origin) throws RoostException {
     Throttle.awaitTime(bookSend(frames.remaining()));
@@ -162,7 +175,7 @@ public final class ReadStream implements AutoCloseable {
 
   /** Nothing may follow the last frame: by then the connection serves another request. */
   private synchronized void showLife() throws RoostException {
-    if (!reading && position < end() && closed.getCount() > 0) {
+    if (!reading && !site.disk().isJammed() && position < end() && closed.getCount() > 0) {
       exchange.send(ReadChunk.getDefaultInstance());
     }
   }

@@ -177,7 +177,8 @@ final class Hop {
       next.fail(next.worker().getName(), "it said nothing for " + seconds(SILENT_TICKS));
     }
     Replica copy = replica;
-    stuckTicks = copy != null && copy.madeNoProgress() ? stuckTicks + 1 : 0;
+    boolean stuck = copy == null || copy.madeNoProgress() || site.disk().isJammed();
+    stuckTicks = stuck ? stuckTicks + 1 : 0;
     if (stuckTicks >= STUCK_DISK_TICKS) {
       upstream.fail(site.self().getName(), "its disk hung for " + seconds(STUCK_DISK_TICKS));
     }

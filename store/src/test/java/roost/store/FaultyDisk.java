@@ -1,0 +1,42 @@
+package roost.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import roost.store.disk.Disk;
+
+/** A real disk that can fill up, fail a sync or take its time. */
+final class FaultyDisk extends Disk {
+  final AtomicLong room = new AtomicLong(Long.MAX_VALUE);
+  final AtomicLong bytesWritten = new AtomicLong();
+  final AtomicInteger syncs = new AtomicInteger();
+  final AtomicInteger syncsToFail = new AtomicInteger();
+  volatile long syncMillis;
+
+  @Override
+  protected void write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+    int wanted = bytes.remaining();
+    int fits = Math.clamp(room.getAndAdd(-wanted), 0, wanted);
+    super.write(file, bytes.limit(bytes.position() + fits), offset);
+    bytesWritten.addAndGet(fits);
+    if (fits < wanted) {
+      throw new IOException("No space left on device");
+    }
+  }
+
+  @Override
+  protected void sync(FileChannel fileOrFolder) throws IOException {
+    if (syncsToFail.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+      throw new IOException("Input/output error");
+    }
+    try {
+      Thread.sleep(syncMillis);
+    } catch (InterruptedException e) {
+      throw new IOException(e);
+    }
+    super.sync(fileOrFolder);
+    syncs.incrementAndGet();
+  }
+}

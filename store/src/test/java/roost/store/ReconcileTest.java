@@ -1,0 +1,205 @@
+package roost.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.store.TestCluster.await;
+import static roost.store.TestCluster.frames;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.wire.Frames;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.DamageReport;
+import roost.wire.proto.Extent;
+
+class ReconcileTest {
+  private static final List<String> HOLDERS = List.of("a1", "a2", "b1");
+
+  @TempDir Path root;
+  private TestCluster cluster;
+  private Extent first;
+  private Extent middle;
+  private Extent last;
+  private long block;
+  private byte[] whole;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new TestCluster(root, "a1", "a2", "b1", "b2");
+    first = cluster.write(1000);
+    middle = cluster.write(200_000);
+    last = cluster.write(3 << 20);
+    block = first.getBlock();
+    whole = cluster.stored("a1", block);
+    cluster.meta.keepOnly(block, first, middle, last);
+    for (String holder : HOLDERS) {
+      awaitWhole(holder);
+    }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void anEmptyFolderIsFilledBeforeItCountsAsComplete() throws Exception {
+    restartWith("a2", null);
+    awaitWhole("a2");
+    assertThat(isIntact("a2")).isTrue();
+  }
+
+  @Test
+  void anOldFolderGetsOnlyWhatItLacks() throws Exception {
+    restartWith("b1", Arrays.copyOf(whole, 2 << 20));
+    awaitWhole("b1");
+    assertThat(isIntact("b1")).isTrue();
+    assertThat(cluster.node("b1").disk().bytesWritten.get()).isLessThan(whole.length / 2);
+  }
+
+  @Test
+  void aJoinerCopiesTheGroupAndTheHolderThatLeftDeletesIt() throws Exception {
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+    awaitWhole("b2");
+    assertThat(isIntact("b2")).isTrue();
+    cluster.meta.place("a1", "a2", "b2");
+    await("b1 has let go", () -> !Files.exists(cluster.folder("b1").group(FakeMeta.GROUP)));
+    assertThat(isIntact("a1") && isIntact("a2") && isIntact("b2")).isTrue();
+  }
+
+  @Test
+  void damageThatAReadFindsIsRepaired() throws Exception {
+    cluster.flipBit("b1", block, 1 << 20);
+    assertThatThrownBy(() -> cluster.read("b1", StoreMethods.READ, cluster.request("b1", last)))
+        .hasMessageContaining("no good frame");
+    await("b1 is repaired", () -> isIntact("b1"));
+  }
+
+  @Test
+  void threeCopiesWithDifferentBadFramesMendEachOther() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      // Each frame is good on one holder only, and the flips hit length fields too.
+      for (int frame : List.of(10 + 10 * i, 10 + 10 * ((i + 1) % 3))) {
+        cluster.flipBit(
+            HOLDERS.get(i), block, last.getOffset() + (long) frame * Frames.FULL_BYTES + i);
+      }
+    }
+    for (String holder : HOLDERS) {
+      reportDamage(holder, last.getOffset());
+    }
+    await("all are repaired", () -> isIntact("a1") && isIntact("a2") && isIntact("b1"));
+  }
+
+  @Test
+  void aFrameThatNobodyHasIsReportedAndTheRestIsKept() throws Exception {
+    for (String holder : HOLDERS) {
+      cluster.flipBit(holder, block, middle.getOffset() + 100);
+    }
+    byte[] damaged = cluster.stored("a1", block);
+    reportDamage("a1", middle.getOffset());
+    await(
+        "it is reported", () -> cluster.meta.lastBeat("a1").getDamagedBlocksList().contains(block));
+    assertThat(Arrays.equals(cluster.stored("a1", block), damaged)).isTrue();
+
+    cluster.flipBit("b1", block, middle.getOffset() + 100);
+    await("a1 is repaired", () -> isIntact("a1") && cluster.meta.isWhole("a1"));
+  }
+
+  @Test
+  void theScrubberFindsDamageThatNobodyReads() throws Exception {
+    cluster.flipBit("a2", block, whole.length - 1);
+    cluster.node("a2").store().scrub();
+    await("a2 is repaired", () -> isIntact("a2"));
+  }
+
+  @Test
+  void theScrubberResumesAfterItsLastBlockAndThenStartsOver() throws Exception {
+    Path cursor = cluster.folder("a2").scrubCursor();
+    Files.writeString(cursor, Long.toString(block));
+    cluster.flipBit("a2", block, 0);
+    cluster.node("a2").store().scrub();
+    assertThat(cursor).hasContent("0");
+    assertThat(cluster.node("a2").disk().bytesWritten).hasValue(whole.length);
+    cluster.node("a2").store().scrub();
+    await("a2 is repaired", () -> isIntact("a2"));
+  }
+
+  @Test
+  void aCopyCutShortByAFullDiskIsNotCompleteEvenAtFullLengthAfterARestart() throws Exception {
+    cluster.node("b2").disk().room.set(1 << 20);
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+    await("it fails", () -> cluster.meta.lastBeat("b2").getDamagedBlocksList().contains(block));
+    assertThat(cluster.meta.isWhole("b2")).isFalse();
+
+    // As after a power cut, which can keep a file's length and lose its pages.
+    restartWith("b2", Arrays.copyOf(cluster.stored("b2", block), whole.length));
+    awaitWhole("b2");
+    assertThat(isIntact("b2")).isTrue();
+  }
+
+  @Test
+  void theBytesOfADeletedFileGoAndItsNeighboursStay() throws Exception {
+    cluster.meta.keepOnly(block, first, last);
+    Arrays.fill(whole, (int) middle.getOffset(), (int) last.getOffset(), (byte) 0);
+    await("the hole is there", () -> isIntact("a1") && isIntact("b1"));
+
+    restartWith("a2", null);
+    awaitWhole("a2");
+    assertThat(cluster.read("a2", StoreMethods.READ, cluster.request("a2", last)).frames())
+        .isEqualTo(frames(last));
+
+    cluster.meta.keepOnly(block);
+    await("the file is gone", () -> !Files.exists(cluster.folder("a1").block(block)));
+  }
+
+  @Test
+  void restartsDeleteAndCopyNothing() throws Exception {
+    for (int round = 0; round < 9; round++) {
+      String holder = HOLDERS.get(round % 3);
+      cluster.start(holder);
+      awaitWhole(holder);
+      assertThat(isIntact(holder)).isTrue();
+      assertThat(cluster.node(holder).disk().bytesWritten).hasValue(0);
+    }
+  }
+
+  @Test
+  void aFolderOfAnotherClusterIsRefused() {
+    cluster.meta.edit(group -> group.setClusterId("theirs").clearBlocks());
+    assertThatThrownBy(() -> cluster.start("a1")).hasMessageContaining("belongs to cluster ours");
+    assertThat(cluster.folder("a1").block(block)).hasBinaryContent(whole);
+  }
+
+  private void restartWith(String worker, byte[] content) throws IOException {
+    cluster.stop(worker);
+    Path file = cluster.folder(worker).block(block);
+    if (content == null) {
+      Files.delete(file);
+      Files.delete(file.getParent());
+    } else {
+      Files.write(file, content);
+    }
+    cluster.start(worker);
+  }
+
+  private void reportDamage(String worker, long offset) throws IOException {
+    DamageReport report = DamageReport.newBuilder().setBlock(block).setOffset(offset).build();
+    cluster.rpc.call(
+        cluster.address(worker), StoreMethods.REPORT_DAMAGE, report, TestCluster.TIMEOUT);
+  }
+
+  private void awaitWhole(String worker) throws Exception {
+    await(worker + " reports the group whole", () -> cluster.meta.isWhole(worker));
+  }
+
+  private boolean isIntact(String worker) throws IOException {
+    return Arrays.equals(cluster.stored(worker, block), whole);
+  }
+}

@@ -1,0 +1,117 @@
+package roost.store.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.store.disk.Disk;
+import roost.store.disk.Site;
+import roost.store.read.ReadStream.Origin;
+import roost.throttle.Throttle;
+import roost.wire.Frames;
+import roost.wire.WorkerFolder;
+import roost.wire.proto.WorkerInfo;
+
+class ChunkCacheTest {
+  private static final int SIZE = Frames.FULL_BYTES;
+
+  @TempDir Path root;
+  private final AtomicInteger loads = new AtomicInteger();
+  private ChunkCache cache;
+
+  @BeforeEach
+  void create() {
+    Site site =
+        new Site(
+            WorkerInfo.getDefaultInstance(), new WorkerFolder(root), new Disk(), Throttle.NONE);
+    cache = new ChunkCache(site, 100L * SIZE, 2L * SIZE);
+  }
+
+  @Test
+  void readersThatAskDuringALoadShareIt() {
+    CountDownLatch release = new CountDownLatch(1);
+    CachedChunk first =
+        cache.get(
+            chunk(0),
+            true,
+            into -> {
+              release.await();
+              return load(0, into);
+            });
+    assertThat(cache.get(chunk(0), true, into -> load(0, into))).isSameAs(first);
+    release.countDown();
+    first.loaded().join();
+    assertThat(loads).hasValue(1);
+  }
+
+  @Test
+  void aFailedLoadIsNotRemembered() throws IOException {
+    ChunkCache.Loader failing =
+        _ -> {
+          throw new IOException("no holder");
+        };
+    assertThatThrownBy(cache.get(chunk(0), true, failing).loaded()::join)
+        .hasMessageContaining("no holder");
+    assertThat(goodBytes(get(0))).isEqualTo(SIZE);
+  }
+
+  @Test
+  void idleChunksMoveToABoundedDiskAndLaterGo() throws IOException {
+    for (int i = 0; i < 5; i++) {
+      get(i);
+    }
+    trimAfter(Duration.ofMinutes(1));
+    assertThat(root.resolve("scratch/cache").toFile().list()).hasSize(2);
+    assertThat(goodBytes(get(4))).isEqualTo(SIZE);
+    assertThat(loads).hasValue(5);
+
+    trimAfter(Duration.ofHours(1));
+    assertThat(root.resolve("scratch/cache")).isEmptyDirectory();
+  }
+
+  @Test
+  void aFlippedBitOnDiskIsNotServed() throws IOException {
+    CachedChunk entry = get(0);
+    trimAfter(Duration.ofMinutes(1));
+    Path file = root.resolve("scratch/cache/0");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[100] ^= 1;
+    Files.write(file, bytes);
+    assertThat(goodBytes(entry)).isZero();
+  }
+
+  private void trimAfter(Duration idle) {
+    cache.trim(System.nanoTime() + idle.toNanos());
+  }
+
+  private CachedChunk get(int index) {
+    CachedChunk entry = cache.get(chunk(index), true, into -> load(index, into));
+    entry.loaded().join();
+    return entry;
+  }
+
+  private Origin load(int index, ByteBuffer into) {
+    loads.incrementAndGet();
+    Frames.seal(into, 0, Frames.DATA_BYTES, 1, chunk(index).start());
+    return Origin.REMOTE;
+  }
+
+  private static int goodBytes(CachedChunk entry) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(SIZE);
+    entry.readGoodFrames(buffer, 1, entry.chunk().start(), entry.chunk().end());
+    return buffer.remaining();
+  }
+
+  private static Chunk chunk(long index) {
+    return new Chunk(1, index * SIZE, (index + 1) * SIZE);
+  }
+}

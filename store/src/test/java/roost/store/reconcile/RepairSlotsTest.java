@@ -1,0 +1,43 @@
+package roost.store.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+
+class RepairSlotsTest {
+  private final RepairSlots slots = new RepairSlots();
+  private final BlockingQueue<Integer> admitted = new LinkedBlockingQueue<>();
+
+  @Test
+  void anUrgentGroupGoesAheadOfThoseThatWaitedLonger() throws InterruptedException {
+    for (int i = 0; i < RepairSlots.SLOTS; i++) {
+      slots.acquire(100 + i, () -> false);
+    }
+    queue(2, false);
+    queue(1, false);
+    queue(3, true);
+    for (int expected : List.of(3, 1, 2)) {
+      slots.release();
+      assertThat(admitted.take()).isEqualTo(expected);
+    }
+  }
+
+  private void queue(int group, boolean urgent) throws InterruptedException {
+    Thread waiter =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                slots.acquire(group, () -> urgent);
+                admitted.add(group);
+              } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+              }
+            });
+    while (waiter.getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package roost.throttle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.wire.proto.Traffic.FOREGROUND;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.throttle.Throttle.Limits;
+
+class ThrottleTest {
+  private static final Limits ONE_MIB = new Limits(1, 0, 1);
+  private static final long AN_HOUR_OF_BYTES = 3600L << 20;
+  private static final long HALF_AN_HOUR_NANOS = 1800_000_000_000L;
+
+  @TempDir Path folder;
+
+  @Test
+  void aRunnerSharesItsWorkersDisk() throws IOException {
+    Throttle worker = Throttle.create(folder.resolve("disk"), null, ONE_MIB);
+    Throttle runner = Throttle.open(folder.resolve("disk"), null);
+    worker.bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
+    assertThat(isFarOff(runner.bookDisk(FOREGROUND, 2, 0, 1))).isTrue();
+  }
+
+  @Test
+  void rackMatesShareEachDirectionOfTheUplinkButNotTheirDisks() throws IOException {
+    Throttle one = Throttle.create(folder.resolve("a"), folder.resolve("uplink"), ONE_MIB);
+    one.bookSend(FOREGROUND, AN_HOUR_OF_BYTES);
+    Throttle two = Throttle.create(folder.resolve("b"), folder.resolve("uplink"), ONE_MIB);
+    assertThat(isFarOff(two.bookSend(FOREGROUND, 1))).isTrue();
+    assertThat(isFarOff(two.bookReceive(FOREGROUND, 1))).isFalse();
+    assertThat(isFarOff(two.bookDisk(FOREGROUND, 1, 0, 1))).isFalse();
+  }
+
+  @Test
+  void aRestartChangesTheLimits() throws IOException {
+    Throttle.create(folder.resolve("disk"), null, ONE_MIB);
+    Throttle again = Throttle.create(folder.resolve("disk"), null, Limits.OFF);
+    assertThat(isFarOff(again.bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES))).isFalse();
+  }
+
+  @Test
+  void anInterruptEndsAWaitAndStaysSet() throws IOException {
+    Throttle throttle = Throttle.create(folder.resolve("disk"), null, ONE_MIB);
+    Thread.currentThread().interrupt();
+    throttle.disk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
+    assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
+  void negativeLimitsAreRefused() {
+    assertThatThrownBy(() -> new Limits(-1, 0, 0)).hasMessageContaining("disk -1.0 MiB/s");
+  }
+
+  private static boolean isFarOff(long end) {
+    return end - System.nanoTime() > HALF_AN_HOUR_NANOS;
+  }
+}
