@@ -11,9 +11,12 @@ import static roost.wire.proto.ErrorCode.INVALID;
 import static roost.wire.proto.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.tables.Table;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -114,6 +117,28 @@ class NamespaceTest {
     log.run(remove("/d".repeat(20) + "/x", false));
 
     assertThat(log.input(job)).extracting(NamedFile::getPath).isEqualTo(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {31, 32, 33, 32 + 4096, 33 + 4096, 20_000})
+  void aLargeInputArrivesWholeAndInOrder(int count) throws IOException {
+    List<String> files = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      files.add("/in/a/%06d".formatted(2 * i) + (i % 1024 == 32 && count > 5000 ? "/below" : ""));
+    }
+    IntStream.range(0, 3000).forEach(i -> files.add("/in/b%04d/x".formatted(i)));
+    log.put(files.toArray(String[]::new));
+    JobRecord job = log.submit(JobSpec.newBuilder().setInput("/in").setOutput("/out"));
+    assertThat(log.input(job).stream().map(NamedFile::getPath).toList()).isEqualTo(files);
+
+    log.put(
+        IntStream.range(0, count)
+            .mapToObj(i -> "/in/a/%06d".formatted(2 * i + 1))
+            .toArray(String[]::new));
+    for (int i = 0; i < count; i += 4) {
+      log.run(remove("/in/a/%06d".formatted(2 * i), true));
+    }
+    assertThat(log.input(job).stream().map(NamedFile::getPath).toList()).isEqualTo(files);
   }
 
   @Test

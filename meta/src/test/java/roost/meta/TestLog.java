@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 import roost.consensus.MemoryStore;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
@@ -191,7 +192,7 @@ final class TestLog {
 
   List<NamedFile> input(JobRecord job) throws IOException {
     List<NamedFile> files = new ArrayList<>();
-    new JobRecords(store).walkInput(job, files::add);
+    new JobRecords(store).walkInput(job, ForkJoinPool.commonPool(), files::add);
     return files;
   }
 

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FileScan;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.RunningJob;
@@ -64,21 +66,14 @@ public final class JobRecords {
     return results;
   }
 
-  /** Walks a running job's input as it was at submission. */
-  public void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException {
+  /** Walks a running job's input as it was at submission, with help from {@code readers}. */
+  public void walkInput(JobRecord job, Executor readers, Consumer<NamedFile> files)
+      throws IOException {
     requireRunning(job.getId());
-    if (job.getSpec().getInput().isEmpty()) {
-      return;
+    String input = job.getSpec().getInput();
+    if (!input.isEmpty()) {
+      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, files);
     }
-    Tree.pinned(view, job.getId())
-        .walk(
-            FilePath.parse(job.getSpec().getInput()),
-            true,
-            (path, link) -> {
-              if (link.hasFile()) {
-                files.accept(NamedFile.newBuilder().setPath(path).setData(link.getFile()).build());
-              }
-            });
   }
 
   /** The earliest log index whose files a running job may read, or the largest number if none. */

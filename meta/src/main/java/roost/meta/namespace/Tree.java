@@ -3,9 +3,7 @@ package roost.meta.namespace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.Children.Child;
@@ -22,50 +20,9 @@ public final class Tree {
   static final byte[] FIRST_NAME = {};
   private static final long NOW = Long.MAX_VALUE;
 
-  /** Deeper levels of a walk give up their cursors while it is below them, to bound its memory. */
-  private static final int MOST_OPEN_LEVELS = 16;
-
   /** Receives the entries of a walk. */
   public interface Visitor {
     void visit(String path, Link link) throws IOException;
-  }
-
-  /** A folder that a walk is inside of. */
-  private final class Level implements AutoCloseable {
-    final long folder;
-    final int pathLength;
-    private byte[] from = FIRST_NAME;
-    private @Nullable Children children;
-
-    Level(long folder, int pathLength) {
-      this.folder = folder;
-      this.pathLength = pathLength;
-    }
-
-    /** Returns the folder to descend into, or null at the end of the level. */
-    @Nullable Child visitUpToFolder(String prefix, boolean recursive, Visitor visitor)
-        throws IOException {
-      if (children == null) {
-        children = children(folder, from);
-      }
-      for (Child child = children.next(); child != null; child = children.next()) {
-        visitor.visit(prefix + new String(child.name, UTF_8), child.link);
-        if (recursive && child.link.hasFolder()) {
-          from = Children.after(child.name);
-          return child;
-        }
-      }
-      return null;
-    }
-
-    /** Gives up the cursor. A later visit opens another at the same place. */
-    @Override
-    public void close() {
-      if (children != null) {
-        children.close();
-        children = null;
-      }
-    }
   }
 
   private final View view;
@@ -111,31 +68,16 @@ public final class Tree {
 
   /** Visits a folder's content depth first, in bytewise name order. A file visits itself. */
   public void walk(FilePath start, boolean recursive, Visitor visitor) throws IOException {
+    walk(start, recursive, visitor, null);
+  }
+
+  void walk(FilePath start, boolean recursive, Visitor visitor, Walk.@Nullable Shortcut shortcut)
+      throws IOException {
     Link top = get(start);
     if (top.hasFile()) {
       visitor.visit(start.toString(), top);
-      return;
-    }
-    StringBuilder path = new StringBuilder(start.isRoot() ? "" : start.toString());
-    Deque<Level> levels = new ArrayDeque<>();
-    levels.push(new Level(top.getFolder(), path.length()));
-    try {
-      while (!levels.isEmpty()) {
-        Level level = levels.element();
-        path.setLength(level.pathLength);
-        Child folder = level.visitUpToFolder(path.append('/').toString(), recursive, visitor);
-        if (folder == null) {
-          levels.pop().close();
-        } else {
-          if (levels.size() > MOST_OPEN_LEVELS) {
-            level.close();
-          }
-          path.append(new String(folder.name, UTF_8));
-          levels.push(new Level(folder.link.getFolder(), path.length()));
-        }
-      }
-    } finally {
-      levels.forEach(Level::close);
+    } else {
+      new Walk(this, recursive, visitor, shortcut).below(top.getFolder(), start.toString());
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import roost.consensus.View;
@@ -50,7 +51,7 @@ record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> h
   @Override
   public void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      new JobRecords(snapshot).walkInput(job, files);
+      new JobRecords(snapshot).walkInput(job, ForkJoinPool.commonPool(), files);
     }
   }
 
