@@ -2,6 +2,8 @@ package roost.formats;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Split;
@@ -25,6 +27,8 @@ public final class LineChunks implements AutoCloseable {
 
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
+  private static final Queue<LineChunks> IDLE = new ArrayBlockingQueue<>(16);
+
   private final SourceOpener opener = new SourceOpener();
   private byte[] text = new byte[USUAL_CAPACITY + PADDING];
   private @Nullable TextSource source;
@@ -32,17 +36,39 @@ public final class LineChunks implements AutoCloseable {
   private int start;
   private int end;
   private int filled;
+  private int readBytes;
   private boolean inForeignLine;
   private boolean atFileStart;
   private boolean newlineAdded;
+  private boolean borrowed;
+
+  private LineChunks() {}
+
+  /** Takes an idle instance if there is one, so that a small file or task costs no buffers. */
+  public static LineChunks borrow() {
+    LineChunks idle = IDLE.poll();
+    LineChunks chunks = idle == null ? new LineChunks() : idle;
+    chunks.borrowed = true;
+    return chunks;
+  }
 
   /** Starts on the split's lines. */
   public void open(Split split) throws IOException {
     open(split, split.start(), split.end());
   }
 
-  /** Starts on the lines of another range of the same file, say to read its header. */
+  /** Starts on the lines of another range of the same file. */
   public void open(Split split, long from, long to) throws IOException {
+    open(split, from, Math.min(to, split.fileSize()), USUAL_CAPACITY);
+  }
+
+  /** Starts at the top of the split's file, in small reads, for a caller that wants a header. */
+  public void openTop(Split split) throws IOException {
+    open(split, 0, split.fileSize(), TextSource.MIN_ROOM);
+  }
+
+  private void open(Split split, long from, long to, int bytesPerRead) throws IOException {
+    readBytes = bytesPerRead;
     path = split.path();
     start = 0;
     end = 0;
@@ -50,7 +76,7 @@ public final class LineChunks implements AutoCloseable {
     atFileStart = from == 0;
     inForeignLine = !atFileStart;
     newlineAdded = false;
-    source = opener.open(split, from, Math.min(to, split.fileSize()), text, USUAL_CAPACITY);
+    source = opener.open(split, from, to, text, readBytes);
   }
 
   /** Moves to the next chunk, which overwrites the last. */
@@ -94,7 +120,7 @@ public final class LineChunks implements AutoCloseable {
     }
     makeRoom();
     int fresh = filled;
-    int read = from.read(text, fresh, Math.min(USUAL_CAPACITY, capacity() - fresh));
+    int read = from.read(text, fresh, Math.min(readBytes, capacity() - fresh));
     if (read < 0) {
       source = null;
       if (filled > start) {
@@ -148,13 +174,16 @@ public final class LineChunks implements AutoCloseable {
     return text.length - PADDING;
   }
 
-  /** Whether a long line has made this instance hold more memory than a new one. */
-  boolean hasGrown() {
-    return capacity() > USUAL_CAPACITY;
-  }
-
+  /** Gives the instance back, so it must not be used again. */
   @Override
   public void close() {
-    opener.close();
+    if (!borrowed) {
+      return;
+    }
+    borrowed = false;
+    source = null;
+    if (capacity() > USUAL_CAPACITY || !IDLE.offer(this)) {
+      opener.close();
+    }
   }
 }

@@ -8,6 +8,9 @@ import roost.api.Split;
 final class StoredBytes {
   static final int CAPACITY = 1 << 18;
 
+  /** Outside the split, where only a header or the rest of a line is wanted. */
+  private static final int LEAST_READ = 1 << 16;
+
   private final Split split;
   private final byte[] window;
   private long windowStart;
@@ -42,7 +45,9 @@ final class StoredBytes {
       kept = filled - (int) index;
       System.arraycopy(window, (int) index, window, 0, kept);
     }
-    int wanted = (int) Math.min(window.length, size() - position) - kept;
+    long ahead = position >= split.start() ? split.end() - position : 0;
+    long goal = Math.clamp(Math.max(length, ahead), LEAST_READ, window.length);
+    int wanted = (int) Math.min(goal, size() - position) - kept;
     filled = kept + split.read(position + kept, window, kept, wanted);
     windowStart = position;
     return 0;

@@ -1,17 +1,12 @@
 package roost.formats;
 
 import java.io.IOException;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 import roost.api.Bytes;
 import roost.api.InputFormat;
 import roost.api.Split;
 
 /** Text files as job input. */
 public final class TextInput {
-  /** Readers between files, so that a small file costs no buffers. */
-  private static final Queue<LineChunks> IDLE = new ArrayBlockingQueue<>(16);
-
   private TextInput() {}
 
   /**
@@ -23,9 +18,7 @@ public final class TextInput {
   }
 
   private static void readLines(Split split, InputFormat.Sink<Bytes> lines) throws IOException {
-    LineChunks idle = IDLE.poll();
-    LineChunks chunks = idle == null ? new LineChunks() : idle;
-    try {
+    try (LineChunks chunks = LineChunks.borrow()) {
       Bytes line = new Bytes();
       chunks.open(split);
       while (chunks.next()) {
@@ -37,10 +30,6 @@ public final class TextInput {
           lines.accept(line.set(text, start, end - start));
           start = newline + 1;
         }
-      }
-    } finally {
-      if (chunks.hasGrown() || !IDLE.offer(chunks)) {
-        chunks.close();
       }
     }
   }

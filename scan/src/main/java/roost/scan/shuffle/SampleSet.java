@@ -1,6 +1,7 @@
 package roost.scan.shuffle;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import roost.api.Bytes;
@@ -114,23 +115,20 @@ public final class SampleSet {
   }
 
   private int[] rowsOf(long[] columns) {
-    int[] found = new int[rows.length];
-    return Arrays.copyOf(found, listRows(columns, columns, found));
+    return BitSet.valueOf(columns).stream().map(column -> rows[column]).toArray();
   }
 
   /**
    * Sets one phenotype's sums from a record. Maps and reducers both use this, so it makes no
    * difference to the result which of them does.
-   *
-   * @param scratch as long as there are columns
    */
-  void sum(Genotypes genotypes, int phenotype, GenotypeSums sums, int[] scratch) {
+  void sum(Genotypes genotypes, int phenotype, GenotypeSums sums) {
     long[] columns = usableByPhenotype[phenotype];
     double[] dosages = genotypes.dosages();
     sums.clear();
     if (dosages == null) {
-      sums.addCopy(scratch, listRows(genotypes.carriers(), columns, scratch), false);
-      sums.addCopy(scratch, listRows(genotypes.homozygous(), columns, scratch), true);
+      sums.addCopy(genotypes.carriers(), columns, rows, false);
+      sums.addCopy(genotypes.homozygous(), columns, rows, true);
       return;
     }
     for (int column = 0; column < rows.length; column++) {
@@ -138,16 +136,5 @@ public final class SampleSet {
         sums.addDosage(rows[column], dosages[column]);
       }
     }
-  }
-
-  /** Lists the rows of the columns that are in both sets, and returns their number. */
-  private int listRows(long[] columns, long[] allowed, int[] into) {
-    int count = 0;
-    for (int word = 0; word < allowed.length; word++) {
-      for (long bits = columns[word] & allowed[word]; bits != 0; bits &= bits - 1) {
-        into[count++] = rows[word << 6 | Long.numberOfTrailingZeros(bits)];
-      }
-    }
-    return count;
   }
 }

@@ -19,7 +19,6 @@ public final class VariantValue {
   private final int sumsBytes;
   private final ByteWriter out = new ByteWriter();
   private final Genotypes decoded = new Genotypes();
-  private int[] scratch = {};
 
   public VariantValue(Table table) {
     sums = new GenotypeSums[table.phenotypes().size()];
@@ -109,11 +108,8 @@ public final class VariantValue {
   }
 
   private void sumAll(SampleSet set, Genotypes genotypes) {
-    if (scratch.length < set.columns()) {
-      scratch = new int[set.columns()];
-    }
     for (int phenotype = 0; phenotype < sums.length; phenotype++) {
-      set.sum(genotypes, phenotype, sums[phenotype], scratch);
+      set.sum(genotypes, phenotype, sums[phenotype]);
     }
   }
 }

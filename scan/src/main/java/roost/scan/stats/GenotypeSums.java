@@ -1,12 +1,20 @@
 package roost.scan.stats;
 
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
 /** Σg, Σg² and Σgz over some called samples. The last two are weighted in the score test. */
 public final class GenotypeSums {
+  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
+  /** How many values one pass over the samples adds up, and so may read past a row's end. */
+  static final int PASS_WIDTH = 2 * DOUBLES.length();
+
   private final Model model;
+  private final double[] pass = new double[PASS_WIDTH];
   final double[] products;
   double copies;
   double squares;
@@ -31,51 +39,59 @@ public final class GenotypeSums {
   }
 
   /**
-   * Gives each of these usable rows its first or its second copy of the allele. The rows are added
-   * strictly in order, so every machine gets the same bits.
+   * Gives some samples their first or their second copy of the allele. Vectors run across z and
+   * never across samples, which are added one by one, so every machine gets the same bits.
+   *
+   * @param columns the samples, as a bit set, of which only the {@code usable} count
+   * @param rows the table's row for each column
    */
-  public void addCopy(int[] rows, int count, boolean second) {
-    double weight = model.test() == Model.Test.SCORE ? sumOfColumn(rows, count, 0) : count;
+  public void addCopy(long[] columns, long[] usable, int[] rows, boolean second) {
+    int count = 0;
+    for (int word = 0; word < usable.length; word++) {
+      count += Long.bitCount(columns[word] & usable[word]);
+    }
+    double weight = count;
+    if (products.length == 2 && model.test() != Model.Test.SCORE) {
+      products[0] += count;
+      products[1] += sumOutcomes(columns, usable, rows);
+    } else {
+      for (int first = 0; first < products.length; first += PASS_WIDTH) {
+        sumPass(columns, usable, rows, first);
+        weight = first == 0 ? pass[0] : weight;
+        for (int j = first; j < Math.min(first + PASS_WIDTH, products.length); j++) {
+          products[j] += pass[j - first];
+        }
+      }
+    }
     copies += count;
     squares += second ? 3 * weight : weight;
-    products[0] += weight;
-    int column = 1;
-    for (; column + 4 <= products.length; column += 4) {
-      addFourColumns(rows, count, column);
-    }
-    for (; column < products.length; column++) {
-      products[column] += sumOfColumn(rows, count, column);
-    }
   }
 
-  private double sumOfColumn(int[] rows, int count, int column) {
+  private double sumOutcomes(long[] columns, long[] usable, int[] rows) {
     double[] terms = model.perCopy;
-    int width = products.length;
     double sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += terms[rows[i] * width + column];
+    for (int word = 0; word < usable.length; word++) {
+      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
+        sum += terms[2 * rows[word << 6 | Long.numberOfTrailingZeros(bits)] + 1];
+      }
     }
     return sum;
   }
 
-  private void addFourColumns(int[] rows, int count, int column) {
+  private void sumPass(long[] columns, long[] usable, int[] rows, int first) {
     double[] terms = model.perCopy;
     int width = products.length;
-    double a = 0;
-    double b = 0;
-    double c = 0;
-    double d = 0;
-    for (int i = 0; i < count; i++) {
-      int at = rows[i] * width + column;
-      a += terms[at];
-      b += terms[at + 1];
-      c += terms[at + 2];
-      d += terms[at + 3];
+    DoubleVector low = DoubleVector.zero(DOUBLES);
+    DoubleVector high = low;
+    for (int word = 0; word < usable.length; word++) {
+      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
+        int at = width * rows[word << 6 | Long.numberOfTrailingZeros(bits)] + first;
+        low = low.add(DoubleVector.fromArray(DOUBLES, terms, at));
+        high = high.add(DoubleVector.fromArray(DOUBLES, terms, at + DOUBLES.length()));
+      }
     }
-    products[column] += a;
-    products[column + 1] += b;
-    products[column + 2] += c;
-    products[column + 3] += d;
+    low.intoArray(pass, 0);
+    high.intoArray(pass, DOUBLES.length());
   }
 
   public void addDosage(int row, double dosage) {

@@ -34,7 +34,7 @@ public final class Model {
     this.test = test;
     width = basis.size() + 1;
     status = new byte[tableRows];
-    z = new double[Math.multiplyExact(tableRows, width)];
+    z = new double[Math.multiplyExact(tableRows, width) + GenotypeSums.PASS_WIDTH];
     for (int j = 0; j < width; j++) {
       double[] column = j < basis.size() ? basis.column(j) : outcome;
       for (int i = 0; i < rows.length; i++) {

@@ -8,7 +8,7 @@ final class CallParser {
   private static final int ABSENT = -1;
 
   private final boolean useDosages;
-  private final DiploidBlocks blocks = new DiploidBlocks();
+  private final SampleFields fields = new SampleFields();
   private final Call call = new Call();
   private final Dosages dosages = new Dosages();
   private final Genotypes firstAlt = new Genotypes();
@@ -35,7 +35,7 @@ final class CallParser {
    *
    * @param unterminated whether the file ends in this line, with no newline of its own
    */
-  int parse(Site site, VcfHeader header, int limit, boolean unterminated) throws MalformedLine {
+  int parse(Site site, VcfHeader header, boolean unterminated) throws MalformedLine {
     byte[] text = site.text();
     int samples = header.samples();
     this.header = header;
@@ -53,43 +53,63 @@ final class CallParser {
     if (useDosages && (dsKey = keyIndex(text, infoEnd + 1, formatEnd, "DS")) != ABSENT) {
       dosages.reset(samples);
     }
-    boolean fast = gtKey == 0 && dsKey == ABSENT;
-    boolean bare = fast && formatEnd - infoEnd == 3;
-
-    int at = formatEnd + 1;
-    for (int column = 0; column < samples; column += DiploidBlocks.SAMPLES) {
-      int count = Math.min(DiploidBlocks.SAMPLES, samples - column);
-      boolean endsLine = column + count == samples;
-      if (bare && !endsLine && DiploidBlocks.decodeBare(text, at, firstAlt, column)) {
-        at += DiploidBlocks.BARE_BYTES;
-        continue;
-      }
-      char last = endsLine ? '\n' : '\t';
-      int next = fast ? blocks.decodeLeading(text, at, limit, count, last, firstAlt, column) : -1;
-      at = next >= 0 ? next : parseEach(site, at, column, count, unterminated);
+    if (samples == 0) {
+      return formatEnd + 1;
     }
-    return at;
+    boolean onlyGt = gtKey == 0 && formatEnd - infoEnd == "\tGT".length();
+    if (onlyGt && decodeAllButLast(text, formatEnd + 1)) {
+      int start = formatEnd + 1 + CommonCalls.BYTES_PER_CALL * (samples - 1);
+      int end = Fields.end(text, start);
+      if (text[end] == '\n') {
+        parseColumn(text, start, end, samples - 1, unterminated);
+        return end + 1;
+      }
+    }
+    if (!fields.index(text, formatEnd, samples)) {
+      throw site.wrongColumnCount(header);
+    }
+    decodeIndexed(text, onlyGt ? '\t' : ':', unterminated);
+    return fields.start(samples);
   }
 
-  private int parseEach(Site site, int from, int firstColumn, int count, boolean unterminated)
-      throws MalformedLine {
-    byte[] text = site.text();
-    int at = from;
-    for (int column = firstColumn; column < firstColumn + count; column++) {
-      int end = Fields.end(text, at);
-      boolean last = column == header.samples() - 1;
-      if ((text[end] == '\n') != last) {
-        throw site.wrongColumnCount(header);
+  /** Bets that each field is a common call, so that no search is needed to find the next. */
+  private boolean decodeAllButLast(byte[] text, int from) {
+    int columns = header.samples() - 1;
+    for (int word = 0; word < Genotypes.wordsFor(columns); word++) {
+      int at = from + word * CommonCalls.BYTES_PER_WORD;
+      if (CommonCalls.decode(text, at, columnsIn(word, columns), '\t', firstAlt, word) != 0) {
+        return false;
       }
-      boolean mayBeCut = last && unterminated && text[end - 1] != '\r';
-      try {
-        parseField(text, at, Fields.withoutReturn(text, at, end), column, mayBeCut);
-      } catch (MalformedLine e) {
-        throw header.inColumn(column, e);
-      }
-      at = end + 1;
     }
-    return at;
+    return true;
+  }
+
+  private void decodeIndexed(byte[] text, char afterGt, boolean unterminated) throws MalformedLine {
+    for (int word = 0; word < firstAlt.words(); word++) {
+      long left = columnsIn(word, header.samples());
+      if (gtKey == 0 && dsKey == ABSENT) {
+        int at = word * CommonCalls.BYTES_PER_WORD;
+        left = CommonCalls.decode(fields.heads(), at, left, afterGt, firstAlt, word);
+      }
+      for (; left != 0; left &= left - 1) {
+        int column = word << 6 | Long.numberOfTrailingZeros(left);
+        parseColumn(text, fields.start(column), fields.start(column + 1) - 1, column, unterminated);
+      }
+    }
+  }
+
+  private static long columnsIn(int word, int columns) {
+    return -1L >>> Math.max(0, Long.SIZE * (word + 1) - columns);
+  }
+
+  private void parseColumn(byte[] text, int start, int end, int column, boolean unterminated)
+      throws MalformedLine {
+    boolean mayBeCut = unterminated && text[end] == '\n' && text[end - 1] != '\r';
+    try {
+      parseField(text, start, Fields.withoutReturn(text, start, end), column, mayBeCut);
+    } catch (MalformedLine e) {
+      throw header.inColumn(column, e);
+    }
   }
 
   private void parseField(byte[] text, int from, int end, int column, boolean mayBeCut)

@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 
 /** Finds the ends of fields. The text must have a newline further on, and padding after that. */
 final class Fields {
-  static final VarHandle WORDS =
+  private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Fields() {}
@@ -29,7 +29,7 @@ final class Fields {
   }
 
   /** A word whose lowest set bit is in the first byte that is a newline or less. */
-  static long controlBytes(long word) {
+  private static long controlBytes(long word) {
     return (word - 0x0B0B0B0B0B0B0B0BL) & ~word & 0x8080808080808080L;
   }
 

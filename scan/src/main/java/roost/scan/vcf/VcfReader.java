@@ -32,10 +32,9 @@ public final class VcfReader<T> implements AutoCloseable {
   private record OpenFile(VcfHeader header, Variants variants) {}
 
   private final HeaderCache<T> headers;
-  private final LineChunks chunks = new LineChunks();
+  private final LineChunks chunks = LineChunks.borrow();
   private final Site site = new Site();
   private final CallParser calls;
-  private @Nullable LineChunks headerChunks;
   private @Nullable OpenFile file;
   private long records;
 
@@ -72,7 +71,7 @@ public final class VcfReader<T> implements AutoCloseable {
     byte[] text = chunks.array();
     OpenFile open = file(split, listener);
     site.parse(text, start, open.header());
-    int next = calls.parse(site, open.header(), chunks.end(), chunks.newlineAdded());
+    int next = calls.parse(site, open.header(), chunks.newlineAdded());
     for (int alt = 1; alt <= site.alts(); alt++) {
       site.nextAlt();
       open.variants().accept(site, calls.genotypes(text, alt));
@@ -109,13 +108,9 @@ public final class VcfReader<T> implements AutoCloseable {
 
   /** Reads the header from the top of the file, for a split that doesn't hold it. */
   private OpenFile fetchHeader(Split split, Listener<T> listener) throws IOException {
-    if (headerChunks == null) {
-      headerChunks = new LineChunks();
-    }
-    LineChunks top = headerChunks;
-    top.open(split, 0, split.fileSize());
     long line = 1;
-    try {
+    try (LineChunks top = LineChunks.borrow()) {
+      top.openTop(split);
       while (top.next()) {
         byte[] text = top.array();
         for (int at = top.start(); at < top.end(); line++) {
@@ -181,8 +176,5 @@ public final class VcfReader<T> implements AutoCloseable {
   @Override
   public void close() {
     chunks.close();
-    if (headerChunks != null) {
-      headerChunks.close();
-    }
   }
 }

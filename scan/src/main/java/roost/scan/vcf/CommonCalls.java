@@ -1,0 +1,64 @@
+package roost.scan.vcf;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The fast path: decodes 0/0, 0/1, 1/0, 1/1 and ./., phased or not, with no branch on the calls.
+ * Each call is four bytes with the character after it, so it is one lane of a vector of ints.
+ */
+final class CommonCalls {
+  static final int BYTES_PER_CALL = 4;
+  static final int BYTES_PER_WORD = BYTES_PER_CALL * Long.SIZE;
+
+  /** The widest vector whose mask fits in a long. */
+  static final VectorSpecies<Byte> BYTES =
+      ByteVector.SPECIES_PREFERRED.length() > Long.SIZE
+          ? ByteVector.SPECIES_512
+          : ByteVector.SPECIES_PREFERRED;
+
+  private static final int LANES = BYTES.length() / BYTES_PER_CALL;
+
+  /** The bits in which a 1 differs from a 0. */
+  private static final int ALTS = 0x010001;
+
+  private static final int REFERENCE = '0' | '/' << 8 | '0' << 16;
+  private static final int MISSING = '.' | '/' << 8 | '.' << 16;
+  private static final int TO_PHASED = ('/' ^ '|') << 8;
+
+  private CommonCalls() {}
+
+  /**
+   * Sets one word of the genotypes from 64 calls.
+   *
+   * @param wanted the columns to decode; the others are left clear
+   * @param follower what must come after each call
+   * @return the wanted columns that hold something else, and were also left clear
+   */
+  static long decode(byte[] calls, int from, long wanted, char follower, Genotypes into, int word) {
+    int reference = REFERENCE | follower << 24;
+    int absent = MISSING | follower << 24;
+    long called = 0;
+    long missing = 0;
+    long carriers = 0;
+    long homozygous = 0;
+    for (int column = 0; column < Long.SIZE; column += LANES) {
+      IntVector lanes =
+          ByteVector.fromArray(BYTES, calls, from + BYTES_PER_CALL * column).reinterpretAsInts();
+      IntVector frame = lanes.and(~ALTS);
+      IntVector alts = lanes.and(ALTS);
+      called |= frame.eq(reference).or(frame.eq(reference ^ TO_PHASED)).toLong() << column;
+      missing |= lanes.eq(absent).or(lanes.eq(absent ^ TO_PHASED)).toLong() << column;
+      carriers |= alts.compare(VectorOperators.NE, 0).toLong() << column;
+      homozygous |= alts.eq(ALTS).toLong() << column;
+    }
+    called &= wanted;
+    missing &= wanted;
+    into.carriers()[word] = carriers & called;
+    into.homozygous()[word] = homozygous & called;
+    into.missing()[word] = missing;
+    return wanted & ~(called | missing);
+  }
+}

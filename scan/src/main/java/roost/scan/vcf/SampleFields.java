@@ -1,0 +1,65 @@
+package roost.scan.vcf;
+
+import static roost.scan.vcf.CommonCalls.BYTES;
+import static roost.scan.vcf.CommonCalls.BYTES_PER_CALL;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+
+/** Finds where a line's sample fields start, and lines up their first bytes for the fast path. */
+final class SampleFields {
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private int[] starts = {};
+  private byte[] heads = {};
+
+  /**
+   * Indexes the fields after a tab.
+   *
+   * @return whether there are exactly this many
+   */
+  boolean index(byte[] text, int tab, int samples) {
+    if (starts.length <= samples + Long.SIZE) {
+      starts = new int[samples + Long.SIZE + 1];
+      heads = new byte[BYTES_PER_CALL * starts.length];
+    }
+    if (findStarts(text, tab, samples) != samples) {
+      return false;
+    }
+    for (int column = 0; column < samples; column++) {
+      INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, starts[column]));
+    }
+    return true;
+  }
+
+  private int findStarts(byte[] text, int tab, int most) {
+    int[] found = starts;
+    int count = 0;
+    for (int at = tab; count <= most; at += BYTES.length()) {
+      ByteVector bytes = ByteVector.fromArray(BYTES, text, at);
+      long newlines = bytes.eq((byte) '\n').toLong();
+      long tabs = bytes.eq((byte) '\t').toLong() & (newlines ^ (newlines - 1));
+      for (; tabs != 0; tabs &= tabs - 1) {
+        found[count++] = at + 1 + Long.numberOfTrailingZeros(tabs);
+      }
+      if (newlines != 0) {
+        found[count] = at + 1 + Long.numberOfTrailingZeros(newlines);
+        break;
+      }
+    }
+    return count;
+  }
+
+  /** Where a field starts. For the one after the last, that is the next line's start. */
+  int start(int column) {
+    return starts[column];
+  }
+
+  /** The first four bytes of each field. */
+  byte[] heads() {
+    return heads;
+  }
+}
