@@ -1,0 +1,88 @@
+package roost.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import roost.api.BadInputException;
+import roost.scan.MemoryJob.Plan;
+
+/** A small scan that a test fills in. Every run is made under two plans, which must agree. */
+abstract class ScanFixture {
+  private static final Plan SCATTERED = new Plan(23, 4, 3);
+
+  @TempDir Path folder;
+  final SortedMap<String, byte[]> files = new TreeMap<>();
+  String flags = "--pheno-name Y";
+  String table = "IID Y\nA 1.5\nB 2.25\nC 4\nD 3\nE 7.5\nF 5\n";
+
+  /** A VCF text. Spaces stand for tabs. */
+  static String vcf(String samples, String... records) {
+    String header = "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT " + samples;
+    String body = records.length == 0 ? "" : String.join("\n", records) + "\n";
+    return ("##fileformat=VCFv4.3\n" + header + "\n" + body).replace(' ', '\t');
+  }
+
+  /** A record of 1:POS A>C. */
+  static String record(int position, String formatAndCalls) {
+    return "1 " + position + " . A C . . . " + formatAndCalls;
+  }
+
+  void file(String name, String text) {
+    files.put(name, text.getBytes(UTF_8));
+  }
+
+  /** Makes these records, for samples A to F, the file a.vcf. */
+  void records(String... records) {
+    file("a.vcf", vcf("A B C D E F", records));
+  }
+
+  MemoryJob run(Plan plan) throws IOException {
+    Path tableFile = Files.writeString(folder.resolve("pheno.tsv"), table);
+    return MemoryJob.run(Scans.options(flags), tableFile, files, plan);
+  }
+
+  MemoryJob run() throws IOException {
+    MemoryJob simple = run(Plan.SIMPLE);
+    MemoryJob scattered = run(SCATTERED);
+    assertThat(scattered.table("")).isEqualTo(simple.table(""));
+    assertThat(scattered.summary()).isEqualTo(simple.summary());
+    return simple;
+  }
+
+  List<List<String>> rows() throws IOException {
+    return Scans.rows(run().table(""));
+  }
+
+  /** Each row from OBS_CT on. */
+  List<String> results() throws IOException {
+    return rows().stream()
+        .map(row -> String.join(" ", row.subList(Scans.OBS_CT, row.size())))
+        .toList();
+  }
+
+  /** The number in the summary's first line that starts with these words. */
+  long counted(String label) throws IOException {
+    String summary = run().summary();
+    Matcher line = Pattern.compile("(?m)^ *" + label + ".* (\\d+)$").matcher(summary);
+    assertThat(line.find()).as("%s in %s", label, summary).isTrue();
+    return Long.parseLong(line.group(1));
+  }
+
+  void assertFails(String... words) {
+    for (Plan plan : List.of(Plan.SIMPLE, SCATTERED)) {
+      assertThatThrownBy(() -> run(plan))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContainingAll(words);
+    }
+  }
+}
