@@ -50,6 +50,10 @@ final class ScanSummary {
           "The input has no *.vcf, *.vcf.gz or *.vcf.bgz file (%d other files were skipped). Check --input."
               .formatted(counter(TaskContext.FILES_SKIPPED)));
     }
+    if (tally.get(Total.SAMPLES_IN_BOTH) + tally.get(Total.SAMPLES_NOT_IN_TABLE) == 0) {
+      throw new BadInputException(
+          "The VCF files are empty or have no samples, so there is no call to test. Check --input.");
+    }
     if (tally.get(Total.SAMPLES_IN_BOTH) == 0) {
       throw new BadInputException(
           "None of the %d samples of the VCF files is in %s, whose first IID is '%s'. Ids must match exactly."
@@ -91,9 +95,7 @@ final class ScanSummary {
     boolean linear = phenotype.model().test() == Model.Test.LINEAR;
     text.append('\n').append(phenotype.name());
     text.append(linear ? ": linear regression\n" : ": case/control score test\n");
-    phenotype
-        .warnings()
-        .forEach(warning -> text.append("  Warning: ").append(warning).append('\n'));
+    phenotype.notes().forEach(note -> text.append("  ").append(note).append('\n'));
     line("  Covariate columns", phenotype.model().width() - 2);
     line("  Samples used", counts.get(Count.SAMPLES_USED));
     if (!linear) {

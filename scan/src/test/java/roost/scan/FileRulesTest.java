@@ -196,6 +196,8 @@ class FileRulesTest extends ScanFixture {
   void refusesAScanWithNothingToTest() {
     file("a.txt", "");
     assertFails("no *.vcf", "1 other");
+    file("a.vcf", "");
+    assertFails("empty or have no samples");
     file("a.vcf", vcf("P Q R", record(1, THREE_CALLS)));
     assertFails("None of the 3 samples", "/pheno.tsv");
     file("a.vcf", vcf("A B R", record(1, "GT ./. . 0/1")));

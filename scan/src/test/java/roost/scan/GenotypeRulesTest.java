@@ -138,7 +138,7 @@ class GenotypeRulesTest extends ScanFixture {
   void usesDosagesWhenAsked() throws IOException {
     flags += " --dosage DS";
     records(
-        record(1, "GT:DS 0/0:0.1 0/1:0.75 ./.:1.25e0 0:0.2 1/1:2 1/1:1.5"),
+        record(1, "GT:DS 0/0:0.1 0/1:0.75 ./.:1.25e0 0:0.2 1/1:2 .:0.75"),
         record(2, "DS 0.1 .75 1.25 0.4 2.000 1.5"),
         record(3, "GT:DS 0/0 0/1:. 0/1:0.3,0.2 0/0: 1/1:2 0/0:2"),
         record(4, "GT:DS ./.:. 0/1 0/1 0/0 1/1 1/1"),

@@ -16,6 +16,7 @@ import roost.scan.text.Names;
 final class Column {
   private static final Pattern MISSING = Pattern.compile("(?i)|\\.|na|nan|none");
   private static final Pattern INFINITE = Pattern.compile("(?i)[-+]?inf(inity)?");
+  private static final Pattern WITH_COMMA = Pattern.compile("[-+]?[\\d.]*\\d,\\d[\\d.,]*");
   private static final double MISSING_CODE = -9;
 
   /** Beyond this, sums of squares could overflow. */
@@ -80,6 +81,12 @@ final class Column {
     if (INFINITE.matcher(cell).matches()) {
       throw notFinite(cell);
     }
+    if (WITH_COMMA.matcher(cell).matches()) {
+      // A column of such numbers would otherwise pass for text, with a level for each value.
+      throw table.errorInLine(
+          "%s is '%s'. Write numbers without commas, like 1234.5"
+              .formatted(name, Names.shown(cell)));
+    }
     text = first(text, cell);
     levels.put(cell, levels.size());
     return levels.size() - 1;
@@ -97,6 +104,11 @@ final class Column {
 
   /** Makes the checks that need the whole column. */
   void check() throws BadInputException {
+    if (text == null && number == null) {
+      throw table.error(
+          "column %s has no value in any of the %d rows. Fill it in, or choose another"
+              .formatted(name, rows));
+    }
     if (text != null && number != null) {
       throw table.errorInLine(
           text.line(),

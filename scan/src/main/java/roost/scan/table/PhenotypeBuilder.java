@@ -20,7 +20,7 @@ final class PhenotypeBuilder {
   private final int tableRows;
   private final Column phenotype;
   private final List<Column> covariates;
-  private final List<String> warnings = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
 
   PhenotypeBuilder(TableText table, int tableRows, Column phenotype, List<Column> covariates) {
     this.table = table;
@@ -38,7 +38,8 @@ final class PhenotypeBuilder {
           "has exactly the values 0, 1 and 2. Give --linear if it is a score, or --binary if 1 is a control, 2 a case and 0 missing");
     }
     if (!ambiguous && zeroOneTwo != ZeroOneTwo.UNKNOWN) {
-      warnings.add("--linear and --binary apply only to a phenotype with the values 0, 1 and 2");
+      notes.add(
+          "Warning: --linear and --binary apply only to a phenotype with the values 0, 1 and 2");
     }
     boolean zeroIsMissing = ambiguous && zeroOneTwo == ZeroOneTwo.CASE_CONTROL;
     boolean caseControl =
@@ -60,7 +61,7 @@ final class PhenotypeBuilder {
     Basis basis = covariateBasis(rows);
     Model model =
         caseControl ? caseControlModel(rows, y, basis) : Model.linear(tableRows, rows, basis, y);
-    return new Phenotype(phenotype.name(), model, present, List.copyOf(warnings));
+    return new Phenotype(phenotype.name(), model, present, List.copyOf(notes));
   }
 
   /** Four are enough to tell a measurement from a code. */
@@ -88,10 +89,12 @@ final class PhenotypeBuilder {
     for (Column covariate : covariates) {
       double[] values = covariate.values(rows);
       if (isConstant(values)) {
-        warnings.add("covariate %s is constant and was dropped".formatted(covariate.name()));
+        notes.add("Warning: covariate %s is constant and was dropped".formatted(covariate.name()));
       } else if (covariate.isText()) {
         double[] levels = Arrays.stream(values).distinct().skip(1).toArray();
         checkRoom(basis, levels.length, covariate);
+        notes.add(
+            "Covariate %s is text, with %d levels".formatted(covariate.name(), levels.length + 1));
         for (double level : levels) {
           add(
               basis,

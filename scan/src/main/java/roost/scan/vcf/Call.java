@@ -54,7 +54,12 @@ final class Call {
     return character == '/' || character == '|';
   }
 
-  /** Whether it is one allele with a number. A lone dot says nothing about ploidy. */
+  /** Whether it is one allele or a lone dot, either of which makes PLINK 2 double a dosage. */
+  boolean isSingle() {
+    return ploidy == 1;
+  }
+
+  /** Whether it is one allele with a number. */
   boolean isHaploid() {
     return ploidy == 1 && dots == 0;
   }

@@ -125,7 +125,7 @@ final class CallParser {
     boolean hasDosage = false;
     if (dsKey != ABSENT && !call.isPolyploid()) {
       int start = valueStart(text, from, end, dsKey);
-      hasDosage = dosages.locate(text, start, end, column, alts, call.isHaploid());
+      hasDosage = dosages.locate(text, start, end, column, alts, call.isSingle());
     }
     if (call.isHaploid() || call.isPolyploid()) {
       notDiploid++;
