@@ -40,15 +40,13 @@ public final class LineChunks implements AutoCloseable {
   private boolean inForeignLine;
   private boolean atFileStart;
   private boolean newlineAdded;
-  private boolean borrowed;
-
-  private LineChunks() {}
+  private boolean closed;
 
   /** Takes an idle instance if there is one, so that a small file or task costs no buffers. */
   public static LineChunks borrow() {
     LineChunks idle = IDLE.poll();
     LineChunks chunks = idle == null ? new LineChunks() : idle;
-    chunks.borrowed = true;
+    chunks.closed = false;
     return chunks;
   }
 
@@ -174,13 +172,13 @@ public final class LineChunks implements AutoCloseable {
     return text.length - PADDING;
   }
 
-  /** Gives the instance back, so it must not be used again. */
+  /** Leaves the instance for {@link #borrow}, so it must not be used again. */
   @Override
   public void close() {
-    if (!borrowed) {
+    if (closed) {
       return;
     }
-    borrowed = false;
+    closed = true;
     source = null;
     if (capacity() > USUAL_CAPACITY || !IDLE.offer(this)) {
       opener.close();
