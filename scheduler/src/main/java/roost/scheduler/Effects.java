@@ -83,6 +83,7 @@ final class Effects implements AutoCloseable {
         wantedPlans.add(job.getId());
         planning.execute(() -> plan(job));
       }
+      case Action.Note(String text) -> LOG.info("{}", text);
       case Action.Release(Plan plan) -> proposing.execute(() -> release(plan));
       case Action.Propose propose ->
           proposing.execute(
@@ -131,7 +132,7 @@ final class Effects implements AutoCloseable {
       }
     } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
       if (wantedPlans.contains(id)) {
-        LOG.warn("Job {} can't be planned", id, e);
+        LOG.warn("Job {} can't be planned: {}", id, e.toString());
         events.accept(new Event.PlanFailed(id, failure("The job can't be planned", e)));
       }
     } finally {

@@ -24,6 +24,9 @@ public sealed interface Action {
   /** The plan's job has ended. */
   record Release(Plan plan) implements Action {}
 
+  /** Tells the operator. */
+  record Note(String text) implements Action {}
+
   /** Logs a command. A job has one in flight at most. */
   record Propose(long job, Draft command) implements Action {}
 

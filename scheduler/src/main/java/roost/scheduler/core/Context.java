@@ -41,6 +41,10 @@ final class Context {
     actions.add(action);
   }
 
+  void note(String text) {
+    act(new Action.Note(text));
+  }
+
   /** An order for a worker with no session is dropped: its next attach makes up for it. */
   void send(Worker worker, SchedulerOrder.Builder order) {
     if (worker.attached()) {

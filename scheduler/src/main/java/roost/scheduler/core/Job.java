@@ -32,7 +32,7 @@ final class Job {
   final Stage reduces;
   final Stage finisher;
 
-  /** In order of priority. */
+  /** In the order of their phases, which is also their priority: lost maps go before reduces. */
   final List<Stage> stages;
 
   final MapSources sources;
@@ -186,6 +186,8 @@ final class Job {
 
   void start() {
     started = true;
+    context.note(
+        "Job " + id + " starts, with " + maps.done() + " of " + maps.tasks.size() + " maps done");
     homes.repair();
     briefings.announceSetup();
   }

@@ -1,17 +1,11 @@
 package roost.scheduler.core;
 
-import com.google.protobuf.ByteString;
-import java.util.List;
 import roost.wire.proto.AttemptId;
-import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
-import roost.wire.proto.TaskResult;
 
 /** Starts attempts, each under a new id and after all that its worker needs to know. */
 final class Launcher {
-  private static final int MOST_NOTE_MIB = 48;
-
   private final Context context;
   private int nextNumber;
 
@@ -38,27 +32,12 @@ final class Launcher {
     if (task.phase == Phase.REDUCE) {
       job.briefings.involveInReducing(worker);
       launch.setDigest(job.sources.digest().orElseThrow());
-    } else if (task.phase == Phase.FINISH && !addResults(job, launch)) {
-      return;
+    } else if (task.phase == Phase.FINISH) {
+      launch.addAllCounters(job.counters());
+      job.lastStage().results().forEach(result -> launch.addNotes(result.getNote()));
     }
     job.stage(task.phase).start(id, task, worker, lane);
     job.tally.expect(id);
     context.act(new Action.Start(worker.session(), launch.build(), task.input));
-  }
-
-  /** Returns false if they are too large, which fails the job. */
-  private static boolean addResults(Job job, Launch.Builder finisher) {
-    List<ByteString> notes = job.lastStage().results().stream().map(TaskResult::getNote).toList();
-    long mib = Math.ceilDiv(notes.stream().mapToLong(ByteString::size).sum(), 1 << 20);
-    if (mib > MOST_NOTE_MIB) {
-      job.fail(
-          ErrorCode.INTERNAL,
-          "The tasks left %d MiB of notes, and a finisher takes %d at most. Leave shorter notes."
-              .formatted(mib, MOST_NOTE_MIB));
-      job.advance();
-      return false;
-    }
-    finisher.addAllNotes(notes).addAllCounters(job.counters());
-    return true;
   }
 }

@@ -10,6 +10,9 @@ import roost.wire.proto.TaskResult;
 final class Outcomes {
   private static final int MOST_TRIES = 4;
 
+  /** The finisher gets all notes in one message. */
+  private static final int MOST_NOTE_MIB = 48;
+
   private final Context context;
 
   Outcomes(Context context) {
@@ -23,7 +26,9 @@ final class Outcomes {
     if (attempt != null) {
       job.tally.log(ended, worker);
       if (ended.hasResult()) {
-        succeeded(job, attempt, ended.getResult().toBuilder().setAttempt(attempt.id).build());
+        TaskResult.Builder result = ended.getResult().toBuilder().setAttempt(attempt.id);
+        boolean noteIsRead = attempt.stage.equals(job.lastStage()) && !job.finisher.tasks.isEmpty();
+        succeeded(job, attempt, (noteIsRead ? result : result.clearNote()).build());
       } else {
         failed(job, attempt, ended);
       }
@@ -47,6 +52,13 @@ final class Outcomes {
     if (job.records(stage)) {
       stage.accept(task, result);
       job.recorder.record(task);
+      if (stage.noteBytes() > MOST_NOTE_MIB << 20) {
+        job.fail(
+            ErrorCode.INTERNAL,
+            "The tasks left over "
+                + MOST_NOTE_MIB
+                + " MiB of notes for the finisher. Leave shorter notes.");
+      }
     } else if (task.phase == Phase.MAP) {
       acceptMap(job, task, attempt.worker, result);
     } else {

@@ -87,7 +87,7 @@ final class Reports {
         + (task.input == null || task.input.label().isEmpty()
             ? ""
             : "\nIts input: " + task.input.label())
-        + (log.isEmpty() ? "" : "\nThe end of its log:\n" + log);
+        + (messageOf(last).contains(log) ? "" : "\nThe end of its log:\n" + log);
   }
 
   static String messageOf(AttemptEnded ended) {

@@ -72,6 +72,11 @@ final class Roster {
     List<Worker> lost = new ArrayList<>();
     for (Worker worker : inNameOrder.values()) {
       if (worker.deadline <= context.now()) {
+        context.note(
+            "Worker "
+                + worker.name()
+                + " is given up: it "
+                + (worker.attached() ? "is silent" : "did not attach again"));
         drop(worker);
         worker.live = false;
         lost.add(worker);

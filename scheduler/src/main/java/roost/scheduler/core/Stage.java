@@ -35,6 +35,7 @@ final class Stage {
   private boolean open;
   private long openedAt;
   private int done;
+  private long noteBytes;
   private double timedNanos;
   private double timedCost;
 
@@ -70,6 +71,10 @@ final class Stage {
 
   int done() {
     return done;
+  }
+
+  long noteBytes() {
+    return noteBytes;
   }
 
   boolean complete() {
@@ -158,6 +163,7 @@ final class Stage {
     task.result = result;
     task.wasDone = true;
     done++;
+    noteBytes += result.getNote().size();
     counters.add(result.getCountersList());
     backlog.remove(task);
     backingOff.remove(task);
@@ -168,6 +174,7 @@ final class Stage {
   void undo(Task task) {
     if (task.result != null) {
       counters.subtract(task.result.getCountersList());
+      noteBytes -= task.result.getNote().size();
       task.result = null;
       done--;
       requeue(task);

@@ -2,6 +2,7 @@ package roost.scheduler.plan;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,15 @@ final class Buckets {
     this.memoryBytes = memoryBytes;
   }
 
-  void add(NamedFile file) throws IOException {
+  void add(NamedFile file) {
+    try {
+      deal(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void deal(NamedFile file) throws IOException {
     ByteString packed = file.toByteString();
     List<Extent> extents = file.getData().getExtentsList();
     if (extents.isEmpty()) {

@@ -3,12 +3,16 @@ package roost.scheduler.plan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
@@ -35,15 +39,21 @@ public final class Planner {
   /** Nothing is known of a task that reads no input, so it counts as a long one. */
   private static final long UNKNOWN_COST = 1 << 30;
 
+  /** Half the cores, as the metadata node has other callers to answer. */
+  private static final int CUTTING_THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
   /** A walk of a job's pinned input, depth first in name order. */
   public interface Input {
     void walk(Consumer<NamedFile> files) throws IOException;
   }
 
+  private record Cut(List<PlannedTask> maps, Sample sample) {}
+
   private final Path scratch;
   private final long memoryBytes;
 
-  /** A planner that holds {@code memoryBytes} of splits in each of its two passes. */
+  /** A planner that spills to {@code scratch} whenever it holds {@code memoryBytes} of splits. */
   public Planner(Path scratch, long memoryBytes) {
     this.scratch = scratch;
     this.memoryBytes = memoryBytes;
@@ -58,7 +68,8 @@ public final class Planner {
     JobSpec spec = job.getSpec();
     checkRange("maps", spec.hasMaps() ? spec.getMaps() : 1, 1, MOST_MAPS);
     checkRange("reduces", spec.getReduces(), 0, MOST_REDUCES);
-    Spool tasks = new Spool(scratch, memoryBytes);
+    // Many plans are kept at once, but few are made at once.
+    Spool tasks = new Spool(scratch, memoryBytes / 8);
     if (spec.getInput().isEmpty()) {
       PlannedTask task = PlannedTask.withoutInput(UNKNOWN_COST);
       List<PlannedTask> maps = Collections.nCopies(Math.max(1, spec.getMaps()), task);
@@ -66,7 +77,7 @@ public final class Planner {
     }
     try (Spool pieces = new Spool(scratch, 0)) {
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
-      walk(input, buckets);
+      input.walk(buckets::add);
       return cut(job, buckets, tasks);
     } catch (IOException | RuntimeException e) {
       tasks.close();
@@ -74,44 +85,42 @@ public final class Planner {
     }
   }
 
-  private static void walk(Input input, Buckets buckets) throws IOException {
-    try {
-      input.walk(
-          file -> {
-            try {
-              buckets.add(file);
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-  }
-
   private static Plan cut(JobRecord job, Buckets input, Spool spool) throws IOException {
     JobSpec spec = job.getSpec();
     List<Bucket> buckets = input.all();
     long cost = buckets.stream().mapToLong(Bucket::cost).sum();
-    long bytes = buckets.stream().mapToLong(Bucket::bytes).sum();
-    int maps = spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost);
+    long[] bytesBefore = new long[buckets.size() + 1];
+    Arrays.setAll(bytesBefore, i -> i == 0 ? 0 : bytesBefore[i - 1] + buckets.get(i - 1).bytes());
+    long bytes = bytesBefore[buckets.size()];
+    int[] counts =
+        apportion(buckets, spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost));
     int reduces = spec.hasReduces() ? spec.getReduces() : defaultReduces(input.groups(), bytes);
-    boolean sampled = needsBoundaries(job, reduces);
+    Sampler sampler =
+        needsBoundaries(job, reduces) ? new Sampler(spec.getSplittable(), bytes, reduces) : null;
 
-    int[] counts = apportion(buckets, maps);
-    TaskCutter cutter = new TaskCutter(spool);
-    Sampler sampler = new Sampler(spool, spec.getSplittable(), bytes, reduces);
-    for (int i = 0; i < counts.length; i++) {
-      Bucket bucket = buckets.get(i);
-      List<Piece> pieces = bucket.drainSorted();
-      cutter.cut(bucket, pieces, counts[i], spec.getSplittable());
-      if (sampled) {
-        sampler.sample(bucket.group, pieces);
-      }
-    }
-    checkRange("maps", cutter.tasks().size(), 0, MOST_MAPS);
+    Function<Integer, Cut> cutBucket =
+        i -> {
+          try {
+            int group = buckets.get(i).group;
+            List<Piece> pieces = buckets.get(i).drainSorted();
+            return new Cut(
+                new TaskCutter(group, spool).cutEvenly(pieces, counts[i], spec.getSplittable()),
+                sampler == null
+                    ? Sample.NONE
+                    : sampler.sample(group, pieces, bytesBefore[i], spool));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    List<Cut> cuts =
+        IntStream.range(0, counts.length)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(CUTTING_THREADS, cutBucket))
+            .toList();
+    List<PlannedTask> maps = cuts.stream().flatMap(cut -> cut.maps.stream()).toList();
+    checkRange("maps", maps.size(), 0, MOST_MAPS);
     spool.flush();
-    return new Plan(cutter.tasks(), reduces, sampler.finish(), spool);
+    return new Plan(maps, reduces, Sample.join(cuts.stream().map(Cut::sample).toList()), spool);
   }
 
   private static int defaultMaps(int groups, long cost) {

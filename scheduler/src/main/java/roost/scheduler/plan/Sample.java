@@ -21,6 +21,12 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
 
   private record WeightedKey(ByteString key, double weight) {}
 
+  static Sample join(List<Sample> parts) {
+    return new Sample(
+        parts.stream().flatMap(part -> part.tasks.stream()).toList(),
+        parts.stream().flatMap(part -> part.hits.stream()).toList());
+  }
+
   /**
    * Cuts the sampled keys into ranges of even weight. Each window stands for as many input bytes,
    * however many keys it gave. Equal boundaries collapse, so there may be fewer ranges.

@@ -12,8 +12,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps byte strings: in memory up to a budget, then in a scratch file. One thread adds; after
- * {@link #flush} any thread may read.
+ * Keeps byte strings: in memory up to a budget, then in a scratch file. Any thread may add, and
+ * after {@link #flush} read.
  */
 final class Spool implements AutoCloseable {
   /** A handle on bytes that were added. */
@@ -21,23 +21,24 @@ final class Spool implements AutoCloseable {
     ByteString read() throws IOException;
   }
 
-  private record Spilled(Path file, long offset, int length, int checksum) implements Stored {
-    @Override
-    public ByteString read() throws IOException {
+  /**
+   * Reads through a RandomAccessFile, which an interrupted reader can't close as it would a
+   * channel.
+   */
+  private record SpillFile(Path path, OutputStream out, RandomAccessFile in) {
+    ByteString read(long offset, int length, int checksum) throws IOException {
       byte[] bytes = new byte[length];
-      try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
+      synchronized (this) {
         in.seek(offset);
         in.readFully(bytes);
       }
       ByteString read = UnsafeByteOperations.unsafeWrap(bytes);
       if (checksumOf(read) != checksum) {
-        throw new IOException("Bad checksum in " + file + " at byte " + offset);
+        throw new IOException("Bad checksum in " + path + " at byte " + offset);
       }
       return read;
     }
   }
-
-  private record SpillFile(Path path, OutputStream out) {}
 
   private final Path folder;
   private long memoryLeft;
@@ -49,19 +50,27 @@ final class Spool implements AutoCloseable {
     this.memoryLeft = memoryBytes;
   }
 
-  Stored add(ByteString bytes) throws IOException {
-    if (bytes.size() <= memoryLeft) {
-      memoryLeft -= bytes.size();
+  synchronized Stored add(ByteString bytes) throws IOException {
+    int length = bytes.size();
+    if (length <= memoryLeft) {
+      memoryLeft -= length;
       return () -> bytes;
     }
+    SpillFile spill = spillFile();
+    long offset = fileBytes;
+    int checksum = checksumOf(bytes);
+    bytes.writeTo(spill.out);
+    fileBytes += length;
+    return () -> spill.read(offset, length, checksum);
+  }
+
+  private SpillFile spillFile() throws IOException {
     if (file == null) {
       Path path = Files.createTempFile(Files.createDirectories(folder), "plan", "");
-      file = new SpillFile(path, new BufferedOutputStream(Files.newOutputStream(path), 256 << 10));
+      OutputStream out = new BufferedOutputStream(Files.newOutputStream(path), 256 << 10);
+      file = new SpillFile(path, out, new RandomAccessFile(path.toFile(), "r"));
     }
-    Stored stored = new Spilled(file.path, fileBytes, bytes.size(), checksumOf(bytes));
-    bytes.writeTo(file.out);
-    fileBytes += bytes.size();
-    return stored;
+    return file;
   }
 
   void flush() throws IOException {
@@ -74,6 +83,7 @@ final class Spool implements AutoCloseable {
   public void close() throws IOException {
     if (file != null) {
       Files.deleteIfExists(file.path);
+      file.in.close();
       file.out.close();
     }
   }

@@ -80,6 +80,20 @@ class FailoverTest {
   }
 
   @Test
+  void aResultThatWasRecordedAndThenGivenUpIsNotTakenBack() {
+    TaskResult recorded = recordedReduces().getFirst();
+    AttemptId id = recorded.getAttempt().toBuilder().setEpoch(EPOCH - 1).build();
+    after.submit(SPEC, recorded.toBuilder().setAttempt(id).setDigest(42).build());
+    after.attach(hello("a1"));
+    after.pass(Duration.ofSeconds(2));
+    after.finishAll(MAP);
+
+    after.attach(hello("b1").addRunning(id));
+
+    assertThat(after.lastOrder("b1", KindCase.KILL).getKill()).isEqualTo(id);
+  }
+
+  @Test
   void anEarlierFinisherIsKilled() {
     AttemptId finisher = earlierMap(0).toBuilder().setPhase(FINISH).build();
     after.submit(SPEC, recordedReduces().toArray(TaskResult[]::new));

@@ -169,6 +169,19 @@ class JobCourseTest {
   }
 
   @Test
+  void moreNotesThanAFinisherCanBeSentFailTheJob() {
+    script.submit(spec().setMaps(60).setReduces(0).setHasFinisher(true));
+    ByteString note = ByteString.copyFrom(new byte[1 << 20]);
+    while (!script.runs.isEmpty()) {
+      script.finish(script.runs.getFirst(), resultOf(script.runs.getFirst()).setNote(note));
+    }
+
+    script.commitResults();
+    assertThat(script.proposed.remove().getEndJob().getReport().getError())
+        .contains("over 48 MiB of notes");
+  }
+
+  @Test
   void failuresOfTheClusterBackOffAndSayWhyButNeverFailTheJob() {
     script.submit(spec().setMaps(1));
     for (int i = 0; i < 10; i++) {
