@@ -1,0 +1,55 @@
+# Placement and repair
+
+## Choosing groups
+
+Groups are made on demand, and a load starts with every head asking at once. If choices were counted from the replicated state,
+all those heads would see the same least-used workers. Two ways out were weighed on paper:
+
+| Option | Verdict |
+|---|---|
+| Choose while applying the entry, seeded by its index | Sees every earlier choice, but any later change to placement would make members of two versions diverge |
+| **The leader counts the turns that it has handed out, and logs only the three names** | Chosen. The counts are lost at a failover, and rebuilt from the groups as heads ask |
+
+A partner is the worker that shares the fewest of the head's groups, then the one in the fewest groups. With the real cores and
+1,000 stand-in workers in 40 racks, every worker was in 23 to 25 groups and had 40 to 50 partners. On a real cluster of 12, a
+600 MB tree left 128 to 184 MB on each: with only a few blocks for each head, the turns had not evened out.
+
+A group that is formed while few workers are up would stay lopsided for good. So it records how many workers it was chosen among,
+and loses its turn when 5% more take data. It is not closed: in the next outage it fits again, so flapping does not pile up groups.
+
+## Moves
+
+Repair keeps no state of its own. Each round reads the groups and the last heartbeats, and each step names the epoch that it saw.
+The holder that leaves is picked at the swap and not at the start, because by then the silent one may be back and another gone.
+
+A worker's replacement need not be in its own rack. When one of a pair dies, a target beside either survivor copies inside a rack
+and keeps two racks. In racks of three, the dead worker's rack offers one target for each group; this way its 24 or so groups go to
+all 11 other workers (`RepairTest`).
+
+On real processes (4 racks of 3, a delay of 8 s, a busy machine), `fsck` was healthy again about 10 s after a worker was killed, and
+about 15 s after the leader and two workers of one rack were killed together.
+
+## A healthy verdict one second after a death
+
+That run also showed `fsck` saying "healthy" a second after the kill, as the dead worker's last report was not yet 3 s old. A
+script that kills a machine, waits for "healthy" and then kills two more would lose data. The tests of the core had missed it,
+because they always let some seconds pass. Health now waits until each worker has reported since the question, or is silent.
+
+## The leader's cost at 1,000 workers
+
+8,000 groups, stand-in workers, on a shared machine, so indicative only:
+
+| | Workers in a skip list | Workers in a hash map, and fewer streams |
+|---|---|---|
+| A round of leases and repair (four a second) | 53 to 65 ms | 16 to 30 ms |
+| A heartbeat (1,000 a second), the stand-in's work included | 120 to 170 µs | 65 to 90 µs |
+| Placing a block in an existing group | 840 µs | 220 µs |
+
+That is about a sixth of a core, under one lock. A round still visits every group; visiting only those of workers whose state has
+changed is the next step if it matters.
+
+## Can the tests fail?
+
+Seven defects were planted in one build, and each failed a test aimed at it: reaping past a pin, a swap with a damaged joiner, no
+seal at a restart, unclamped log time, reduces with mixed digests, groups that are never outgrown, and blaming workers for the
+leader's pause.
