@@ -19,7 +19,7 @@ import roost.wire.rpc.Rpc;
       "Give the place of a metadata node that is gone for good to one at a new address.",
       "Start the new node under the same name, on an empty folder, before or after this command."
     },
-    footer = "%nExample:%n  roost meta replace meta3 newhost:7100")
+    footer = "%nExample:%n  roost meta replace meta3 m6:7000")
 public final class MetaReplaceCommand implements Callable<Integer> {
   @Mixin ConfOption conf = new ConfOption();
 

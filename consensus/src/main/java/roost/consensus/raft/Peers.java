@@ -70,8 +70,10 @@ final class Peers {
   /** The error that sends a caller on to the leader, if another member is known to lead. */
   RoostException notLeader(Role role) {
     Failure.Builder failure = Failure.newBuilder().setCode(ErrorCode.NOT_LEADER);
-    if (role.leader().isEmpty() || role.leader().equals(self())) {
-      failure.setMessage(self() + " knows of no leader with a quorum");
+    if (role.leader().isEmpty()) {
+      failure.setMessage(self() + " knows of no leader");
+    } else if (role.leader().equals(self())) {
+      failure.setMessage(self() + " was elected, but is still catching up or lacks a quorum");
     } else {
       failure.setMessage(self() + " follows " + role.leader()).setLeader(address(role.leader()));
     }

@@ -20,7 +20,7 @@ import roost.wire.proto.MemberChange;
  * Puts entries in the leader's log, in the order given. With too many in flight, callers wait.
  *
  * <p>One thread does the logging, since an interrupt inside Ratis would close it. It wakes the
- * senders once for all that was queued: waking them for each entry cost more than the logging.
+ * senders once for all that was queued, so that an append carries many entries.
  */
 final class Proposer {
   private static final int LEAST_COST =
