@@ -71,8 +71,8 @@ final class FetchPlan {
     unexamined.addAll(sources);
   }
 
-  int running() {
-    return busy.size();
+  boolean names(WorkerInfo source) {
+    return outputsBySource.containsKey(source);
   }
 
   /** Returns a fetch to carry out and then pass to {@link #ended}, or null if none is due. */

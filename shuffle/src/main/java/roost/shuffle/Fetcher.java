@@ -3,7 +3,9 @@ package roost.shuffle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class Fetcher implements AutoCloseable {
   private final Consumer<WorkerEvent> scheduler;
   private final Arrivals arrivals;
   private final FetchPlan plan;
+  private final Map<WorkerInfo, Thread> running = new HashMap<>();
   private volatile Homes homes = Homes.NONE;
   private @Nullable MapOutputs outputs;
   private @Nullable RoostException ownFailure;
@@ -88,6 +91,13 @@ final class Fetcher implements AutoCloseable {
   synchronized void sources(MapOutputs latest) {
     outputs = latest;
     plan.sources(latest);
+    // A fetch from a source that was written off would keep its slices claimed until it timed out.
+    running.forEach(
+        (source, thread) -> {
+          if (!plan.names(source)) {
+            thread.interrupt();
+          }
+        });
     changed();
   }
 
@@ -149,13 +159,13 @@ final class Fetcher implements AutoCloseable {
   }
 
   private void startFetches() {
-    while (!closed && plan.running() < FAN_IN) {
+    while (!closed && running.size() < FAN_IN) {
       Fetch fetch = plan.next(System.nanoTime());
       if (fetch == null) {
         return;
       }
       arrivals.claim(fetch.slices());
-      Thread.startVirtualThread(() -> carryOut(fetch));
+      running.put(fetch.source(), Thread.startVirtualThread(() -> carryOut(fetch)));
     }
   }
 
@@ -167,7 +177,9 @@ final class Fetcher implements AutoCloseable {
       failed = fetchFromHomes(new Slices(failed, fetch.slices().partitions()), fetch.source());
     } catch (RoostException e) {
       noRoom = e;
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (InterruptedException e) {
+      LOG.info("Job {}: no longer fetching from {}", job, fetch.source().getName());
+    } catch (RuntimeException e) {
       LOG.error("Job {}: a fetch from {} broke off", job, fetch.source().getName(), e);
     }
     List<Integer> missing = ended(fetch, failed, noRoom);
@@ -207,6 +219,9 @@ final class Fetcher implements AutoCloseable {
       exchange.finish();
       return failed;
     } catch (RoostException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
       if (e.code() == ErrorCode.UNAVAILABLE) {
         throw e;
       }
@@ -218,6 +233,7 @@ final class Fetcher implements AutoCloseable {
   /** Returns the maps to report. */
   private synchronized List<Integer> ended(
       Fetch fetch, List<OutputId> failed, @Nullable RoostException noRoom) {
+    running.remove(fetch.source());
     arrivals.release(fetch.slices());
     List<Integer> missing = plan.ended(fetch, failed, System.nanoTime());
     if (noRoom != null) {

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +139,34 @@ class PullTest extends ShuffleFixture {
       server.start();
 
       assertRecoversFrom(peer(server));
+    }
+  }
+
+  @Test
+  void aReaderLeavesALimpingSourceOnceAnotherIsNamed() throws Exception {
+    TestWorker reducer = worker("a", PLENTY);
+    TestWorker good = worker("a", PLENTY);
+    put(good, 0, 1);
+    Semaphore asked = new Semaphore(0);
+    try (RpcServer limping = new RpcServer("127.0.0.1:0", TestWorker.SECRET)) {
+      limping.stream(
+          ShuffleMethods.FETCH,
+          (_, peer) -> {
+            try (Pulse _ = Pulse.start(peer, PieceBatch.getDefaultInstance())) {
+              asked.release();
+              peer.timeout(Duration.ofHours(1));
+              peer.receive(Empty.parser());
+            }
+          });
+      limping.start();
+      reducer.job.sources(outputs(new long[] {1}, peer(limping)));
+      reducer.job.expect(3);
+      asked.acquire();
+
+      MapOutputs outputs = outputs(new long[] {1}, good.info);
+      reducer.job.sources(outputs);
+
+      assertThat(reducer.read(3, outputs.getDigest())).isEqualTo(expected(outputs, 3));
     }
   }
 
