@@ -163,7 +163,7 @@ public final class Supervisor {
         stop(
             attempt,
             Blame.TASK,
-            "The task made no progress for %d seconds. If it needs longer, raise --task-timeout"
+            "The task made no progress for %d s. If it needs longer, raise --task-timeout"
                 .formatted(attempt.timeoutSeconds));
       }
     }

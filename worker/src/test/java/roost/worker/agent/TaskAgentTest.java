@@ -117,9 +117,10 @@ class TaskAgentTest {
     setUpAndLaunch(0, 1, 2);
     succeed(0);
     assertThat(ended().hasUsage()).isTrue();
+    awaitRun(2);
     session.exchange().close();
     session = sessions.take();
-    succeed(1);
+    reportResult(1);
     answer(4);
 
     assertThat(session.attach().getEpoch()).isEqualTo(3);
@@ -217,9 +218,17 @@ class TaskAgentTest {
     }
   }
 
-  /** Waits for the task's run, and answers with a result that has an output file. */
   private void succeed(int task) throws InterruptedException {
+    awaitRun(task);
+    reportResult(task);
+  }
+
+  private void awaitRun(int task) throws InterruptedException {
     runnerOrder(order -> order.getRun().getAttempt().equals(map(task)));
+  }
+
+  /** Answers for the runner, with a result that has an output file. */
+  private void reportResult(int task) {
     AttemptEnded.Builder ended = AttemptEnded.newBuilder().setAttempt(map(task));
     ended.getUsageBuilder().setMetadataCalls(1);
     var file = ended.getResultBuilder().setAttempt(map(task)).addFilesBuilder();

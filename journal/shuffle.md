@@ -1,0 +1,78 @@
+# The shuffle: pull, then push on top
+
+## The problem
+
+15,000 maps and 2,000 reduces make 30 million slices. A request or a seek for each is out of reach, and
+with plain pull a death reruns all of that worker's finished maps while every reducer waits.
+
+## The two designs
+
+| | Commit | |
+|---|---|---|
+| Pull | `b214567` | Each worker asks each other worker once, for all its partitions of all maps held there |
+| Push | `6940c08`, the next one | Also sends slices to their homes as maps finish, and a home's own slices to a mate |
+
+Push is only a prefetch. Slices are keyed by (map, digest), and a reducer reads the digests that the
+scheduler names and fetches what it lacks. So a losing attempt's push needs no fencing or undoing, and
+no answer depends on the scheduler's belief that a map was pushed.
+
+## Measurements
+
+All on one 32-core machine with 4 racks of 3 workers, **while other builds kept the load average between
+50 and 95**. The counts are exact. The times are only indicative, and too few to rank the designs.
+
+Scan of 0.9 GB, 300 maps, 24 reduces, 12.6 MB of shuffle; disks 10 MiB/s with 8 ms seeks, uplinks 6 MiB/s.
+One worker was paused with SIGSTOP late in the map phase. All rows were verified after each death.
+Push here includes `d2eee12`.
+
+| | Clean | With the death | Maps done just after it | Maps rerun | Cross-rack shuffle, clean and with the death |
+|---|---|---|---|---|---|
+| Pull | 13.7 s | 15.2 s | 300 | 26 | 9.5 and 9.6 MB |
+| Push | 13.1 s | 14.8 s | 269 | 2 | 9.2 and 18.4 MB |
+| Push, again | | 17.3 s | 299 | 2 | 15.1 MB |
+
+I suspected double pushes for the 18.4 MB. A trace of the repeat showed another cause: the scheduler backed
+up 12 of the 24 reducers away from their homes, and each backup fetched its whole partition.
+
+Sort of 150 MB, 48 maps, uplinks 12 MiB/s, the worker paused just after the last map. Output was the same
+byte for byte in all four runs.
+
+| | Clean | With the death | Maps rerun, of about 4 |
+|---|---|---|---|
+| Pull | 10.3 s | 12.4 s | 4 |
+| Push | 12.1 s | 12.3 s | 3 |
+
+Push saved little here. By arithmetic the uplinks need about 3 s for this shuffle, so when the maps end
+most of it can't have left yet. Push protects only what the network has had time to carry.
+
+Unthrottled, from the last map's hand-over to the last reducer's last input byte:
+
+| | Scan of 1 GB, 14 MB of shuffle | Sort of 100 MB |
+|---|---|---|
+| Pull | 32 to 78 ms | 74 to 99 ms |
+| Push, small batches every 250 ms | 44 to 70 ms | 57 to 60 ms |
+
+The aim was some 10 ms, and it was **not shown**. In these runs the last reducer opened its stream 23 to
+62 ms after the last map, and the input then took 1 to 30 ms more in the scan. It needs a quiet machine.
+
+## What changed on the way
+
+- **Small pushes did nothing for a short job.** Warm scans took 0.47 to 0.75 s with pull and 0.77 to 0.91 s
+  with push, though under a somewhat higher load. Small batches now wait 0.5 to 1 s before their first push,
+  so such a job is in effect pull. The pause grows with the square of the cluster, which keeps small pushes
+  to about 5,000 a second in all. Pushing each map to each home would be 9 million requests at full shape.
+- **A push and a fetch must not both carry a slice**, or a backlog of pushes would cross the uplinks twice.
+  The receiver keeps one table of slices on their way, and answers each offer with what it still wants.
+- **That table made a new stall.** A fetch from a dead source kept its slices claimed for its 3 s timeout,
+  after the scheduler had named the mate. I noticed it while reading the trace above. Such fetches are now
+  broken off.
+
+## Choices not measured
+
+- Pieces are heap arrays with an object each, about 48 bytes of index. At full shape that is 100,000 to
+  150,000 pieces on a worker, or 7 MB. Off-heap pages would spare copies and collections, but need reference
+  counts against readers, spills and the end of a job.
+- A fetch is published only when its stream has ended, which keeps the proof of completeness simple. A break
+  late in a large fetch costs all of it.
+- Spills are never merged. With a 128 MiB heap, a 400 MB sort into 2 partitions validated, and one worker's
+  spills reached 231 MB. With hundreds of spills, a reducer's 16 MiB look-ahead will give short reads.
