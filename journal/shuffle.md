@@ -65,7 +65,8 @@ The aim was some 10 ms, and it was **not shown**. In these runs the last reducer
   The receiver keeps one table of slices on their way, and answers each offer with what it still wants.
 - **That table made a new stall.** A fetch from a dead source kept its slices claimed for its 3 s timeout,
   after the scheduler had named the mate. I noticed it while reading the trace above. Such fetches are now
-  broken off.
+  broken off. One more run of the scan with a death, with that and other changes of the day, took 14.3 s, reran
+  no map and moved 10.4 MB across racks.
 
 ## Choices not measured
 
