@@ -2,13 +2,16 @@ package roost.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static roost.store.TestCluster.frames;
 import static roost.wire.methods.StoreMethods.FETCH;
 import static roost.wire.methods.StoreMethods.READ;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -131,6 +134,22 @@ class FetchTest {
     cluster.stop("a1");
     cluster.stall("b1");
     assertThat(fetch("c1", true).frames()).hasSize(expected.length);
+  }
+
+  @Test
+  void aHolderWhoseDiskHangsFallsSilentAndIsPassedOver() throws Exception {
+    Path file = cluster.folder("b1").block(extent.getBlock());
+    Files.delete(file);
+    // Opening a pipe blocks until somebody opens its other end.
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    try {
+      ReadRequest.Builder once = cluster.request("b2", extent).clearExtent();
+      Answer answer =
+          assertTimeoutPreemptively(TestCluster.TIMEOUT, () -> cluster.read("b2", FETCH, once));
+      assertThat(answer.cameFrom().getRemote()).isEqualTo(expected.length);
+    } finally {
+      FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+    }
   }
 
   @Test

@@ -56,8 +56,8 @@ final class Upstream {
     return failure.getFailedWorker();
   }
 
-  String reason() {
-    return failure.getReason();
+  String cause() {
+    return culprit().isEmpty() ? "the sender went away" : culprit() + ": " + failure.getReason();
   }
 
   void requireUnbroken() throws RoostException {

@@ -141,10 +141,9 @@ public final class WriteService {
       String reason = Objects.requireNonNullElse(e.getMessage(), e.toString());
       upstream.fail(site.self().getName(), e instanceof RoostException ? reason : e.toString());
       LOG.info(
-          "A write to block {} ended early at {}: {}",
+          "A write to block {} ended early: {}",
           Frames.blockName(place.getBlock()),
-          upstream.culprit(),
-          upstream.reason());
+          upstream.cause());
       return OptionalLong.empty();
     }
   }

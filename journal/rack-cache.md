@@ -1,0 +1,49 @@
+# The rack cache
+
+## Problem
+
+Every worker wants one file at once. The runs below use 30 worker processes in 6 racks, 10 MiB/s disks with 8 ms seeks,
+10 MiB/s uplinks and a 100 MiB file, which one disk reads in 10 s. One client reads through each worker. Each is a single run on a
+busy shared machine. Four racks lack a copy, so four crossings is the least possible.
+
+| How it was read | Time | Copies across racks |
+|---|---|---|
+| Without the cache | 261 s | 20.0 |
+| Declared as shared | 21 s | 4.0 |
+| Undeclared, heat counted by chunk | 43 s | 4.0 |
+| Undeclared, heat counted by extent | 22 s | 4.0 |
+| Declared; after 8 s a holder is killed, and another holder and a cache owner are paused | 36 s | 4.5 |
+
+The first row was an accident: the run was meant to be undeclared, and used the call for bytes that are read once. All remote
+readers chose the same holder, since holders share load by block. The last row leaves out the clients on the three lost workers. A
+first try kept them, and was stopped at 70 s without a result.
+
+Twenty seconds is one holder reading the file twice: for its own reader, and for its rack's cache.
+
+## Noticing heat
+
+A reader's worker can't see a crowd: it asks for each chunk once. Only holders can. A report from holders to the metadata service
+would come too late for a crowd that starts together. Instead, a worker's first request is one that the holder may refuse, and the
+next source on its list is the cache. Failover already existed, so this needed no new path.
+
+Counting by chunk was a wrong guess. Every chunk was served cold twice before it turned hot, so a holder read the file four times,
+which is the 43 s. Now one hot chunk heats its extent.
+
+## What a chunk is
+
+Fixed windows of a block would be the obvious key, but frames don't align with them, so a window's edges can't be verified, and it
+may hold holes or other files. Keying by the request's range shares nothing between readers whose read-ahead differs. So the reader
+sends its extent along, and chunks are counted from that extent's start.
+
+## Memory first
+
+A cache on disk alone is simpler. But each byte read counts against the disk, and in a rack each owner serves the whole file's worth
+once, so by arithmetic it would add 10 s or more to the runs above. Readers move nearly in step, so 32 MiB of memory catches them,
+and the disk serves latecomers. A chunk that only one reader passed through is never written.
+
+## Across racks
+
+With 20 racks, owners that all asked the holders would make them read the file 18 times. Each chunk goes down a binary tree of
+racks instead, ordered by a hash of the chunk, so that no uplink sends over 1.05 times the file (`TopologyTest`, 20 racks of 30;
+real runs went to 6 racks of 5). A parent always ranks before its child, so workers with different lists of racks can't wait for
+each other in a circle. The tree may pull a chunk into a rack that has no reader, which is why cold reads skip it.
