@@ -50,7 +50,7 @@ final class Lines {
     while (true) {
       if (filled >= MOST_LINE_BYTES) {
         throw new BadInputException(
-            "A command wrote a line of over %d MiB, which is more than the shuffle takes."
+            "It wrote a line of over %d MiB, which is more than the shuffle takes."
                 .formatted(MOST_LINE_BYTES >> 20));
       }
       if (filled == buffer.length) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
 import roost.api.TaskContext;
 
 /**
@@ -103,6 +104,9 @@ final class RunningCommand implements AutoCloseable {
     }
     ended = true;
     Throwable failure = pipeFailure.get();
+    if (failure instanceof BadInputException refusal) {
+      throw new BadInputException(description + " was stopped. " + refusal.getMessage(), refusal);
+    }
     if (failure instanceof IOException known) {
       throw known;
     }

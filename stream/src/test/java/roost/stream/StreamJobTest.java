@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.stream.StreamSpec.Feed;
 
@@ -136,6 +137,14 @@ class StreamJobTest {
         .hasMessageContainingAll("`" + mapper + "`", "/in/a", "signal 11", "the cause")
         .message()
         .hasSizeLessThan(4000);
+  }
+
+  @Test
+  void anEndlessLineIsRefusedWithoutRetries() {
+    StreamSpec spec = new StreamSpec("cat /dev/zero", "", "", Feed.LINES, false, List.of());
+    assertThatThrownBy(() -> task.map(spec))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("cat /dev/zero", "/in/a", "64 MiB");
   }
 
   @Test
