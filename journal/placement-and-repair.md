@@ -35,6 +35,10 @@ That run also showed `fsck` saying "healthy" a second after the kill, as the dea
 script that kills a machine, waits for "healthy" and then kills two more would lose data. The tests of the core had missed it,
 because they always let some seconds pass. Health now waits until each worker has reported since the question, or is silent.
 
+The same gap hurt writes. Placement falls back on a worker that a writer asked to avoid, if it can't do without. Just after
+four of the last six workers were killed, it kept handing out dead ones, and `put` gave up after seven broken pipelines. That
+fallback now waits for fresh reports too.
+
 ## The leader's cost at 1,000 workers
 
 8,000 groups, stand-in workers, on a shared machine, so indicative only:

@@ -116,6 +116,18 @@ class MetaNodeTest {
         () -> meta.mutate(Command.newBuilder().setUpkeep(Upkeep.newBuilder().addSeal(1))));
   }
 
+  @Test
+  void doesNotSendAWriterBackToAFailedWorkerThatNoLongerReports() throws IOException {
+    openBlock("a", "b", "c");
+    OpenBlock.Builder again =
+        OpenBlock.newBuilder().setHead("a").setIncarnation(incarnations.get("a")).addAvoid("c");
+
+    assertRefused(
+        ErrorCode.UNAVAILABLE,
+        "needs 3 machines",
+        () -> meta.mutate(Command.newBuilder().setOpenBlock(again)));
+  }
+
   private OpenedBlock openBlock(String... workers) throws IOException {
     for (String name : workers) {
       WorkerInfo.Builder worker =

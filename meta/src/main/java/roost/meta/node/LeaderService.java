@@ -1,6 +1,7 @@
 package roost.meta.node;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.ReplicatedLog;
@@ -119,7 +120,22 @@ final class LeaderService {
       throws RoostException, InterruptedException {
     confirmIfUnknown(request.getHead(), request.getIncarnation());
     current.await(PATIENCE, Controller::isReadyToPlace);
-    return current.call(leader -> leader.place(request)).orElseThrow(LeaderService::stillListening);
+    Term.Call<OpenBlock, RoostException> choice =
+        leader -> leader.place(request).orElseThrow(LeaderService::stillListening);
+    OpenBlock placed = current.call(choice);
+    if (Collections.disjoint(placed.getMembersList(), request.getAvoidList())) {
+      return placed;
+    }
+    // It can't do without a worker that just failed this writer. Find out whether that one lives.
+    awaitFreshReports(current);
+    return current.call(choice);
+  }
+
+  private static void awaitFreshReports(Term current) throws RoostException, InterruptedException {
+    long asked = current.call(Controller::nowMillis);
+    if (!current.await(PATIENCE, leader -> leader.hasHeardSince(asked))) {
+      throw stillListening();
+    }
   }
 
   private Empty keep(KeepBlocks request) throws RoostException {
@@ -151,10 +167,7 @@ final class LeaderService {
 
   private Health health() throws RoostException, InterruptedException {
     Term current = term();
-    long asked = current.call(Controller::nowMillis);
-    if (!current.await(PATIENCE, leader -> leader.hasHeardSince(asked))) {
-      throw stillListening();
-    }
+    awaitFreshReports(current);
     try (View.Snapshot snapshot = log.readLatest()) {
       return current
           .call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))
