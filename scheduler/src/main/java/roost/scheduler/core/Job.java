@@ -166,6 +166,13 @@ final class Job {
 
   /** Takes over what earlier schedulers recorded. The finisher is short, and simply runs again. */
   void inherit(List<TaskResult> recorded) {
+    if (recorded.stream()
+        .anyMatch(r -> r.hasHandover() && r.getHandover().getPlan() != plan.fingerprint())) {
+      fail(
+          ErrorCode.INTERNAL,
+          "The job began under a version of Roost that cut its input differently. It wrote no output; submit it again.");
+      return;
+    }
     Stage stage = lastStage();
     for (TaskResult result : recorded) {
       tally.inherit(result.getHandover());

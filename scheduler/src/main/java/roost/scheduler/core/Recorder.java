@@ -115,7 +115,7 @@ final class Recorder {
   }
 
   private TaskResult withHandover(TaskResult result) {
-    Handover.Builder handover = job.tally.handover();
+    Handover.Builder handover = job.tally.handover().setPlan(job.plan.fingerprint());
     List<Counter> mapTotals = job.mapTotals();
     if (mapTotals != null && job.sources.digest().stream().anyMatch(d -> d == result.getDigest())) {
       handover.setMapsCounted(true).addAllMapCounters(mapTotals);

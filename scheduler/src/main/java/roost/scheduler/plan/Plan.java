@@ -10,12 +10,18 @@ public final class Plan implements AutoCloseable {
   private final int reduces;
   private final Sample sample;
   private final Spool spool;
+  private final long fingerprint;
 
   Plan(List<PlannedTask> maps, int reduces, Sample sample, Spool spool) {
     this.maps = List.copyOf(maps);
     this.reduces = reduces;
     this.sample = sample;
     this.spool = spool;
+    long hash = reduces;
+    for (PlannedTask map : maps) {
+      hash = (hash * 31 + map.cost()) * 0x9e3779b97f4a7c15L + map.label().hashCode();
+    }
+    this.fingerprint = hash;
   }
 
   /** Stands in for the plan of a job that could not be planned. */
@@ -29,6 +35,11 @@ public final class Plan implements AutoCloseable {
 
   public int reduces() {
     return reduces;
+  }
+
+  /** Tells plans apart that cut the input differently. */
+  public long fingerprint() {
+    return fingerprint;
   }
 
   /** Has no tasks unless the job still needs range boundaries. */

@@ -94,6 +94,14 @@ class FailoverTest {
   }
 
   @Test
+  void resultsOfAnotherPlanFailTheJob() {
+    after.submit(SPEC.clone().setMaps(4), recordedReduces().toArray(TaskResult[]::new));
+
+    assertThat(after.proposed.remove().getEndJob().getReport().getError())
+        .contains("cut its input differently");
+  }
+
+  @Test
   void anEarlierFinisherIsKilled() {
     AttemptId finisher = earlierMap(0).toBuilder().setPhase(FINISH).build();
     after.submit(SPEC, recordedReduces().toArray(TaskResult[]::new));
