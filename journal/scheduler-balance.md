@@ -30,6 +30,12 @@ free. The gain comes from declining, and the earmarks are what make it safe to d
 - Bound by cores, 25 tasks in 4 slots take 7 waves under any rule (112 s). That needs smaller last tasks, not a better choice among them.
 - Cost is bytes. A compressed byte takes many times the CPU of a plain one, and the plan does not know which is which.
 
+## Backups that only added traffic
+
+On a real cluster with one worker stopped as the maps ended, 12 of 24 reducers got backups, and the cross-rack shuffle grew from 9 MB to
+15 to 18 MB. They were not slow: they were waiting for the stopped worker, which had not yet been given up. The simulation had not shown it,
+as nothing there counts shuffled bytes. Now, while any worker is quiet, only reducers on quiet workers get backups, and the wait is excused afterwards.
+
 ## Lanes, not preemption
 
 Lost maps must not wait for reducers that wait for them, and a small job must not wait for a large job's tasks, which can take minutes.

@@ -33,6 +33,7 @@ final class Losses {
       }
     }
     job.sources.mapsOn(worker).forEach(this::outputGone);
+    job.reduces.restartClocks();
     job.stages.forEach(stage -> stage.backlog.refileWithout(worker));
     job.briefings.announceOutputs();
   }

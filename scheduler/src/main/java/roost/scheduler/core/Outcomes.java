@@ -13,13 +13,9 @@ final class Outcomes {
   /** The finisher gets all notes in one message. */
   private static final int MOST_NOTE_MIB = 48;
 
-  private final Context context;
+  private Outcomes() {}
 
-  Outcomes(Context context) {
-    this.context = context;
-  }
-
-  void ended(Job job, Worker worker, AttemptEnded ended) {
+  static void ended(Job job, Worker worker, AttemptEnded ended) {
     job.tally.ended(ended);
     // One that was killed or written off is no longer known, and its result can never count.
     Attempt attempt = worker.find(ended.getAttempt());
@@ -35,7 +31,7 @@ final class Outcomes {
     }
   }
 
-  private void succeeded(Job job, Attempt attempt, TaskResult result) {
+  private static void succeeded(Job job, Attempt attempt, TaskResult result) {
     Stage stage = attempt.stage;
     Task task = attempt.task;
     OptionalLong digest = job.sources.digest();
@@ -67,12 +63,12 @@ final class Outcomes {
   }
 
   /** Takes a map's output as the one that reducers read. */
-  void acceptMap(Job job, Task task, Worker holder, TaskResult result) {
+  static void acceptMap(Job job, Task task, Worker holder, TaskResult result) {
     job.maps.accept(task, result);
     job.sources.set(task.index, result.getDigest(), holder);
     if (job.maps.complete()) {
       job.briefings.announceOutputs();
-      job.reduces.running().forEach(reducer -> reducer.restartClock(context.now()));
+      job.reduces.restartClocks();
     }
   }
 

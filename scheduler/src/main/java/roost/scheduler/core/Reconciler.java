@@ -18,11 +18,9 @@ import roost.wire.proto.TaskResult;
  */
 final class Reconciler {
   private final Context context;
-  private final Outcomes outcomes;
 
-  Reconciler(Context context, Outcomes outcomes) {
+  Reconciler(Context context) {
     this.context = context;
-    this.outcomes = outcomes;
   }
 
   void reconcile(Job job, Worker worker, Attach attach) {
@@ -84,7 +82,7 @@ final class Reconciler {
     }
   }
 
-  private void reconcileOutputs(Job job, Worker worker, List<TaskResult> heldMaps) {
+  private static void reconcileOutputs(Job job, Worker worker, List<TaskResult> heldMaps) {
     Map<Integer, TaskResult> current = new HashMap<>();
     for (TaskResult held : heldMaps) {
       Task task = held.getAttempt().getJob() == job.id ? taskOf(job, held.getAttempt()) : null;
@@ -104,7 +102,7 @@ final class Reconciler {
     }
   }
 
-  private void offer(Job job, Task task, Worker worker, TaskResult held) {
+  private static void offer(Job job, Task task, Worker worker, TaskResult held) {
     if (task.done()) {
       if (job.sources.isInherited(task.index)
           && job.sources.digestOf(task.index) == held.getDigest()) {
@@ -114,7 +112,7 @@ final class Reconciler {
       if (!task.wasDone && worker.find(held.getAttempt()) == null) {
         job.tally.addEarlierMap(held.getUsage());
       }
-      outcomes.acceptMap(job, task, worker, held);
+      Outcomes.acceptMap(job, task, worker, held);
     }
   }
 

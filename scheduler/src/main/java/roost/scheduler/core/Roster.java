@@ -16,6 +16,7 @@ import roost.wire.proto.Attach;
 /** Which workers are alive, on which sessions, and which of them may be able to take a task. */
 final class Roster {
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long QUIET_NANOS = Duration.ofMillis(750).toNanos();
   private static final long REATTACH_NANOS = Duration.ofMillis(500).toNanos();
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -103,6 +104,11 @@ final class Roster {
   /** Those of these workers that are live. */
   List<Worker> findAll(List<String> names) {
     return names.stream().map(byName::get).filter(worker -> worker != null && worker.live).toList();
+  }
+
+  /** Whether it has missed some signs of life, and may soon be given up. */
+  boolean isQuiet(Worker worker) {
+    return worker.deadline - context.now() < SILENCE_NANOS - QUIET_NANOS;
   }
 
   /** Whether workers are here and have stopped arriving, as they do after a failover or a start. */

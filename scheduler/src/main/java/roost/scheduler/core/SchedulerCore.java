@@ -23,7 +23,6 @@ public final class SchedulerCore {
   private final Context context;
   private final Roster roster;
   private final Jobs jobs;
-  private final Outcomes outcomes;
   private final Reconciler reconciler;
   private final Launcher launcher;
   private final Dispatcher dispatcher;
@@ -42,12 +41,11 @@ public final class SchedulerCore {
     context = new Context(epoch, nowNanos, locator);
     roster = new Roster(context);
     jobs = new Jobs(context, roster);
-    outcomes = new Outcomes(context);
-    reconciler = new Reconciler(context, outcomes);
+    reconciler = new Reconciler(context);
     launcher = new Launcher(context, firstAttempt);
     dispatcher = new Dispatcher(roster, jobs, launcher);
     spillover = new Spillover(roster, launcher);
-    stragglers = new Stragglers(context, launcher);
+    stragglers = new Stragglers(context, roster, launcher);
   }
 
   public List<Action> on(Event event, long nowNanos) {
@@ -102,7 +100,7 @@ public final class SchedulerCore {
           jobs.updateOncePlanned(
               event.getEnded().getAttempt().getJob(),
               worker,
-              job -> outcomes.ended(job, worker, event.getEnded()));
+              job -> Outcomes.ended(job, worker, event.getEnded()));
       case PROGRESS -> {
         Attempt attempt = worker.find(event.getProgress().getAttempt());
         if (attempt != null) {

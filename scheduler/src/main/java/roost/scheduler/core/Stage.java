@@ -130,6 +130,11 @@ final class Stage {
     abandon(attempt);
   }
 
+  /** Excuses the time so far, in which its attempts may have been waiting for others. */
+  void restartClocks() {
+    running.forEach(attempt -> attempt.restartClock(context.now()));
+  }
+
   void killAll() {
     List.copyOf(running).forEach(this::kill);
   }

@@ -18,9 +18,11 @@ final class Stragglers {
   private static final int FEWEST_BACKUPS = 4;
 
   private final Context context;
+  private final Roster roster;
   private final Launcher launcher;
 
-  Stragglers(Context context, Launcher launcher) {
+  Stragglers(Context context, Roster roster, Launcher launcher) {
+    this.roster = roster;
     this.context = context;
     this.launcher = launcher;
   }
@@ -31,7 +33,12 @@ final class Stragglers {
       return;
     }
     long now = context.now();
-    double pace = stage.nanosPerCost() > 0 ? stage.nanosPerCost() : medianPace(stage, now);
+    // A reducer's backup fetches its whole partition again, which takes better evidence than
+    // progress.
+    boolean byProgress = stage.nanosPerCost() == 0 && !stage.equals(job.reduces);
+    double pace = byProgress ? medianPace(stage, now) : stage.nanosPerCost();
+    // Tasks that fetch or write may be waiting for a quiet worker, as their backups would.
+    boolean heldUp = job.records(stage) && roster.live().stream().anyMatch(roster::isQuiet);
     List<Attempt> slow = new ArrayList<>();
     int doubled = 0;
     for (Attempt attempt : List.copyOf(stage.running())) {
@@ -42,6 +49,7 @@ final class Stragglers {
           stage.kill(attempt);
         }
       } else if (pace > 0
+          && (!heldUp || roster.isQuiet(attempt.worker))
           && attempt.elapsed(now) > YOUNGEST_NANOS
           && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS) {
         slow.add(attempt);

@@ -171,6 +171,27 @@ class LossTest {
     assertThat(script.running(REDUCE)).extracting(Run::worker).doesNotContain("c1");
   }
 
+  @Test
+  void reducersThatMayBeWaitingForASilentWorkerGetNoBackups() {
+    script.attach(hello("c1"));
+    script.attach(hello("c2"));
+    int map = startReducing(5);
+    script.say(
+        "a1",
+        WorkerEvent.newBuilder()
+            .setOutputsPushed(
+                OutputsPushed.newBuilder().setJob(JOB).addMaps(map).addDigests(0).setMate("a2")));
+    script.pass(Event.Tick.INTERVAL);
+    script.runs.stream().filter(run -> !run.worker().equals("b1")).toList().forEach(script::finish);
+    script.silence("a1");
+
+    script.pass(Duration.ofMillis(3900));
+    assertThat(script.runs).hasSize(1);
+
+    script.pass(Duration.ofMillis(300));
+    assertThat(script.running(REDUCE)).hasSize(2);
+  }
+
   /** Runs one map on each holder, and returns the one that ran on a1. */
   private int startReducing(int reduces) {
     script.submit(spec().setMaps(3).setReduces(reduces));
