@@ -15,13 +15,13 @@ final class KnownSets {
   static final class Entry {
     private final SampleSet set;
     private final SampleSums[] totals;
-    private final int usableSamples;
+    private final int[] usableRows;
     private boolean overlapsAnother;
     private long lastCheck;
 
-    private Entry(SampleSet set, int usableSamples, Table table) {
+    private Entry(SampleSet set, Table table) {
       this.set = set;
-      this.usableSamples = usableSamples;
+      usableRows = set.usableRows();
       totals = new SampleSums[table.phenotypes().size()];
       for (int phenotype = 0; phenotype < totals.length; phenotype++) {
         int[] rows = set.usableRows(phenotype);
@@ -40,7 +40,7 @@ final class KnownSets {
 
     /** How many of its samples some phenotype can use. */
     int usableSamples() {
-      return usableSamples;
+      return usableRows.length;
     }
   }
 
@@ -68,10 +68,9 @@ final class KnownSets {
       return;
     }
     SampleSet set = SampleSet.decode(encoded, table);
-    int[] rows = set.usableRows();
-    Entry entry = new Entry(set, rows.length, table);
+    Entry entry = new Entry(set, table);
     byId.put(set.id(), entry);
-    for (int row : rows) {
+    for (int row : entry.usableRows) {
       Entry holder = firstHolders[row];
       if (holder == null) {
         firstHolders[row] = entry;
@@ -96,7 +95,7 @@ final class KnownSets {
     int suspects = 0;
     for (int i = 0; i < count; i++) {
       Entry entry = entries[i];
-      suspects += entry.lastCheck == checks && entry.usableSamples > 0 ? 2 : 0;
+      suspects += entry.lastCheck == checks && entry.usableSamples() > 0 ? 2 : 0;
       suspects += entry.overlapsAnother ? 1 : 0;
       entry.lastCheck = checks;
     }
@@ -105,7 +104,7 @@ final class KnownSets {
     }
     long[] seen = new long[(table.rows() + 63) >>> 6];
     for (int i = 0; i < count; i++) {
-      for (int row : entries[i].set.usableRows()) {
+      for (int row : entries[i].usableRows) {
         if ((seen[row >>> 6] >>> row & 1) != 0) {
           return new Overlap(row, firstWith(row, entries), i);
         }
@@ -118,7 +117,7 @@ final class KnownSets {
 
   private static int firstWith(int row, Entry[] entries) {
     int i = 0;
-    while (Arrays.stream(entries[i].set.usableRows()).noneMatch(other -> other == row)) {
+    while (Arrays.stream(entries[i].usableRows).noneMatch(other -> other == row)) {
       i++;
     }
     return i;

@@ -91,7 +91,11 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     }
     int covered = 0;
     for (int i = 0; i < count; i++) {
-      entries[i] = sets.get(records.open(i).getLong());
+      long setId = records.open(i).getLong();
+      // Neighbouring variants mostly come from the same batches.
+      if (entries[i] == null || entries[i].set().id() != setId) {
+        entries[i] = sets.get(setId);
+      }
       covered += entries[i].usableSamples();
     }
     KnownSets.Overlap overlap = sets.findOverlap(entries, count);

@@ -8,9 +8,9 @@ import roost.scan.text.ByteWriter;
 
 /** Σg, Σg² and Σgz over some called samples. The last two are weighted in the score test. */
 public final class GenotypeSums {
-  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+  static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
 
-  /** How many values one pass over the samples adds up, and so may read past a row's end. */
+  /** How many values one pass over the samples adds up. */
   static final int PASS_WIDTH = 2 * DOUBLES.length();
 
   private final Model model;

@@ -20,6 +20,9 @@ public final class Model {
   private static final byte USABLE = 1;
   private static final byte CASE = 3;
 
+  /** Vector loads may run this far past the last row. */
+  private static final int PADDING = GenotypeSums.PASS_WIDTH + 4;
+
   private final Test test;
   private final int width;
   private final byte[] status;
@@ -34,7 +37,7 @@ public final class Model {
     this.test = test;
     width = basis.size() + 1;
     status = new byte[tableRows];
-    z = new double[Math.multiplyExact(tableRows, width) + GenotypeSums.PASS_WIDTH];
+    z = new double[Math.multiplyExact(tableRows, width) + PADDING];
     for (int j = 0; j < width; j++) {
       double[] column = j < basis.size() ? basis.column(j) : outcome;
       for (int i = 0; i < rows.length; i++) {

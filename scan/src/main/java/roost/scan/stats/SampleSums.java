@@ -1,10 +1,20 @@
 package roost.scan.stats;
 
+import static roost.scan.stats.GenotypeSums.DOUBLES;
+
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
 
 /** S = Σzzᵀ over some usable samples, as its lower triangle row by row, with their counts. */
 public final class SampleSums {
+  /** Few enough that their z stays in the core's cache for all tiles. */
+  private static final int ROWS_AT_ONCE = 256;
+
+  /** A tile of the triangle is this high, and one vector wide. */
+  private static final int TILE_HEIGHT = 4;
+
   private final Model model;
+  private final double[] lanes = new double[DOUBLES.length()];
   final double[] products;
   private int samples;
   private int cases;
@@ -33,37 +43,76 @@ public final class SampleSums {
     cases += other.cases;
   }
 
-  /** Adds usable rows of the table, four to a pass over the triangle. */
+  /** Adds usable rows of the table. Each product is summed in their order, whatever the CPU. */
   public void addRows(int[] rows, int count) {
-    double[] z = model.z;
-    int width = model.width();
-    int next = 0;
-    for (; next + 4 <= count; next += 4) {
-      int a = rows[next] * width;
-      int b = rows[next + 1] * width;
-      int c = rows[next + 2] * width;
-      int d = rows[next + 3] * width;
-      for (int i = 0, at = 0; i < width; at += ++i) {
-        double za = z[a + i];
-        double zb = z[b + i];
-        double zc = z[c + i];
-        double zd = z[d + i];
-        for (int j = 0; j <= i; j++) {
-          products[at + j] += (za * z[a + j] + zb * z[b + j]) + (zc * z[c + j] + zd * z[d + j]);
-        }
-      }
-    }
-    for (; next < count; next++) {
-      int a = rows[next] * width;
-      for (int i = 0, at = 0; i < width; at += ++i) {
-        for (int j = 0; j <= i; j++) {
-          products[at + j] += z[a + i] * z[a + j];
-        }
+    if (model.width() == 2) {
+      addWithoutCovariates(rows, count);
+    } else {
+      for (int from = 0; from < count; from += ROWS_AT_ONCE) {
+        addTiles(rows, from, Math.min(count, from + ROWS_AT_ONCE));
       }
     }
     samples += count;
     for (int i = 0; i < count && model.test() != Model.Test.LINEAR; i++) {
       cases += model.isCase(rows[i]) ? 1 : 0;
+    }
+  }
+
+  private void addWithoutCovariates(int[] rows, int count) {
+    double[] z = model.z;
+    double xx = 0;
+    double xy = 0;
+    double yy = 0;
+    for (int i = 0; i < count; i++) {
+      double x = z[2 * rows[i]];
+      double y = z[2 * rows[i] + 1];
+      xx += x * x;
+      xy += x * y;
+      yy += y * y;
+    }
+    products[0] += xx;
+    products[1] += xy;
+    products[2] += yy;
+  }
+
+  private void addTiles(int[] rows, int from, int to) {
+    for (int top = 0; top < model.width(); top += TILE_HEIGHT) {
+      for (int left = 0; left < Math.min(model.width(), top + TILE_HEIGHT); left += lanes.length) {
+        addTile(rows, from, to, top, left);
+      }
+    }
+  }
+
+  private void addTile(int[] rows, int from, int to, int top, int left) {
+    double[] z = model.z;
+    int width = model.width();
+    DoubleVector a = DoubleVector.zero(DOUBLES);
+    DoubleVector b = a;
+    DoubleVector c = a;
+    DoubleVector d = a;
+    for (int i = from; i < to; i++) {
+      int at = rows[i] * width;
+      DoubleVector across = DoubleVector.fromArray(DOUBLES, z, at + left);
+      a = a.add(across.mul(z[at + top]));
+      b = b.add(across.mul(z[at + top + 1]));
+      c = c.add(across.mul(z[at + top + 2]));
+      d = d.add(across.mul(z[at + top + 3]));
+    }
+    a.intoArray(lanes, 0);
+    addLanes(top, left);
+    b.intoArray(lanes, 0);
+    addLanes(top + 1, left);
+    c.intoArray(lanes, 0);
+    addLanes(top + 2, left);
+    d.intoArray(lanes, 0);
+    addLanes(top + 3, left);
+  }
+
+  /** Keeps the lanes that fall within the triangle. */
+  private void addLanes(int row, int left) {
+    int count = row < model.width() ? Math.min(lanes.length, row + 1 - left) : 0;
+    for (int lane = 0; lane < count; lane++) {
+      products[triangle(row) + left + lane] += lanes[lane];
     }
   }
 

@@ -1,0 +1,29 @@
+# The scan's statistics, and checking them
+
+## One elimination for every test
+Covariates are made orthogonal once, on the table. A test depends only on their span, and Σxxᵀ is then near a multiple of the
+identity at each variant, so one relative threshold finds singular matrices, and a birth year beside its square needs no care.
+The score test is the same algebra with z and g scaled by √w, so it shares the sums, the shuffle format and the elimination.
+
+The solver is 15 lines on a packed triangle rather than a library call, because it runs for each variant and phenotype and must not
+allocate. Special functions come from Commons Numbers; only the t tail below 1e-280 is our own series. Tests compare with Commons Math
+fits over the samples themselves, and with mpmath down to P = 1e-54289.
+
+## Against PLINK 2
+New random data: 900 samples in 3 batches, 559 variants on autosomes, X, Y, MT and a scaffold, with up to three ALTs, half calls,
+haploid calls, a text covariate and age squared. PLINK 2.00a3.5 ran on the output of `bcftools norm` and `merge`.
+
+- Hard calls matched in all 559 rows at the first try.
+- Dosages matched in none. I had assumed that a GT of `.` says nothing about ploidy. PLINK 2 takes it as haploid and doubles the DS beside
+  it (`.:0.4` is 0.8, but `./.:0.4` is 0.4). The scan now does the same.
+- With such calls taken out of the data, 200 rows still differed; those that I looked at were later ALTs, where PLINK 2 had a call for every
+  sample. The records had a DS of `.` for several ALTs, and bcftools 1.16 warned of an extreme value after splitting them. Written as `.,.`,
+  all 559 rows match. I left the scan using GT there.
+
+## Untidy tables
+80 rewritten copies of a table and 22 of a VCF gave no silent misreading. Reading the messages suggested one that they did not cover:
+a covariate written `12,5` in every row passed as text, with a level for each value. That is now an error, and the summary gives the
+number of levels of each text covariate. Semicolons and title rows are refused with a message that shows the header.
+
+A table of 500,000 rows and 20 covariates, with four records of 500,000 samples, ran in a 700 MB heap: 5 s for a linear phenotype and
+10 s for case/control, in a new JVM on a busy machine.
