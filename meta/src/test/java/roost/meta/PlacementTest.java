@@ -157,13 +157,15 @@ class PlacementTest {
   void refusesWithTheNumbers() throws IOException {
     TestCluster cluster = new TestCluster(1, 2, 1);
     cluster.start("r1w3", "r1w2");
-    assertRefused(
-        UNAVAILABLE, "needs 3 machines. 2 machines are live", () -> cluster.write("r1w1"));
+    assertRefused(UNAVAILABLE, "needs 3 machines. Live machines: 2", () -> cluster.write("r1w1"));
 
     cluster.start("r2w1");
     cluster.workers.get("r2w1").freeBytes = 5;
     cluster.run(1);
-    assertRefused(UNAVAILABLE, "3 machines are live, and 2 of them", () -> cluster.write("r1w1"));
+    assertRefused(
+        UNAVAILABLE,
+        "3. With the 2097152 bytes free that a write needs: 2",
+        () -> cluster.write("r1w1"));
 
     cluster.start("r1w4");
     assertRefused(UNAVAILABLE, "second rack", () -> cluster.write("r1w1"));

@@ -212,14 +212,14 @@ public final class Placement {
     return new RoostException(
         ErrorCode.UNAVAILABLE,
         """
-        Cannot place a block: %s. %d machines are live, and %d of them, in %d racks, have the %d \
-        bytes free that a write needs. Start more workers or free disk space, then retry\
+        Cannot place a block: %s. Live machines: %d. With the %d bytes free that a write needs: \
+        %d. Their racks: %d. Start more workers or free disk space, then retry\
         """
             .formatted(
                 need,
                 copies.machines(live),
+                roster.reserveBytes(),
                 copies.machines(roomy),
-                copies.racks(roomy),
-                roster.reserveBytes()));
+                copies.racks(roomy)));
   }
 }
