@@ -242,7 +242,7 @@ public final class RoostClient implements AutoCloseable {
     return new StreamUpload(writer);
   }
 
-  /** Gives up the files that are still open. */
+  /** Close or abort all streams first. */
   @Override
   public void close() {
     writer.close();

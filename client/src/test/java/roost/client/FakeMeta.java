@@ -2,6 +2,7 @@ package roost.client;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -88,8 +89,9 @@ final class FakeMeta {
     if (commitsLeft.getAndDecrement() <= 0) {
       failure.setCode(ErrorCode.UNAVAILABLE).setMessage("No quorum");
     }
+    Set<String> paths = new HashSet<>();
     for (NamedFile file : command.getFilesList()) {
-      if (entries.containsKey(file.getPath())) {
+      if (entries.containsKey(file.getPath()) || !paths.add(file.getPath())) {
         failure.setCode(ErrorCode.ALREADY_EXISTS).setMessage(file.getPath() + " exists");
       }
       for (Extent extent : file.getData().getExtentsList()) {

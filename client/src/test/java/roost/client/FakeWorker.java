@@ -52,6 +52,7 @@ final class FakeWorker implements AutoCloseable {
 
   private volatile Fault fault;
   volatile String refusal;
+  private boolean stopped;
 
   private final FakeCluster cluster;
   private final int group;
@@ -111,6 +112,10 @@ final class FakeWorker implements AutoCloseable {
   public void close() throws IOException {
     closed.countDown();
     server.close();
+    // A session that is still writing would race with the removal of the test's folder.
+    synchronized (cluster) {
+      stopped = true;
+    }
   }
 
   private void write(WriteRequest request, Exchange exchange)
@@ -202,9 +207,14 @@ final class FakeWorker implements AutoCloseable {
   }
 
   private RandomAccessFile open(long block, long offset) throws IOException {
-    Files.createDirectories(folder.group(Frames.group(block)));
-    RandomAccessFile file = new RandomAccessFile(folder.block(block).toFile(), "rw");
-    file.seek(offset);
-    return file;
+    synchronized (cluster) {
+      if (cluster.workers.stream().allMatch(worker -> worker.stopped)) {
+        throw new IOException("The cluster has stopped");
+      }
+      Files.createDirectories(folder.group(Frames.group(block)));
+      RandomAccessFile file = new RandomAccessFile(folder.block(block).toFile(), "rw");
+      file.seek(offset);
+      return file;
+    }
   }
 }

@@ -11,7 +11,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -19,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.FakeWorker.Fault;
 import roost.client.cluster.Namespace;
 import roost.wire.Frames;
+import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.NamedFile;
@@ -190,6 +196,35 @@ class WriteTest extends ClusterTestBase {
   @ValueSource(strings = {"", "relative", "/nul\0", "/half\ud800"})
   void refusesBadPaths(String path) {
     assertFails(ErrorCode.INVALID, "not a path", () -> client.create(path));
+  }
+
+  @Test
+  void ofFilesClosedTogetherOnlyThoseWithATakenNameFail() throws Exception {
+    List<Callable<Integer>> closes = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      int size = i;
+      closes.add(
+          () -> {
+            try {
+              write(client, "/f" + size / 2, bytes(size));
+              return size;
+            } catch (RoostException e) {
+              assertThat(e.code()).isEqualTo(ErrorCode.ALREADY_EXISTS);
+              return -1;
+            }
+          });
+    }
+    int saved = 0;
+    try (ExecutorService threads = Executors.newFixedThreadPool(64)) {
+      for (Future<Integer> close : threads.invokeAll(closes)) {
+        int size = close.get();
+        if (size >= 0) {
+          saved++;
+          assertThat(read(client, "/f" + size / 2)).isEqualTo(bytes(size));
+        }
+      }
+    }
+    assertThat(saved).isEqualTo(200);
   }
 
   @Test

@@ -19,7 +19,6 @@ import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
 import roost.client.write.Batch;
 import roost.client.write.BlockWriter;
-import roost.client.write.Draft;
 import roost.client.write.Lane;
 import roost.wire.RoostException;
 import roost.wire.proto.Entry;
@@ -54,9 +53,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     try (Batch batch = writer.batch();
         Lane lane = batch.lane(null)) {
       Loader.copy(source, lane, Long.MAX_VALUE, progress);
-      Draft draft = lane.endFile();
-      lane.sync();
-      batch.commit(List.of(draft.named(path)), files -> Namespace.create(files, List.of()));
+      batch.save(lane, path);
       progress.addSaved(1);
     } catch (Loader.Unreadable e) {
       throw new RoostException(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import roost.client.FileRange;
 import roost.client.RangeScan;
 import roost.client.ReadMeter;
+import roost.client.cluster.Namespace;
 import roost.client.read.ReadScope;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -70,6 +71,13 @@ public final class Batch implements AutoCloseable {
         files = rewrite(files, Set.copyOf(e.failure().getBlocksList()));
       }
     }
+  }
+
+  /** Ends a lane's only file, syncs it and names it. */
+  public void save(Lane lane, String path) throws IOException {
+    Draft draft = lane.endFile();
+    lane.sync();
+    commit(List.of(draft.named(path)), files -> Namespace.create(files, List.of()));
   }
 
   public long crossRackBytes() {

@@ -19,6 +19,7 @@ public final class BlockWriter implements AutoCloseable {
   final MetaClient meta;
   final BlockReader reader;
   final Pipelines pipelines;
+  final SmallFiles smallFiles = new SmallFiles(this);
   private final Ticker<Batch> batches = new Ticker<>(RENEW_EVERY, this::renew);
 
   public BlockWriter(MetaClient meta, Workers workers, BlockReader reader, Throttle throttle) {

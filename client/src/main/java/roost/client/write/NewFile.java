@@ -1,65 +1,87 @@
 package roost.client.write;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import roost.client.RoostOutputStream;
-import roost.client.Upload;
 import roost.client.cluster.Namespace;
 
-/** A file that its close commits. */
+/** A file that its close commits. It stays in memory while it is small, and then gets a lane. */
 public final class NewFile extends RoostOutputStream {
-  /** Below this, looking for the name first would cost more than the write that it can spare. */
-  private static final long CHECK_NAME_AT_BYTES = 1 << 20;
+  private enum State {
+    OPEN,
+    FAILED,
+    ENDED
+  }
+
+  private record Streaming(Batch batch, Lane lane) implements AutoCloseable {
+    @Override
+    public void close() {
+      lane.close();
+      batch.close();
+    }
+  }
 
   private final Namespace namespace;
+  private final BlockWriter writer;
   private final String path;
-  private final Upload upload;
-  private final RoostOutputStream content;
-  private long written;
-  private boolean failed;
-  private boolean ended;
+  private final ByteArrayOutputStream start = new ByteArrayOutputStream();
+  private @Nullable Streaming streaming;
+  private State state = State.OPEN;
 
-  public NewFile(Namespace namespace, BlockWriter writer, String path) throws IOException {
+  public NewFile(Namespace namespace, BlockWriter writer, String path) {
     this.namespace = namespace;
+    this.writer = writer;
     this.path = path;
-    upload = new StreamUpload(writer);
-    content = upload.create(path);
   }
 
   @Override
-  public void write(byte[] bytes, int offset, int length) throws IOException {
-    try {
-      if (written < CHECK_NAME_AT_BYTES && written + length >= CHECK_NAME_AT_BYTES) {
-        namespace.checkFree(path);
-      }
-      content.write(bytes, offset, length);
-      written += length;
-    } catch (IOException e) {
-      failed = true;
-      upload.close();
-      throw e;
+  public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
+    if (state != State.OPEN) {
+      throw new IOException(path + " is closed, or a write to it has failed");
     }
+    // Stays so if anything is thrown.
+    state = State.FAILED;
+    if (streaming == null && length <= SmallFiles.LARGEST_BYTES - start.size()) {
+      start.write(bytes, offset, length);
+    } else {
+      lane().write(ByteBuffer.wrap(bytes, offset, length));
+    }
+    state = State.OPEN;
   }
 
   /** Returns once the bytes are synced on three machines and the name is committed. */
   @Override
-  public void close() throws IOException {
-    if (ended) {
-      return;
-    }
-    ended = true;
-    if (failed) {
-      throw new IOException(path + " was not saved, because a write to it failed");
-    }
-    try (upload) {
-      content.close();
-      upload.commit(files -> Namespace.create(files, List.of()));
+  public synchronized void close() throws IOException {
+    try {
+      if (state == State.FAILED) {
+        throw new IOException(path + " was not saved, because a write to it failed");
+      } else if (state == State.OPEN && streaming == null) {
+        writer.smallFiles.save(path, start.toByteArray());
+      } else if (state == State.OPEN && streaming != null) {
+        streaming.batch().save(streaming.lane(), path);
+      }
+    } finally {
+      abort();
     }
   }
 
   @Override
-  public void abort() {
-    ended = true;
-    upload.close();
+  public synchronized void abort() {
+    state = State.ENDED;
+    if (streaming != null) {
+      streaming.close();
+    }
+  }
+
+  private Lane lane() throws IOException {
+    if (streaming == null) {
+      namespace.checkFree(path);
+      Batch batch = writer.batch();
+      streaming = new Streaming(batch, batch.lane(null));
+      streaming.lane().write(ByteBuffer.wrap(start.toByteArray()));
+    }
+    return streaming.lane();
   }
 }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
+import roost.client.cluster.Pause;
 import roost.client.read.PagePool;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -24,7 +25,8 @@ final class Window {
   private static final int FEWEST_CHUNKS = 6;
 
   private static final int BLOCKS_PER_GROUP = 8;
-  private static final int MOST_BREAKS_IN_A_ROW = 6;
+  private static final int MOST_BREAKS_IN_A_ROW = 10;
+  private static final long PAUSE_MILLIS = 150;
 
   private final Batch batch;
   private final Pipelines pipelines;
@@ -156,7 +158,7 @@ final class Window {
     }
   }
 
-  private void recover(BrokenPipeline broken) throws RoostException {
+  private void recover(BrokenPipeline broken) throws IOException {
     if (session != null) {
       session.breakOff(broken);
       settle(session);
@@ -170,5 +172,7 @@ final class Window {
           "Cannot write: " + breaks + " pipelines broke in a row. " + broken.getMessage(),
           broken);
     }
+    // When many workers die at once, the leader needs a few seconds to stop choosing them.
+    Pause.millis((breaks - 1) * PAUSE_MILLIS);
   }
 }

@@ -1,0 +1,129 @@
+package roost.client.write;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import roost.client.cluster.Namespace;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.NamedFile;
+
+/**
+ * Lets small files that are closed at the same time share a sync and a commit. A close waits for
+ * company only while all flights are under way, so a lone writer loses nothing. Thread-safe.
+ */
+final class SmallFiles {
+  static final int LARGEST_BYTES = 256 << 10;
+
+  private static final int MOST_FLIGHTS = 6;
+  private static final int FILES_PER_FLIGHT = 128;
+
+  private record Closing(String path, ByteBuffer content, CompletableFuture<String> saved) {}
+
+  private final BlockWriter writer;
+
+  /** Each entry has a thread waiting for it, which bounds the queue. */
+  private final Deque<Closing> waiting = new ArrayDeque<>();
+
+  private int flights;
+
+  SmallFiles(BlockWriter writer) {
+    this.writer = writer;
+  }
+
+  void save(String path, byte[] content) throws IOException {
+    Closing file = new Closing(path, ByteBuffer.wrap(content), new CompletableFuture<>());
+    synchronized (this) {
+      waiting.addLast(file);
+      if (flights < MOST_FLIGHTS) {
+        flights++;
+        // Not on this thread, whose interrupt would fail the others' files.
+        Thread.startVirtualThread(this::fly);
+      }
+    }
+    try {
+      file.saved().get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RoostException(
+          ErrorCode.OUTCOME_UNKNOWN, "Interrupted while closing " + path + ", which may be saved");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RoostException failure
+          ? new RoostException(failure.code(), failure.failure().getMessage(), failure)
+          : new IOException("Cannot save " + path + ": " + e.getCause(), e.getCause());
+    }
+  }
+
+  private void fly() {
+    for (List<Closing> files = board(); !files.isEmpty(); files = board()) {
+      try (Batch batch = writer.batch()) {
+        commit(batch, files, write(batch, files));
+      } catch (IOException | RuntimeException | Error e) {
+        files.forEach(file -> file.saved().completeExceptionally(e));
+      }
+    }
+  }
+
+  private synchronized List<Closing> board() {
+    List<Closing> files = new ArrayList<>();
+    while (!waiting.isEmpty() && files.size() < FILES_PER_FLIGHT) {
+      files.add(waiting.removeFirst());
+    }
+    flights -= files.isEmpty() ? 1 : 0;
+    return files;
+  }
+
+  private static List<NamedFile> write(Batch batch, List<Closing> files) throws IOException {
+    List<Draft> drafts = new ArrayList<>();
+    try (Lane lane = batch.lane(null)) {
+      for (Closing file : files) {
+        lane.write(file.content());
+        drafts.add(lane.endFile());
+      }
+      lane.sync();
+    }
+    List<NamedFile> synced = new ArrayList<>();
+    for (int i = 0; i < files.size(); i++) {
+      synced.add(drafts.get(i).named(files.get(i).path()));
+    }
+    return synced;
+  }
+
+  private static void commit(Batch batch, List<Closing> files, List<NamedFile> synced) {
+    try {
+      batch.commit(synced, named -> Namespace.create(named, List.of()));
+      files.forEach(file -> file.saved().complete(file.path()));
+    } catch (IOException e) {
+      boolean badName =
+          e instanceof RoostException refusal
+              && (refusal.code() == ErrorCode.ALREADY_EXISTS
+                  || refusal.code() == ErrorCode.INVALID);
+      if (badName && files.size() > 1) {
+        commitApart(batch, files, synced);
+      } else {
+        files.forEach(file -> file.saved().completeExceptionally(e));
+      }
+    }
+  }
+
+  /** A refused command changed nothing, and one file's name must not fail the others. */
+  private static void commitApart(Batch batch, List<Closing> files, List<NamedFile> synced) {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < files.size(); i++) {
+        List<Closing> file = List.of(files.get(i));
+        List<NamedFile> named = List.of(synced.get(i));
+        threads.execute(() -> commit(batch, file, named));
+      }
+    }
+    for (Closing file : files) {
+      file.saved().completeExceptionally(new IOException("its commit ended without an answer"));
+    }
+  }
+}
