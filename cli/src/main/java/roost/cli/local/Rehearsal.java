@@ -1,0 +1,85 @@
+package roost.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import roost.cli.Main;
+import roost.cohort.Shape;
+
+/**
+ * Everyday commands on a small cluster, which {@code bin/train} records for the start-up caches.
+ *
+ * <p>A recording JVM writes its record when it exits in good order. One record of each role is
+ * enough, so the other processes are killed.
+ */
+public final class Rehearsal {
+  private static final int SCANS = 3;
+
+  private Rehearsal() {}
+
+  /** Takes an empty folder to work in. */
+  public static void main(String[] args) throws IOException {
+    Path dir = Path.of(args[0]);
+    ClusterFolder folder = new ClusterFolder(dir.toRealPath().resolve("cluster"));
+    // Nodes outlive their starter, so they must end after a failure or Ctrl-C too.
+    Runtime.getRuntime().addShutdownHook(new Thread(Rehearsal::killNodes));
+    roost(List.of("cluster", "start", "--dir=" + folder.root()));
+    rehearse(dir, "--conf=" + folder.clientFile());
+    try (LocalCluster cluster = new LocalCluster(folder)) {
+      endOneOfEachRole(cluster.status());
+    }
+    System.exit(0);
+  }
+
+  private static void rehearse(Path dir, String conf) throws IOException {
+    String cohort = dir.resolve("cohort").toString();
+    roost(List.of("generate", cohort, "--shape=demo", "--bytes=40m"));
+    roost(List.of("put", conf, cohort, "/in"));
+    for (int i = 0; i < SCANS; i++) {
+      List<String> scan = new ArrayList<>(List.of("scan", conf, "--json", "--input=/in/vcf"));
+      scan.addAll(List.of("--pheno=/in/pheno.tsv", "--output=/scan" + i));
+      scan.addAll(Shape.named("demo").scanArguments().subList(0, 1 + i % 2));
+      roost(scan);
+    }
+    String table = "/in/pheno.tsv";
+    roost(List.of("stream", conf, "--input", table, "--output=/s", "--mapper=cat", "--reducer=wc"));
+    roost(List.of("get", conf, "/scan0", dir.resolve("result").toString()));
+    roost(List.of("ls", conf, "/in"));
+    roost(List.of("cat", conf, table));
+    roost(List.of("mv", conf, table, "/table"));
+    roost(List.of("rm", conf, "/table"));
+  }
+
+  private static void roost(List<String> args) throws IOException {
+    if (Main.run(args.toArray(String[]::new)) != 0) {
+      throw new IOException("Failed: roost " + String.join(" ", args));
+    }
+  }
+
+  private static void endOneOfEachRole(List<NodeStatus> nodes) {
+    ProcessHandle leader = processOf(nodes.stream().filter(NodeStatus::leader));
+    ProcessHandle worker = processOf(nodes.stream().filter(n -> !n.process().node().isMeta()));
+    List<ProcessHandle> runners = worker.children().toList();
+    ProcessHandle.current()
+        .children()
+        .filter(node -> !node.equals(leader) && !node.equals(worker))
+        .forEach(ProcessHandle::destroyForcibly);
+    leader.destroy();
+    runners.forEach(ProcessHandle::destroy);
+    // A worker that ends takes its runners with it, without notice.
+    runners.forEach(runner -> runner.onExit().join());
+    worker.destroy();
+    worker.onExit().join();
+    leader.onExit().join();
+  }
+
+  private static ProcessHandle processOf(Stream<NodeStatus> nodes) {
+    return nodes.flatMap(node -> node.process().running().stream()).findFirst().orElseThrow();
+  }
+
+  private static void killNodes() {
+    ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
+  }
+}
