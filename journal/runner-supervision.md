@@ -32,3 +32,6 @@ Read-only modes don't stop a task that runs as root or calls `chmod`. Checksummi
 every attempt would cost more than many tasks do. So copies get a modification time in the past, which any
 write changes, and only files up to 1 MiB are checksummed after each attempt. The gap is silent damage to
 a larger file during one job.
+
+That gap was a wrong answer from a job reported as succeeded, so it is closed: every file is now checksummed after
+every attempt. The cost is one pass over the page cache for each attempt, which is small beside a real map's 27 GB.

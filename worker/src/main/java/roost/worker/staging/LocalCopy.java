@@ -24,7 +24,7 @@ import roost.wire.proto.Traffic;
 /** A read-only local file with a stored file's bytes, and the checksums to tell if it still is. */
 final class LocalCopy {
   private static final int CHUNK_BYTES = 4 << 20;
-  private static final int SMALL_BYTES = 1 << 20;
+  private static final int CHECK_BYTES = 64 << 10;
 
   /** A time in the past, so that any write shows. */
   private static final FileTime UNTOUCHED = FileTime.from(Instant.parse("2020-01-01T00:00:00Z"));
@@ -86,11 +86,9 @@ final class LocalCopy {
     return !spoiled;
   }
 
-  /** A check of a link to the file that is cheap enough to follow every attempt. */
+  /** Follows every attempt, since tasks read the file directly and would not notice bit rot. */
   boolean stillIntact(Path link) {
-    return !spoiled
-        && looksUntouched(link)
-        && (data.getSize() > SMALL_BYTES || hasItsBytes(link, false));
+    return !spoiled && looksUntouched(link) && hasItsBytes(link, false);
   }
 
   private boolean looksUntouched(Path file) {
@@ -103,13 +101,19 @@ final class LocalCopy {
   }
 
   private boolean hasItsBytes(Path file, boolean charged) {
+    byte[] buffer = new byte[CHECK_BYTES];
     try (InputStream in = Files.newInputStream(file)) {
       for (int chunk = 0; chunk < checksums.length; chunk++) {
-        byte[] bytes = in.readNBytes(CHUNK_BYTES);
+        long start = (long) chunk * CHUNK_BYTES;
+        int length = (int) Math.min(CHUNK_BYTES, data.getSize() - start);
         if (charged) {
-          charge((long) chunk * CHUNK_BYTES, bytes.length);
+          charge(start, length);
         }
-        if (checksum(bytes) != checksums[chunk]) {
+        CRC32C crc = new CRC32C();
+        for (int done = 0; done < length; done += CHECK_BYTES) {
+          crc.update(buffer, 0, in.readNBytes(buffer, 0, CHECK_BYTES));
+        }
+        if ((int) crc.getValue() != checksums[chunk]) {
           return false;
         }
       }

@@ -102,6 +102,14 @@ class StagingCacheTest {
     assertThat(stage(LARGE).changedFile()).isEmpty();
   }
 
+  @Test
+  void rotInALargeFileIsNoticedAfterAnAttempt() throws Exception {
+    StagedFolder staged = stage(LARGE);
+    rot(reference(staged));
+
+    assertThat(staged.changedFile()).contains("reference");
+  }
+
   private StagedFolder stage(int size) throws Exception {
     byte[] content = content(size);
     return cache.stage(
