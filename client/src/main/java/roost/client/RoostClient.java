@@ -1,5 +1,6 @@
 package roost.client;
 
+import java.util.Iterator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.WritableByteChannel;
@@ -124,6 +125,11 @@ public final class RoostClient implements AutoCloseable {
 
   public void put(Path local, String path, Progress progress) throws IOException {
     new TreePut(namespace, workers, writer, progress).put(local, RoostPaths.normalize(path));
+  }
+
+  /** Saves files that never lie on a local disk under the path, spread as a folder's are. */
+  public void put(Iterator<MemoryFile> files, String path, Progress progress) throws IOException {
+    new TreePut(namespace, workers, writer, progress).put(files, RoostPaths.normalize(path));
   }
 
   /** Copies a file, or a folder's content, to the local path. Never overwrites. */

@@ -1,5 +1,8 @@
 package roost.cohort;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.stream.Stream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,59 +16,84 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
-/** Writes a cohort to a local folder. The same shape and seed give the same calls and table. */
+/** Writes a cohort. The same shape and seed give the same calls and table. */
 public final class CohortWriter {
+  public static final String GENOTYPES = "vcf";
+  public static final String TABLE = Recipe.TABLE;
+
   private static final int FILES_PER_FOLDER = 1000;
 
   /** The stored size of the genotype files, and the rows that their scan has. */
   public record Written(long bytes, int variants) {}
 
+  /** Takes the genotype files, and returns their bytes in all. */
+  public interface Sink {
+    long write(Stream<CohortFile> files) throws IOException;
+  }
+
   private CohortWriter() {}
 
+  /** Writes everything to a local folder. */
   public static Written write(Shape shape, long seed, Path dir) throws IOException {
-    Path vcf = dir.resolve("vcf");
-    if (Files.exists(vcf)) {
-      throw new FileAlreadyExistsException(vcf.toString());
+    return write(shape, seed, dir, false, localSink(dir));
+  }
+
+  /**
+   * Hands the genotype files to the sink, and writes the table and the recipe to the folder.
+   *
+   * @param flat whether all files lie in one folder
+   */
+  public static Written write(Shape shape, long seed, Path dir, boolean flat, Sink sink)
+      throws IOException {
+    for (String name : List.of(GENOTYPES, TABLE)) {
+      if (Files.exists(dir.resolve(name))) {
+        throw new FileAlreadyExistsException(dir.resolve(name).toString());
+      }
     }
     List<Batch> batches = Batch.of(shape, seed);
     FilePlan plan = FilePlan.of(shape, batches, seed);
     Recipe recipe = new Recipe(shape, seed, plan.variants());
-    for (FilePlan.Piece piece : plan.pieces()) {
-      if (piece.number() % FILES_PER_FOLDER == 0) {
-        Files.createDirectories(folder(vcf, piece));
-      }
-    }
+    Files.createDirectories(dir);
     List<VcfText> texts = batches.stream().map(b -> new VcfText(recipe.genome(), b)).toList();
-    // Longest first, so that no thread starts a huge file when the others are nearly done.
-    List<FilePlan.Piece> pieces = new ArrayList<>(plan.pieces());
-    pieces.sort(Comparator.comparingInt(piece -> piece.from() - piece.to()));
-    AtomicInteger next = new AtomicInteger();
     long bytes =
-        IntStream.range(0, pieces.size())
-            .parallel()
-            .mapToObj(_ -> pieces.get(next.getAndIncrement()))
-            .mapToLong(piece -> write(piece, texts.get(piece.batch().index()), vcf))
-            .sum();
-    Phenotypes.write(recipe, batches, dir.resolve(Recipe.TABLE));
+        sink.write(
+            plan.pieces().map(p -> new CohortFile(name(p, flat), p, texts.get(p.batch().index()))));
+    Phenotypes.write(recipe, batches, dir.resolve(TABLE));
     recipe.save(dir);
     return new Written(bytes, plan.variants());
   }
 
-  private static Path folder(Path vcf, FilePlan.Piece piece) {
-    return vcf.resolve("batch" + piece.batch().index(), "run" + piece.number() / FILES_PER_FOLDER);
+  public static Sink localSink(Path dir) {
+    return stream -> {
+      // Longest first, so that no thread starts a huge file when the others are nearly done.
+      List<CohortFile> files =
+          stream.sorted(Comparator.comparingLong(CohortFile::calls).reversed()).toList();
+      Set<Path> folders = new HashSet<>();
+      for (CohortFile file : files) {
+        Path folder = dir.resolve(file.name()).getParent();
+        if (folders.add(folder)) {
+          Files.createDirectories(folder);
+        }
+      }
+      AtomicInteger next = new AtomicInteger();
+      return IntStream.range(0, files.size())
+          .parallel()
+          .mapToLong(_ -> write(files.get(next.getAndIncrement()), dir))
+          .sum();
+    };
   }
 
-  private static long write(FilePlan.Piece piece, VcfText text, Path vcf) {
-    Path file = folder(vcf, piece).resolve("chunk" + piece.number() + piece.encoding().suffix);
+  private static String name(FilePlan.Piece piece, boolean flat) {
+    String place = flat ? "-" : "/run" + piece.number() / FILES_PER_FOLDER + "/";
+    String file = "chunk" + piece.number() + piece.encoding().suffix;
+    return GENOTYPES + "/batch" + piece.batch().index() + place + file;
+  }
+
+  private static long write(CohortFile file, Path dir) {
+    Path path = dir.resolve(file.name());
     try {
-      try (OutputStream raw = Files.newOutputStream(file);
-          OutputStream out =
-              piece.encoding() == Encoding.PLAIN
-                  ? new BufferedOutputStream(raw, 64 << 10)
-                  : new BgzfOutput(raw)) {
-        text.write(piece.from(), piece.to(), piece.encoding() == Encoding.BGZIP_WITH_DEPTH, out);
-      }
-      return Files.size(file);
+      file.writeAndClose(new BufferedOutputStream(Files.newOutputStream(path), 64 << 10));
+      return Files.size(path);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

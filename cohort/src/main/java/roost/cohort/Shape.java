@@ -44,6 +44,14 @@ public record Shape(
         name, bytes, files, samples, smallestBatch, largestBatch, covariates, missing, mixed);
   }
 
+  /**
+   * Whether neighbouring files hold variants that lie far apart. A run of tiny files then feeds as
+   * many reducers as a task of large files would.
+   */
+  boolean scattered() {
+    return name.equals("full");
+  }
+
   /** The options of the scan whose answer {@link ScanChecker} knows. */
   public List<String> scanArguments() {
     String phenotype = "--pheno-name=" + PHENOTYPE;

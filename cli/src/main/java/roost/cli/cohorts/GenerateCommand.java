@@ -1,5 +1,11 @@
 package roost.cli.cohorts;
 
+import picocli.CommandLine.Mixin;
+import roost.cli.Connection;
+import roost.client.RoostClient;
+import roost.cli.files.TransferProgress;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -40,6 +46,17 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--samples", paramLabel = "N", description = "In place of the shape's number.")
   @Nullable Integer samples;
 
+  @Option(names = "--flat", description = "Put all genotype files in one folder.")
+  boolean flat;
+
+  @Option(
+      names = "--put",
+      paramLabel = "PATH",
+      description = "Write PATH/vcf and PATH/pheno.tsv in a cluster. DIR gets no genotype files.")
+  @Nullable String put;
+
+  @Mixin Connection connection = new Connection();
+
   @Override
   public Integer call() throws IOException {
     Shape base = Shape.named(shape);
@@ -48,11 +65,25 @@ public final class GenerateCommand implements Callable<Integer> {
             Objects.requireNonNullElse(bytes, base.bytes()),
             Objects.requireNonNullElse(files, base.files()),
             Objects.requireNonNullElse(samples, base.samples()));
-    CohortWriter.Written written = CohortWriter.write(sized, seed, dir);
+    CohortWriter.Written written = put == null ? CohortWriter.write(sized, seed, dir, flat, CohortWriter.localSink(dir)) : writeToCluster(sized, put);
     System.err.printf(
         "Wrote %,d bytes in %,d files: %,d samples, %,d variants.%n",
         written.bytes(), sized.files(), sized.samples(), written.variants());
     System.out.println(String.join(" ", sized.scanArguments()));
     return 0;
+  }
+
+  private CohortWriter.Written writeToCluster(Shape sized, String path) throws IOException {
+    try (RoostClient client = connection.open();
+        TransferProgress progress = new TransferProgress()) {
+      if (client.exists(path)) {
+        throw new RoostException(
+            ErrorCode.ALREADY_EXISTS, path + " exists. Give --put a path that is free.");
+      }
+      CohortWriter.Written written =
+          CohortWriter.write(sized, seed, dir, flat, new ClusterSink(client, path, progress));
+      client.put(dir.resolve(CohortWriter.TABLE), path + "/" + CohortWriter.TABLE);
+      return written;
+    }
   }
 }

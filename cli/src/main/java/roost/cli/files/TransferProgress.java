@@ -5,7 +5,7 @@ import roost.cli.Terminal;
 import roost.client.Progress;
 
 /** Shows a put or a get on stderr. */
-final class TransferProgress extends Progress implements AutoCloseable {
+public final class TransferProgress extends Progress implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final ProgressLine line = ProgressLine.start(this::describe);
 

@@ -78,7 +78,7 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
           drafts.add(lane.endFile());
         } catch (Unreadable e) {
           lane.endFile();
-          skips.add(file.source(), e.reason);
+          skips.add(file.source().name(), e.reason);
         }
       }
       lane.sync();
@@ -104,7 +104,7 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
               written[index] = write(cut.file(), piece, batch);
             } catch (Unreadable e) {
               if (!skipped.getAndSet(true)) {
-                skips.add(cut.file().source(), e.reason);
+                skips.add(cut.file().source().name(), e.reason);
               }
             }
             if (left.decrementAndGet() == 0) {
@@ -139,21 +139,20 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
 
   private long copy(LocalFile file, long start, long limit, Lane lane)
       throws IOException, Unreadable {
-    FileChannel source;
+    ReadableByteChannel source;
     try {
-      source = FileChannel.open(file.source());
+      source = file.source().open(start);
     } catch (IOException e) {
       throw Unreadable.from(e);
     }
     try (source) {
-      return copy(start == 0 ? source : source.position(start), lane, limit, progress);
+      return copy(source, lane, limit, progress);
     }
   }
 
   private static boolean hasChanged(LocalFile file) throws IOException, Unreadable {
     try {
-      BasicFileAttributes now = LocalWalk.attributes(file.source());
-      return now.size() != file.size() || !now.lastModifiedTime().equals(file.modified());
+return file.source().hasChanged();
     } catch (IOException e) {
       throw Unreadable.from(e);
     }

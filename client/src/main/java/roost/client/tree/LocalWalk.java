@@ -89,8 +89,8 @@ final class LocalWalk implements AutoCloseable {
     try (DirectoryStream<Path> stream = Files.newDirectoryStream(folder.source())) {
       Iterator<Path> names = stream.iterator();
       if (!names.hasNext()) {
-        var modified = folder.attributes().lastModifiedTime();
-        emit(List.of(new LocalFile(folder.source(), folder.target(), true, 0, modified)));
+        Source source = new Source.OnDisk(folder.source(), folder.attributes());
+        emit(List.of(new LocalFile(source, folder.target(), true, 0)));
       }
       while (names.hasNext()) {
         List<Path> slice = new ArrayList<>();
@@ -118,7 +118,7 @@ final class LocalWalk implements AutoCloseable {
       if (found.isDirectory()) {
         share(() -> list(new Folder(source, target, found, folder)));
       } else {
-        files.add(new LocalFile(source, target, false, found.size(), found.lastModifiedTime()));
+        files.add(new LocalFile(new Source.OnDisk(source, found), target, false, found.size()));
         bytes += found.size();
       }
     }

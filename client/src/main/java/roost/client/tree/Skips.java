@@ -30,7 +30,11 @@ final class Skips {
     };
   }
 
-  synchronized void add(Path file, String reason) {
+  void add(Path file, String reason) {
+ add(file.toString(), reason);
+}
+
+synchronized void add(String file, String reason) {
     String problem = file + ": " + reason;
     first = count++ == 0 ? problem : first;
     progress.skipped(problem);

@@ -1,5 +1,7 @@
 package roost.client.tree;
 
+import java.util.Iterator;
+import roost.client.MemoryFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -28,9 +30,15 @@ import roost.wire.proto.WorkerInfo;
 /** One put. A tree flows in waves: walk, {@link Spread}, {@link Loader}, {@link Committer}. */
 public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, Progress progress) {
   private static final int WAVE_FILES = 32 << 10;
+  private static final long MEMORY_WAVE_BYTES = 256 << 20;
   private static final int FEWEST_LANES = 4;
   private static final int MOST_LANES = 128;
   private static final long MEMORY_PER_LANE = 16 << 20;
+
+  private interface Waves {
+    /** None are left when it is empty. */
+    List<LocalFile> next() throws IOException;
+  }
 
   public void put(InputStream source, String path) throws IOException {
     putOne(Channels.newChannel(source), "the input", path);
@@ -61,18 +69,46 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     }
   }
 
+  /** A name that is taken fails the put when its turn comes, with earlier files saved. */
+  public void put(Iterator<MemoryFile> files, String path) throws IOException {
+    putWaves(() -> nextWave(files, path), new Skips(progress), path);
+  }
+
+  private List<LocalFile> nextWave(Iterator<MemoryFile> files, String path) throws IOException {
+    List<LocalFile> wave = new ArrayList<>();
+    long bytes = 0;
+    while (wave.size() < WAVE_FILES && bytes < MEMORY_WAVE_BYTES && files.hasNext()) {
+      MemoryFile file = files.next();
+      String target = RoostPaths.child(path, file.name());
+      int size = file.content().remaining();
+      wave.add(new LocalFile(new Source.InMemory(target, file.content()), target, false, size));
+      bytes += size;
+    }
+    progress.addFound(wave.size(), bytes);
+    return wave;
+  }
+
   private void putTree(Path local, String path) throws IOException {
     Skips skips = new Skips(progress);
+    try (LocalWalk walk = new LocalWalk(local, path, skips, progress)) {
+      try {
+        Entry existing = namespace.find(path);
+        if (existing != null) {
+          checkNoClash(existing, local);
+        }
+      } catch (RoostException e) {
+        throw withOutcome(e, false, path);
+      }
+      putWaves(() -> walk.take(WAVE_FILES), skips, path);
+    }
+  }
+
+  private void putWaves(Waves waves, Skips skips, String path) throws IOException {
     Committer committer = new Committer(writer, progress);
     Batch all = writer.batch();
     try (all;
-        committer;
-        LocalWalk walk = new LocalWalk(local, path, skips, progress)) {
-      Entry existing = namespace.find(path);
-      if (existing != null) {
-        checkNoClash(existing, local);
-      }
-      load(walk, new Loader(heads(), committer, skips, progress), all);
+        committer) {
+      load(waves, new Loader(heads(), committer, skips, progress), all);
       committer.finish();
       skips.failIfAny();
     } catch (RoostException e) {
@@ -80,12 +116,12 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     }
   }
 
-  private void load(LocalWalk walk, Loader loader, Batch all) throws IOException {
+  private void load(Waves waves, Loader loader, Batch all) throws IOException {
     Spread spread = new Spread(loader.heads().size(), workers.blockSize());
     long wanted =
         Math.min(2L * loader.heads().size(), Runtime.getRuntime().maxMemory() / MEMORY_PER_LANE);
     try (Crew lanes = new Crew("put-lane", Math.clamp(wanted, FEWEST_LANES, MOST_LANES))) {
-      for (var wave = walk.take(WAVE_FILES); !wave.isEmpty(); wave = walk.take(WAVE_FILES)) {
+      for (var wave = waves.next(); !wave.isEmpty(); wave = waves.next()) {
         for (Spread.Load load : spread.plan(wave)) {
           Batch batch = all.part();
           switch (load) {

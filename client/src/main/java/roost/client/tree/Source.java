@@ -1,0 +1,75 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+
+/** Where a put finds one file's bytes. */
+sealed interface Source {
+  /** For messages. */
+  String name();
+
+  ReadableByteChannel open(long start) throws IOException;
+
+  /** Whether it differs from what was found. */
+  boolean hasChanged() throws IOException;
+
+  record OnDisk(Path path, long size, FileTime modified) implements Source {
+    OnDisk(Path path, BasicFileAttributes found) {
+      this(path, found.size(), found.lastModifiedTime());
+    }
+
+    @Override
+    public String name() {
+      return path.toString();
+    }
+
+    @Override
+    public ReadableByteChannel open(long start) throws IOException {
+      FileChannel channel = FileChannel.open(path);
+      return start == 0 ? channel : channel.position(start);
+    }
+
+    @Override
+    public boolean hasChanged() throws IOException {
+      return !equals(new OnDisk(path, LocalWalk.attributes(path)));
+    }
+  }
+
+  record InMemory(String name, ByteBuffer content) implements Source {
+    @Override
+    public ReadableByteChannel open(long start) {
+      return new Reader(content.slice().position(Math.toIntExact(start)));
+    }
+
+    @Override
+    public boolean hasChanged() {
+      return false;
+    }
+
+    private record Reader(ByteBuffer rest) implements ReadableByteChannel {
+      @Override
+      public int read(ByteBuffer into) {
+        if (!rest.hasRemaining()) {
+          return -1;
+        }
+        int count = Math.min(rest.remaining(), into.remaining());
+        into.put(rest.slice(rest.position(), count));
+        rest.position(rest.position() + count);
+        return count;
+      }
+
+      @Override
+      public boolean isOpen() {
+        return true;
+      }
+
+      @Override
+      public void close() {}
+    }
+  }
+}
