@@ -7,8 +7,10 @@ import static roost.client.FakeCluster.write;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,20 @@ class TreeTest extends ClusterTestBase {
     client.get("/t", target.resolve("new/copy"));
     assertThat(contents(target.resolve("new/copy"))).isEqualTo(contents(source));
     assertThat(progress.filesSaved()).isEqualTo(1503);
+    assertThat(cluster.workers).allMatch(worker -> !worker.writes.isEmpty());
+  }
+
+  @Test
+  void filesMadeInMemoryAreSpreadAndSavedWhole() throws IOException {
+    List<MemoryFile> made = new ArrayList<>();
+    for (int i = 0; i <= 1500; i++) {
+      String name = "d" + i % 7 + "/f" + i;
+      byte[] content = Files.readAllBytes(file(name, i == 1500 ? 45_000_000 : i * 7));
+      made.add(new MemoryFile(name, ByteBuffer.wrap(content)));
+    }
+    client.put(made.iterator(), "/t", new Progress());
+    client.get("/t", target.resolve("t"));
+    assertThat(contents(target.resolve("t"))).isEqualTo(contents(source));
     assertThat(cluster.workers).allMatch(worker -> !worker.writes.isEmpty());
   }
 

@@ -1,20 +1,18 @@
 package roost.cohort;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.Stream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes a cohort. The same shape and seed give the same calls and table. */
 public final class CohortWriter {

@@ -1,16 +1,14 @@
 package roost.cohort;
 
 import java.util.Arrays;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.IntToDoubleFunction;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
-import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Cuts each batch's variants into files. Stored sizes follow Zipf's law above a floor of 64 KiB, or
@@ -140,7 +138,8 @@ final class FilePlan {
     double floor = Math.min(FLOOR_BYTES, 0.8 * shape.bytes() / shape.files());
     double[] stored = new double[Encoding.values().length];
     for (int rank = 1; rank <= shape.files(); rank++) {
-      double size = floor + (shape.bytes() - floor * shape.files()) * weight.applyAsDouble(rank) / weights;
+      double size =
+          floor + (shape.bytes() - floor * shape.files()) * weight.applyAsDouble(rank) / weights;
       Encoding encoding = shape.mixed() ? furthestBehind(stored, size) : Encoding.PLAIN;
       Shelf shelf = shortest.remove();
       double header = encoding == Encoding.PLAIN ? VcfText.headerBytes(shelf.batch) : 0;

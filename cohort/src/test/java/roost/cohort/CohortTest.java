@@ -16,15 +16,19 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CohortTest {
   private static final Shape SHAPE = Shape.named("demo").sized(2_000_000, 40, 1_500);
 
   @TempDir Path dir;
 
-  @Test
-  void everySampleHasEveryVariantOnce() throws IOException {
-    CohortWriter.Written written = CohortWriter.write(SHAPE, 3, dir);
+  @ParameterizedTest
+  @ValueSource(strings = {"demo", "full"})
+  void everySampleHasEveryVariantOnce(String name) throws IOException {
+    Shape shape = Shape.named(name).sized(2_000_000, 400, 1_500);
+    CohortWriter.Written written = CohortWriter.write(shape, 3, dir);
 
     Map<String, Integer> callsByVariant = new HashMap<>();
     for (Path file : files(dir)) {
@@ -33,9 +37,9 @@ class CohortTest {
         callsByVariant.merge(cells[2], cells.length - 9, Integer::sum);
       }
     }
-    assertThat(files(dir)).hasSize(SHAPE.files());
+    assertThat(files(dir)).hasSize(shape.files());
     assertThat(callsByVariant).hasSize(written.variants());
-    assertThat(callsByVariant.values()).containsOnly(SHAPE.samples());
+    assertThat(callsByVariant.values()).containsOnly(shape.samples());
   }
 
   @Test

@@ -12,7 +12,10 @@ import static roost.wire.proto.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,7 +123,7 @@ class NamespaceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {31, 32, 33, 32 + 4096, 33 + 4096, 20_000})
+  @ValueSource(ints = {1, 4094, 4095, 4096, 20_000})
   void aLargeInputArrivesWholeAndInOrder(int count) throws IOException {
     List<String> files = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -139,6 +142,28 @@ class NamespaceTest {
       log.run(remove("/in/a/%06d".formatted(2 * i), true));
     }
     assertThat(log.input(job).stream().map(NamedFile::getPath).toList()).isEqualTo(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void anInputOfAnyShapeIsWalkedAsItIsListed(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<String> letters = List.of("a", "a", "a", "b", "\u0001", "ü", "d/".repeat(seed - 1));
+    Set<String> paths = new HashSet<>();
+    while (paths.size() < 30_000) {
+      StringBuilder path = new StringBuilder("/in/");
+      random.ints(random.nextInt(25), 0, letters.size()).forEach(i -> path.append(letters.get(i)));
+      paths.add(path + "a");
+    }
+    log.put(paths.toArray(String[]::new));
+    List<String> listed = log.paths().stream().filter(path -> !path.endsWith("/")).toList();
+    JobRecord job = log.submit(JobSpec.newBuilder().setInput("/in").setOutput("/out"));
+    for (int i = 0; i < listed.size(); i += 2) {
+      log.run(remove(listed.get(i), false));
+    }
+
+    assertThat(listed).hasSameSizeAs(paths);
+    assertThat(log.input(job).stream().map(NamedFile::getPath).toList()).isEqualTo(listed);
   }
 
   @Test

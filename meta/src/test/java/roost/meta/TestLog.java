@@ -192,7 +192,8 @@ final class TestLog {
 
   List<NamedFile> input(JobRecord job) throws IOException {
     List<NamedFile> files = new ArrayList<>();
-    new JobRecords(store).walkInput(job, ForkJoinPool.commonPool(), files::add);
+    new JobRecords(store)
+        .walkInput(job, ForkJoinPool.commonPool(), stretch -> () -> files.addAll(stretch));
     return files;
   }
 

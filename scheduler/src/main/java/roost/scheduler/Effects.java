@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.scheduler.core.Action;
 import roost.scheduler.core.Event;
+import roost.scheduler.plan.FileSink;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.wire.Frames;
@@ -27,7 +28,6 @@ import roost.wire.proto.Failure;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
-import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
@@ -156,15 +156,15 @@ final class Effects implements AutoCloseable {
     }
   }
 
-  private void walkWhileWanted(JobRecord job, Consumer<NamedFile> files) throws IOException {
+  private void walkWhileWanted(JobRecord job, FileSink files) throws IOException {
     long id = job.getId();
     ledger.walkInput(
         job,
-        file -> {
+        stretch -> {
           if (!wantedPlans.contains(id)) {
             throw new CancellationException();
           }
-          files.accept(file);
+          return files.prepare(stretch);
         });
   }
 

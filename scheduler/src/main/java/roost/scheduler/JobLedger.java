@@ -3,12 +3,11 @@ package roost.scheduler;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
-import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 
@@ -24,7 +23,7 @@ public interface JobLedger {
   List<TaskResult> results(long job) throws IOException;
 
   /** Walks a running job's input as it was at submission, depth first in bytewise name order. */
-  void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException;
+  void walkInput(JobRecord job, FileSink files) throws IOException;
 
   /** A group's holders now. Does no I/O. */
   GroupLocation locate(int group);

@@ -15,12 +15,12 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
@@ -188,7 +188,7 @@ class SchedulerHostTest {
     }
 
     @Override
-    public void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException {
+    public void walkInput(JobRecord job, FileSink files) throws IOException {
       switch (walkFailures.poll()) {
         case IOException e -> throw e;
         case RuntimeException e -> throw e;

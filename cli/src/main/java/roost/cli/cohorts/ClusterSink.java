@@ -51,7 +51,8 @@ record ClusterSink(RoostClient client, String path, Progress progress)
 
     private List<MemoryFile> makeMore() {
       List<CohortFile> files = new ArrayList<>();
-      for (long calls = 0; wanted.hasNext() && files.size() < FILES_AHEAD && calls < CALLS_AHEAD; ) {
+      for (long calls = 0;
+          wanted.hasNext() && files.size() < FILES_AHEAD && calls < CALLS_AHEAD; ) {
         files.add(wanted.next());
         calls += files.getLast().calls();
       }

@@ -1,22 +1,22 @@
 package roost.cli.cohorts;
 
-import picocli.CommandLine.Mixin;
-import roost.cli.Connection;
-import roost.client.RoostClient;
-import roost.cli.files.TransferProgress;
-import roost.wire.RoostException;
-import roost.wire.proto.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import roost.cli.Connection;
 import roost.cli.SizeConverter;
+import roost.cli.files.TransferProgress;
+import roost.client.RoostClient;
 import roost.cohort.CohortWriter;
 import roost.cohort.Shape;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 
 /** {@code roost generate}. */
 @Command(
@@ -65,7 +65,10 @@ public final class GenerateCommand implements Callable<Integer> {
             Objects.requireNonNullElse(bytes, base.bytes()),
             Objects.requireNonNullElse(files, base.files()),
             Objects.requireNonNullElse(samples, base.samples()));
-    CohortWriter.Written written = put == null ? CohortWriter.write(sized, seed, dir, flat, CohortWriter.localSink(dir)) : writeToCluster(sized, put);
+    CohortWriter.Written written =
+        put == null
+            ? CohortWriter.write(sized, seed, dir, flat, CohortWriter.localSink(dir))
+            : writeToCluster(sized, put);
     System.err.printf(
         "Wrote %,d bytes in %,d files: %,d samples, %,d variants.%n",
         written.bytes(), sized.files(), sized.samples(), written.variants());

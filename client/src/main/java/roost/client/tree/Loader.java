@@ -2,9 +2,7 @@ package roost.client.tree;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -152,7 +150,7 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
 
   private static boolean hasChanged(LocalFile file) throws IOException, Unreadable {
     try {
-return file.source().hasChanged();
+      return file.source().hasChanged();
     } catch (IOException e) {
       throw Unreadable.from(e);
     }

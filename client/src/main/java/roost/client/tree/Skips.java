@@ -31,10 +31,10 @@ final class Skips {
   }
 
   void add(Path file, String reason) {
- add(file.toString(), reason);
-}
+    add(file.toString(), reason);
+  }
 
-synchronized void add(String file, String reason) {
+  synchronized void add(String file, String reason) {
     String problem = file + ": " + reason;
     first = count++ == 0 ? problem : first;
     progress.skipped(problem);

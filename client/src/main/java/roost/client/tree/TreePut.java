@@ -1,7 +1,5 @@
 package roost.client.tree;
 
-import java.util.Iterator;
-import roost.client.MemoryFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -13,7 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import roost.client.MemoryFile;
 import roost.client.Progress;
 import roost.client.cluster.EntryStream;
 import roost.client.cluster.Namespace;

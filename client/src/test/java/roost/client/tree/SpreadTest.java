@@ -67,7 +67,8 @@ class SpreadTest {
   }
 
   private static LocalFile file(String target, long size) {
-    return new LocalFile(new Source.OnDisk(Path.of(target), size, FileTime.fromMillis(0)), target, false, size);
+    return new LocalFile(
+        new Source.OnDisk(Path.of(target), size, FileTime.fromMillis(0)), target, false, size);
   }
 
   private static long[] fill(List<Spread.Load> loads, String prefix) {

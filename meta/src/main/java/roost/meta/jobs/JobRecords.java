@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.FilePath;
@@ -15,10 +14,10 @@ import roost.meta.stored.JobIndex;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
-import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
 
 /** Reads jobs from one view of the store. */
@@ -67,12 +66,11 @@ public final class JobRecords {
   }
 
   /** Walks a running job's input as it was at submission, with help from {@code readers}. */
-  public void walkInput(JobRecord job, Executor readers, Consumer<NamedFile> files)
-      throws IOException {
+  public void walkInput(JobRecord job, Executor readers, FileSink files) throws IOException {
     requireRunning(job.getId());
     String input = job.getSpec().getInput();
     if (!input.isEmpty()) {
-      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, files);
+      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, files::prepare);
     }
   }
 

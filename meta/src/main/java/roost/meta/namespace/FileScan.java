@@ -1,111 +1,128 @@
 package roost.meta.namespace;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import roost.meta.namespace.Children.Child;
 import roost.meta.stored.Link;
 import roost.wire.proto.NamedFile;
 
 /**
- * Hands a tree's files to the caller in walk order. The caller's thread only finds the large
- * folders. Other threads read them, several at once, a stretch at a time.
+ * Reads a tree's files on several threads, whatever its shape. Each reads one stretch of a span,
+ * and cuts what is left of it into spans for the others.
  */
 public final class FileScan {
   private static final int STRETCH_LINKS = 4096;
-  private static final int MOST_PENDING = 16;
+  private static final int SPANS_AHEAD = 64;
 
-  private record Found(String path, Link link) {}
+  private record Read(Runnable handOver, List<Span> rest) {}
 
-  /**
-   * Links in order. A folder among them has not been walked yet.
-   *
-   * @param rest reads the stretch that follows in the same folder, if there is one
-   */
-  private record Stretch(List<Found> links, @Nullable Supplier<Stretch> rest) {}
+  /** A span in the queue. Once it has been read, its rest follows it there. */
+  private static final class Step {
+    final Span span;
+    @Nullable CompletableFuture<Read> read;
+    boolean restQueued;
+
+    Step(Span span) {
+      this.span = span;
+    }
+  }
 
   private final Tree tree;
   private final Executor readers;
-  private final Consumer<NamedFile> files;
-  private final Deque<CompletableFuture<Stretch>> pending = new ArrayDeque<>();
-  private List<Found> visited = new ArrayList<>();
+  private final Function<List<NamedFile>, Runnable> prepare;
+  private final Deque<Step> queue = new ArrayDeque<>();
 
-  private FileScan(Tree tree, Executor readers, Consumer<NamedFile> files) {
+  private FileScan(Tree tree, Executor readers, Function<List<NamedFile>, Runnable> prepare) {
     this.tree = tree;
     this.readers = readers;
-    this.files = files;
+    this.prepare = prepare;
   }
 
-  public static void run(Tree tree, FilePath start, Executor readers, Consumer<NamedFile> files)
+  /**
+   * Hands each stretch of files to {@code prepare} on a reader's thread, and runs what that returns
+   * on the caller's, in walk order.
+   */
+  public static void run(
+      Tree tree, FilePath start, Executor readers, Function<List<NamedFile>, Runnable> prepare)
       throws IOException {
-    FileScan scan = new FileScan(tree, readers, files);
-    tree.walk(start, true, scan::visit, scan::readAhead);
-    scan.queueVisited();
-    scan.deliverUntil(0);
-  }
-
-  private void visit(String path, Link link) throws IOException {
-    if (link.hasFile()) {
-      visited.add(new Found(path, link));
-      if (visited.size() == STRETCH_LINKS) {
-        queueVisited();
-      }
+    Link top = tree.get(start);
+    if (top.hasFile()) {
+      prepare.apply(List.of(named(start.toString(), top))).run();
+    } else {
+      new FileScan(tree, readers, prepare).scan(Span.all(top.getFolder(), start.toString()));
     }
   }
 
-  private void queueVisited() throws IOException {
-    pending.add(CompletableFuture.completedFuture(new Stretch(visited, null)));
-    visited = new ArrayList<>();
-    deliverUntil(MOST_PENDING);
-  }
-
-  private void readAhead(long folder, String prefix, byte[] from) throws IOException {
-    queueVisited();
-    pending.add(CompletableFuture.supplyAsync(() -> read(folder, prefix, from), readers));
-  }
-
-  private Stretch read(long folder, String prefix, byte[] from) {
-    List<Found> links = new ArrayList<>();
-    try (Children children = tree.children(folder, from)) {
-      for (Child child = children.next(); child != null; child = children.next()) {
-        if (links.size() == STRETCH_LINKS) {
-          byte[] name = child.name;
-          return new Stretch(links, () -> read(folder, prefix, name));
-        }
-        links.add(new Found(prefix + new String(child.name, UTF_8), child.link));
+  private void scan(Span all) {
+    queue.add(new Step(all));
+    try {
+      while (!queue.isEmpty()) {
+        Read first = start(queue.element()).join();
+        lookAhead();
+        queue.remove();
+        first.handOver.run();
       }
-    }
-    return new Stretch(links, null);
-  }
-
-  private void deliverUntil(int left) throws IOException {
-    while (pending.size() > left) {
-      Stretch stretch = pending.remove().join();
-      if (stretch.rest != null) {
-        pending.addFirst(CompletableFuture.supplyAsync(stretch.rest, readers));
-      }
-      for (Found found : stretch.links) {
-        if (found.link.hasFolder()) {
-          new Walk(tree, true, this::deliver, null).below(found.link.getFolder(), found.path);
-        } else {
-          deliver(found.path, found.link);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      // The caller closes the view next.
+      for (Step step : queue) {
+        if (step.read != null) {
+          step.read.exceptionally(_ -> null).join();
         }
       }
     }
   }
 
-  private void deliver(String path, Link link) {
-    if (link.hasFile()) {
-      files.accept(NamedFile.newBuilder().setPath(path).setData(link.getFile()).build());
+  private void lookAhead() {
+    List<Step> front = new ArrayList<>();
+    try {
+      while (front.size() < SPANS_AHEAD && !queue.isEmpty()) {
+        Step step = queue.remove();
+        front.add(step);
+        CompletableFuture<Read> read = start(step);
+        if (read.isDone() && !step.restQueued) {
+          step.restQueued = true;
+          read.join().rest.reversed().forEach(span -> queue.addFirst(new Step(span)));
+        }
+      }
+    } finally {
+      front.reversed().forEach(queue::addFirst);
     }
+  }
+
+  private CompletableFuture<Read> start(Step step) {
+    if (step.read == null) {
+      step.read = CompletableFuture.supplyAsync(() -> read(step.span), readers);
+    }
+    return step.read;
+  }
+
+  private Read read(Span span) {
+    List<NamedFile> files = new ArrayList<>();
+    Tree.Visitor collect =
+        (path, link) -> {
+          if (link.hasFile()) {
+            files.add(named(path, link));
+          }
+        };
+    try {
+      List<Span> rest = new Walk(tree, true, collect, STRETCH_LINKS).run(span);
+      return new Read(prepare.apply(files), rest);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static NamedFile named(String path, Link link) {
+    return NamedFile.newBuilder().setPath(path).setData(link.getFile()).build();
   }
 }

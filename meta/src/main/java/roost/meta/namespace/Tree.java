@@ -68,16 +68,12 @@ public final class Tree {
 
   /** Visits a folder's content depth first, in bytewise name order. A file visits itself. */
   public void walk(FilePath start, boolean recursive, Visitor visitor) throws IOException {
-    walk(start, recursive, visitor, null);
-  }
-
-  void walk(FilePath start, boolean recursive, Visitor visitor, Walk.@Nullable Shortcut shortcut)
-      throws IOException {
     Link top = get(start);
     if (top.hasFile()) {
       visitor.visit(start.toString(), top);
     } else {
-      new Walk(this, recursive, visitor, shortcut).below(top.getFolder(), start.toString());
+      new Walk(this, recursive, visitor, Long.MAX_VALUE)
+          .run(Span.all(top.getFolder(), start.toString()));
     }
   }
 

@@ -4,96 +4,100 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.meta.namespace.Children.Child;
 
-/** One walk below a folder: depth first, in bytewise name order, in bounded memory. */
+/** One walk of a span: depth first, in bytewise name order, in bounded memory. */
 final class Walk {
   /** Deeper levels give up their cursors while the walk is below them. */
   private static final int MOST_OPEN_LEVELS = 16;
 
-  /** So many files in a row suggest that many more follow. */
-  private static final int LONG_RUN = 32;
-
-  /** Takes the rest of a large folder, with all that is below it, off the walk's hands. */
-  interface Shortcut {
-    void take(long folder, String prefix, byte[] from) throws IOException;
-  }
-
   private final Tree tree;
   private final boolean recursive;
   private final Tree.Visitor visitor;
-  private final @Nullable Shortcut shortcut;
+  private final Deque<Level> levels = new ArrayDeque<>();
+  private long linksLeft;
 
-  Walk(Tree tree, boolean recursive, Tree.Visitor visitor, @Nullable Shortcut shortcut) {
+  Walk(Tree tree, boolean recursive, Tree.Visitor visitor, long mostLinks) {
     this.tree = tree;
     this.recursive = recursive;
     this.visitor = visitor;
-    this.shortcut = shortcut;
+    linksLeft = mostLinks;
   }
 
-  void below(long top, String topPath) throws IOException {
-    StringBuilder path = new StringBuilder(topPath.equals("/") ? "" : topPath);
-    Deque<Level> levels = new ArrayDeque<>();
-    levels.push(new Level(top, path.length()));
+  /** Returns what is left, in walk order, cut into spans that are likely shorter than this walk. */
+  List<Span> run(Span span) throws IOException {
+    levels.push(new Level(span));
     try {
-      while (!levels.isEmpty()) {
+      while (!levels.isEmpty() && linksLeft > 0) {
         Level level = levels.element();
-        path.setLength(level.pathLength);
-        Child folder = level.visitUpToFolder(path.append('/').toString());
-        if (folder == null) {
+        Child child = level.next();
+        if (child == null) {
           levels.pop().close();
         } else {
-          if (levels.size() > MOST_OPEN_LEVELS) {
-            level.close();
-          }
-          path.append(new String(folder.name, UTF_8));
-          levels.push(new Level(folder.link.getFolder(), path.length()));
+          visit(level, child);
         }
       }
+      List<Span> rest = new ArrayList<>();
+      levels.forEach(level -> rest.addAll(level.rest()));
+      return rest;
     } finally {
       levels.forEach(Level::close);
     }
   }
 
+  private void visit(Level level, Child child) throws IOException {
+    String path = level.span.path + "/" + new String(child.name, UTF_8);
+    visitor.visit(path, child.link);
+    linksLeft--;
+    if (recursive && child.link.hasFolder()) {
+      if (levels.size() > MOST_OPEN_LEVELS) {
+        level.close();
+      }
+      levels.push(new Level(Span.all(child.link.getFolder(), path)));
+    }
+  }
+
   /** A folder that the walk is inside of. */
   private final class Level {
-    final long folder;
-    final int pathLength;
-    private byte[] from = Tree.FIRST_NAME;
+    final Span span;
+    private byte @Nullable [] firstName;
+    private byte @Nullable [] lastName;
     private @Nullable Children children;
 
-    Level(long folder, int pathLength) {
-      this.folder = folder;
-      this.pathLength = pathLength;
+    Level(Span span) {
+      this.span = span;
     }
 
-    /** Returns the folder to descend into, or null at the end of the level. */
-    @Nullable Child visitUpToFolder(String prefix) throws IOException {
-      int run = 0;
-      for (Child child = next(); child != null; child = next()) {
-        visitor.visit(prefix + new String(child.name, UTF_8), child.link);
-        if (recursive && child.link.hasFolder()) {
-          from = Children.after(child.name);
-          return child;
-        }
-        if (shortcut != null && ++run == LONG_RUN) {
-          shortcut.take(folder, prefix, Children.after(child.name));
-          break;
-        }
-      }
-      return null;
-    }
-
-    private @Nullable Child next() {
+    @Nullable Child next() {
       if (children == null) {
-        children = tree.children(folder, from);
+        children =
+            tree.children(span.folder, lastName == null ? span.from : Children.after(lastName));
       }
-      return children.next();
+      Child child = children.next();
+      if (child == null || span.endsBefore(child.name)) {
+        return null;
+      }
+      firstName = firstName == null ? child.name : firstName;
+      lastName = child.name;
+      return child;
     }
 
-    /** Gives up the cursor. The next one starts at {@code from}. */
+    /** Names that share one byte more than those just walked did are probably fewer. */
+    List<Span> rest() {
+      if (firstName == null || lastName == null) {
+        return List.of(span);
+      }
+      int shared = Arrays.mismatch(firstName, lastName);
+      return span.resumed(Children.after(lastName))
+          .cut(tree, shared < 0 ? lastName.length : shared + 1);
+    }
+
+    /** Gives up the cursor. The next one starts after the last name. */
     void close() {
       if (children != null) {
         children.close();

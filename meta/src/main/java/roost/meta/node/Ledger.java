@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import roost.consensus.View;
 import roost.meta.MetaState;
@@ -14,17 +14,21 @@ import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
 import roost.meta.stored.GroupRecord;
 import roost.scheduler.JobLedger;
+import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
-import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 
 /** The scheduler's view of the node that hosts it. */
 record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> hints)
     implements JobLedger {
+  /** Half the cores, as the node has other callers to answer. Idle threads end. */
+  private static final Executor READERS =
+      new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 16));
+
   @Override
   public JobRecord job(long id) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
@@ -49,9 +53,9 @@ record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> h
 
   /** Any snapshot in which the job runs shows the same pinned input. */
   @Override
-  public void walkInput(JobRecord job, Consumer<NamedFile> files) throws IOException {
+  public void walkInput(JobRecord job, FileSink files) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      new JobRecords(snapshot).walkInput(job, ForkJoinPool.commonPool(), files);
+      new JobRecords(snapshot).walkInput(job, READERS, files);
     }
   }
 

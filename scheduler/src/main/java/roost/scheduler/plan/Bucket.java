@@ -6,13 +6,13 @@ import java.util.List;
 
 /** Pieces of one group: all of them, or as many as can be sorted in memory. */
 final class Bucket {
-  private static final int MOST_PACKED_BYTES = 16 << 20;
+  private static final int MOST_WEIGHT = 16 << 20;
 
   final int group;
   private final PackedPieces buffered = new PackedPieces();
   private final List<Spool.Stored> spilled = new ArrayList<>();
-  private long packedBytes;
-  private int pieces;
+  private long weight;
+  private int files;
   private long bytes;
 
   Bucket(int group) {
@@ -21,15 +21,15 @@ final class Bucket {
 
   /** Returns how much memory the piece took. */
   int add(Piece piece) throws IOException {
-    int packed = buffered.add(piece);
-    packedBytes += packed;
-    pieces++;
+    weight += piece.weight();
+    files += piece.files();
     bytes += piece.bytes();
-    return packed;
+    return buffered.add(piece);
   }
 
-  boolean full() {
-    return packedBytes >= MOST_PACKED_BYTES;
+  /** The weight that it still takes. */
+  long room() {
+    return MOST_WEIGHT - weight;
   }
 
   long bytes() {
@@ -37,11 +37,11 @@ final class Bucket {
   }
 
   long cost() {
-    return bytes + pieces * Piece.FILE_COST;
+    return bytes + files * Piece.FILE_COST;
   }
 
   int fewestTasks() {
-    return Math.ceilDiv(pieces, TaskCutter.MOST_FILES);
+    return Math.ceilDiv(files, TaskCutter.MOST_FILES);
   }
 
   void spill(Spool spool) throws IOException {
@@ -52,7 +52,7 @@ final class Bucket {
 
   /** Hands over the pieces in block order, so that a task reads its disk in one direction. */
   List<Piece> drainSorted() throws IOException {
-    List<Piece> all = new ArrayList<>(pieces);
+    List<Piece> all = new ArrayList<>();
     for (Spool.Stored stored : spilled) {
       all.addAll(Piece.unpack(stored.read()));
     }

@@ -7,16 +7,27 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import roost.wire.proto.Extent;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.NamedFile;
 
 /**
- * A range of a file that is placed by one group.
+ * A range of a file that is placed by one group, or a run of whole files. A run is only a shorter
+ * form of its {@link #singles}: wherever a decision falls inside one, it is taken apart.
  *
  * @param block with {@code offset}, where its first extent lies
- * @param file a serialized {@link NamedFile}, which planning only carries along
+ * @param weight about how much it adds to a launch message
+ * @param packed a serialized {@link NamedFile}, or for two or more files a {@link FileRun}
  */
-record Piece(long block, long offset, long fileIndex, long start, long end, ByteString file) {
+record Piece(
+    long block,
+    long offset,
+    long fileIndex,
+    long start,
+    long end,
+    int files,
+    int weight,
+    ByteString packed) {
   static final Comparator<Piece> BLOCK_ORDER =
       (a, b) ->
           a.block != b.block ? Long.compare(a.block, b.block) : Long.compare(a.offset, b.offset);
@@ -25,30 +36,77 @@ record Piece(long block, long offset, long fileIndex, long start, long end, Byte
   static final long FILE_COST = 32 << 10;
 
   private static final int MOST_HEADER_BYTES = 64;
+  private static final int SPLIT_WEIGHT = 20;
+
+  /** A whole file, as if it lay at this place. */
+  static Piece of(NamedFile file, long fileIndex, Extent place) {
+    long size = file.getData().getSize();
+    return new Piece(
+        place.getBlock(),
+        place.getOffset(),
+        fileIndex,
+        0,
+        size,
+        1,
+        weightOf(file),
+        file.toByteString());
+  }
+
+  static int weightOf(NamedFile file) {
+    return SPLIT_WEIGHT + file.getSerializedSize();
+  }
 
   long bytes() {
     return end - start;
   }
 
   long cost() {
-    return bytes() + FILE_COST;
+    return bytes() + files * FILE_COST;
   }
 
   Piece range(long from, long to) {
-    return new Piece(block, offset, fileIndex, from, to, file);
+    return new Piece(block, offset, fileIndex, from, to, files, weight, packed);
   }
 
-  InputSplit toSplit() throws IOException {
-    return InputSplit.newBuilder()
-        .setFile(NamedFile.parseFrom(file))
-        .setFileIndex(fileIndex)
-        .setStart(start)
-        .setEnd(end)
-        .build();
+  Piece at(Extent place) {
+    return new Piece(
+        place.getBlock(), place.getOffset(), fileIndex, start, end, files, weight, packed);
+  }
+
+  Piece after(long earlierFiles) {
+    return new Piece(block, offset, earlierFiles + fileIndex, start, end, files, weight, packed);
+  }
+
+  List<NamedFile> firstFiles(int most) throws IOException {
+    return files == 1
+        ? List.of(NamedFile.parseFrom(packed))
+        : FileRun.unpack(this, Math.min(most, files));
+  }
+
+  /** One piece for each file of a run. */
+  List<Piece> singles() throws IOException {
+    List<Piece> singles = new ArrayList<>(files);
+    for (NamedFile file : firstFiles(files)) {
+      singles.add(of(file, fileIndex + singles.size(), file.getData().getExtents(0)));
+    }
+    return singles;
+  }
+
+  void addSplitsTo(List<InputSplit> splits) throws IOException {
+    long index = fileIndex;
+    for (NamedFile file : firstFiles(files)) {
+      splits.add(
+          InputSplit.newBuilder()
+              .setFile(file)
+              .setFileIndex(index++)
+              .setStart(start)
+              .setEnd(files == 1 ? end : file.getData().getSize())
+              .build());
+    }
   }
 
   int mostPackedBytes() {
-    return MOST_HEADER_BYTES + file.size();
+    return MOST_HEADER_BYTES + packed.size();
   }
 
   /** Packs this piece at {@code at}, and returns where it ends. */
@@ -59,7 +117,9 @@ record Piece(long block, long offset, long fileIndex, long start, long end, Byte
     out.writeInt64NoTag(fileIndex);
     out.writeInt64NoTag(start);
     out.writeInt64NoTag(end);
-    out.writeBytesNoTag(file);
+    out.writeInt32NoTag(files);
+    out.writeInt32NoTag(weight);
+    out.writeBytesNoTag(packed);
     return at + out.getTotalBytesWritten();
   }
 
@@ -75,6 +135,8 @@ record Piece(long block, long offset, long fileIndex, long start, long end, Byte
               in.readInt64(),
               in.readInt64(),
               in.readInt64(),
+              in.readInt32(),
+              in.readInt32(),
               in.readBytes()));
     }
     return pieces;

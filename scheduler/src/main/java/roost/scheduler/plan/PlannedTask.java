@@ -45,7 +45,7 @@ public final class PlannedTask {
   public List<InputSplit> splits() throws IOException {
     List<InputSplit> splits = new ArrayList<>();
     for (Piece piece : Piece.unpack(pieces.read())) {
-      splits.add(piece.toSplit());
+      piece.addSplitsTo(splits);
     }
     return splits;
   }

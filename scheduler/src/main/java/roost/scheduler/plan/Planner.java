@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -17,7 +16,6 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
-import roost.wire.proto.NamedFile;
 
 /**
  * Makes a job's plan: a pure function of its input, the groups of the input's blocks and its spec.
@@ -45,7 +43,7 @@ public final class Planner {
 
   /** A walk of a job's pinned input, depth first in name order. */
   public interface Input {
-    void walk(Consumer<NamedFile> files) throws IOException;
+    void walk(FileSink files) throws IOException;
   }
 
   private record Cut(List<PlannedTask> maps, Sample sample) {}
@@ -77,7 +75,7 @@ public final class Planner {
     }
     try (Spool pieces = new Spool(scratch, 0)) {
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
-      input.walk(buckets::add);
+      input.walk(buckets);
       return cut(job, buckets, tasks);
     } catch (IOException | RuntimeException e) {
       tasks.close();

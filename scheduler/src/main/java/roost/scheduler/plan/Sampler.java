@@ -1,7 +1,9 @@
 package roost.scheduler.plan;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -31,7 +33,13 @@ final class Sampler {
     }
     long next = positionIn(stretch) - bytesBefore;
     long passed = 0;
-    for (Piece piece : pieces) {
+    Deque<Piece> left = new ArrayDeque<>(pieces);
+    while (!left.isEmpty()) {
+      Piece piece = left.remove();
+      if (piece.files() > 1 && next < passed + piece.bytes()) {
+        piece.singles().reversed().forEach(left::addFirst);
+        continue;
+      }
       long lastStart = -1;
       for (; next < passed + piece.bytes(); next = positionIn(++stretch) - bytesBefore) {
         Piece window = splittable ? window(piece, next - passed) : piece;

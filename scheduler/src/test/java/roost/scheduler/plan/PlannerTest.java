@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.Inputs;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
@@ -166,6 +168,38 @@ class PlannerTest {
     }
 
     assertThat(scratch).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 500, 40", "2, 3000, 7", "3, 3000, 2000", "4, 120000, 1", "5, 260000, 9"})
+  void runsOfFilesPlanAsTheFilesDoOneByOne(int seed, int count, int maps) throws IOException {
+    Random random = new Random(seed);
+    List<NamedFile> files = new ArrayList<>();
+    long[] ends = new long[3];
+    for (int group = 1; files.size() < count; ) {
+      group = count < 100_000 && random.nextInt(50) == 0 ? 3 - group : group;
+      Extent extent = extent(group, 1, ends[group], 1 + random.nextLong(1L << random.nextInt(21)));
+      String path = "/in/größe/of-a-rather-long-name/" + files.size();
+      files.add(random.nextInt(200) == 0 ? file(path) : file(path, extent));
+      ends[group] = Frames.storedEnd(extent);
+    }
+    JobSpec.Builder spec = spec().setSplittable(seed != 2).setRangePartitioned(true);
+    JobRecord job = job(1, spec.setMaps(maps).setReduces(5));
+    Planner.Input inStretches =
+        sink -> {
+          for (int from = 0, to; from < count; from = to) {
+            to = Math.min(count, from + random.nextInt(400));
+            sink.prepare(files.subList(from, to)).run();
+          }
+        };
+
+    Plan oneByOne = Inputs.plan(job, files);
+    try (Plan inRuns = new Planner(scratch, 1 << 20).plan(job, inStretches)) {
+      assertThat(splitsOf(inRuns.maps()).equals(splitsOf(oneByOne.maps()))).isTrue();
+      assertThat(splitsOf(inRuns.sample().tasks())).isEqualTo(splitsOf(oneByOne.sample().tasks()));
+      assertThat(inRuns.maps().stream().map(task -> task.label() + task.cost()).toList())
+          .isEqualTo(oneByOne.maps().stream().map(task -> task.label() + task.cost()).toList());
+    }
   }
 
   @Test

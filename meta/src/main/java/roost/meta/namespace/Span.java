@@ -1,0 +1,72 @@
+package roost.meta.namespace;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.meta.namespace.Children.Child;
+
+/** A range of one folder's names, with all that is below them. */
+final class Span {
+  private static final int MOST_PARTS = 64;
+
+  final long folder;
+
+  /** The folder's path, with no slash at its end. */
+  final String path;
+
+  final byte[] from;
+  private final byte @Nullable [] until;
+
+  Span(long folder, String path, byte[] from, byte @Nullable [] until) {
+    this.folder = folder;
+    this.path = path;
+    this.from = from;
+    this.until = until;
+  }
+
+  static Span all(long folder, String path) {
+    return new Span(folder, path.equals("/") ? "" : path, Tree.FIRST_NAME, null);
+  }
+
+  boolean endsBefore(byte[] name) {
+    return until != null && Arrays.compareUnsigned(name, until) >= 0;
+  }
+
+  /**
+   * Cuts it where the first {@code prefixBytes} of its names change, with one seek for each part.
+   */
+  List<Span> cut(Tree tree, int prefixBytes) {
+    List<Span> parts = new ArrayList<>();
+    for (byte[] start = from; ; ) {
+      Child first;
+      try (Children children = tree.children(folder, start)) {
+        first = children.next();
+      }
+      if (first == null || endsBefore(first.name)) {
+        return parts;
+      }
+      byte[] end = afterPrefix(first.name, prefixBytes);
+      if (endsBefore(end) || parts.size() == MOST_PARTS) {
+        parts.add(new Span(folder, path, start, until));
+        return parts;
+      }
+      parts.add(new Span(folder, path, start, end));
+      start = end;
+    }
+  }
+
+  private static byte[] afterPrefix(byte[] name, int prefixBytes) {
+    if (name.length < prefixBytes) {
+      return Children.after(name);
+    }
+    // UTF-8 never has the byte 0xFF, so this can't overflow.
+    byte[] end = Arrays.copyOf(name, prefixBytes);
+    end[prefixBytes - 1]++;
+    return end;
+  }
+
+  Span resumed(byte[] next) {
+    return new Span(folder, path, next, until);
+  }
+}
