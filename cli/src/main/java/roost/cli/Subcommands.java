@@ -19,6 +19,7 @@ import roost.cli.jobs.ScanCommand;
 import roost.cli.jobs.StreamCommand;
 import roost.cli.local.ClusterCommand;
 import roost.cli.nodes.MetaCommand;
+import roost.cli.nodes.StatusCommand;
 import roost.cli.nodes.WorkerCommand;
 
 /**
@@ -31,6 +32,7 @@ final class Subcommands {
           "cluster",
           "meta",
           "worker",
+          "status",
           "put",
           "get",
           "cat",
@@ -62,6 +64,7 @@ final class Subcommands {
       case "cluster" -> ClusterCommand.class;
       case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
+      case "status" -> StatusCommand.class;
       case "put" -> PutCommand.class;
       case "get" -> GetCommand.class;
       case "cat" -> CatCommand.class;

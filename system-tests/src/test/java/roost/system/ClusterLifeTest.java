@@ -26,10 +26,17 @@ class ClusterLifeTest {
 
       cluster.stopNodes();
       assertThat(cluster.nodes()).hasSize(11).allMatch(node -> has(node, "state", "down"));
+      TestCluster.Outcome stopped = cluster.roost("status");
+      assertThat(stopped.exitCode()).isEqualTo(1);
+      assertThat(stopped.out().lines().filter(line -> line.contains("silent"))).hasSize(5);
       cluster.startNodes("--disk-mib-s=200", "--disk-seek-ms=1", "--uplink-mib-s=100");
       List<JsonObject> nodes = cluster.nodes();
       assertThat(nodes).allMatch(node -> has(node, "state", "up"));
       assertThat(nodes).filteredOn(node -> has(node, "leader", "true")).hasSize(1);
+      assertThat(cluster.roost("status", "--json").out().lines())
+          .hasSize(11)
+          .anyMatch(line -> line.contains("\"state\":\"leader\""))
+          .anyMatch(line -> line.contains("\"name\":\"r3w2\",\"rack\":\"r3\""));
 
       assertThat(cluster.ok("job", "list").out()).contains("succeeded", "/first");
       scan(cluster, options, "/second");

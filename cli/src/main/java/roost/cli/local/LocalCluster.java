@@ -1,6 +1,7 @@
 package roost.cli.local;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import roost.cli.nodes.Census;
 import roost.client.ClientConfig;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -32,7 +35,9 @@ final class LocalCluster implements AutoCloseable {
   }
 
   List<NodeStatus> status() {
-    return NodeStatus.of(processes, rpc);
+    Map<String, String> addresses =
+        layout.metas().stream().collect(toMap(Layout.Node::name, Layout.Node::address));
+    return NodeStatus.of(processes, Census.take(addresses, rpc));
   }
 
   boolean anyRunning() {

@@ -1,19 +1,10 @@
 package roost.cli.local;
 
-import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import roost.wire.methods.MemberMethods;
-import roost.wire.methods.MetaMethods;
-import roost.wire.proto.Empty;
+import roost.cli.nodes.Census;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerState;
-import roost.wire.rpc.Rpc;
 
 /**
  * How one node of a local cluster is doing.
@@ -23,24 +14,12 @@ import roost.wire.rpc.Rpc;
  */
 record NodeStatus(
     NodeProcess process, long pid, boolean leader, boolean caughtUp, String waitingFor) {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
-  /** Asks the metadata nodes directly, so that it answers without a quorum too. */
-  static List<NodeStatus> of(List<NodeProcess> processes, Rpc rpc) {
-    Map<String, MemberStatus> members = new ConcurrentHashMap<>();
-    Map<String, WorkerState> workers = new ConcurrentHashMap<>();
-    try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (NodeProcess process : processes) {
-        if (process.node().isMeta()) {
-          askers.execute(() -> ask(process.node(), rpc, members, workers));
-        }
-      }
-    }
+  static List<NodeStatus> of(List<NodeProcess> processes, Census census) {
     List<NodeStatus> statuses = new ArrayList<>();
     for (NodeProcess process : processes) {
       long pid = process.running().map(ProcessHandle::pid).orElse(0L);
-      MemberStatus member = members.get(process.node().name());
-      WorkerState worker = workers.get(process.node().name());
+      MemberStatus member = census.members().get(process.node().name());
+      WorkerState worker = census.workers().get(process.node().name());
       if (pid != 0 && member != null) {
         String waitingFor = member.getCaughtUp() ? "" : "catching up: " + member.getWaitingFor();
         statuses.add(
@@ -53,24 +32,5 @@ record NodeStatus(
       }
     }
     return statuses;
-  }
-
-  private static void ask(
-      Layout.Node node,
-      Rpc rpc,
-      Map<String, MemberStatus> members,
-      Map<String, WorkerState> workers) {
-    Empty nothing = Empty.getDefaultInstance();
-    try {
-      MemberStatus status = rpc.call(node.address(), MemberMethods.STATUS, nothing, TIMEOUT);
-      members.put(node.name(), status);
-      if (status.getLeader()) {
-        rpc.call(node.address(), MetaMethods.WORKERS, nothing, TIMEOUT)
-            .getWorkersList()
-            .forEach(worker -> workers.put(worker.getWorker().getName(), worker));
-      }
-    } catch (IOException ignored) {
-      // No answer is itself the status.
-    }
   }
 }

@@ -1,0 +1,108 @@
+package roost.cli.nodes;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import roost.cli.ConfOption;
+import roost.cli.Terminal;
+import roost.client.ClientConfig;
+import roost.wire.proto.MemberStatus;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerState;
+import roost.wire.rpc.Rpc;
+
+/** {@code roost status}. */
+@Command(
+    name = "status",
+    description = {
+      "Show each node of any cluster. Exits 1 unless one leads and all have caught up.",
+      "Works without a quorum, but only a leader knows the workers."
+    },
+    footer = "%nExample:%n  roost status --conf client.conf")
+public final class StatusCommand implements Callable<Integer> {
+  private static final String LEADER = "leader";
+  private static final String READY = "ready";
+  private static final String CATCHING_UP = "catching up";
+  private static final String SILENT = "silent";
+
+  @Mixin ConfOption conf = new ConfOption();
+
+  @Option(names = "--json", description = "One object a node: name, rack, address, state, remark.")
+  boolean json;
+
+  private record Row(
+      String name, @Nullable String rack, String address, String state, String remark) {}
+
+  @Override
+  public Integer call() throws IOException {
+    ClientConfig config = conf.config();
+    Map<String, String> addresses = MetaCommand.members(config);
+    Census census;
+    try (Rpc rpc = new Rpc(config.secret())) {
+      census = Census.take(addresses, rpc);
+    }
+    List<Row> rows = new ArrayList<>();
+    addresses.forEach((name, address) -> rows.add(memberRow(name, address, census)));
+    census.workers().values().forEach(worker -> rows.add(workerRow(worker)));
+    if (json) {
+      rows.forEach(row -> System.out.println(json(row)));
+    } else {
+      printTable(rows);
+    }
+    List<String> states = rows.stream().map(Row::state).toList();
+    return states.contains(LEADER) && List.of(LEADER, READY).containsAll(states) ? 0 : 1;
+  }
+
+  private static Row memberRow(String name, String address, Census census) {
+    MemberStatus member = census.members().get(name);
+    if (member == null) {
+      return new Row(name, null, address, SILENT, census.unanswered().getOrDefault(name, ""));
+    }
+    if (!member.getCaughtUp()) {
+      return new Row(name, null, address, CATCHING_UP, member.getWaitingFor());
+    }
+    return new Row(name, null, address, member.getLeader() ? LEADER : READY, "");
+  }
+
+  private static Row workerRow(WorkerState worker) {
+    WorkerInfo info = worker.getWorker();
+    if (info.getSilent()) {
+      return new Row(info.getName(), info.getRack(), info.getAddress(), SILENT, "");
+    }
+    String space =
+        "%,d MiB used, %,d MiB free"
+            .formatted(worker.getUsedBytes() >> 20, worker.getFreeBytes() >> 20);
+    String state = worker.getCaughtUp() ? READY : CATCHING_UP;
+    return new Row(info.getName(), info.getRack(), info.getAddress(), state, space);
+  }
+
+  private static JsonObject json(Row row) {
+    JsonObject node = new JsonObject();
+    node.addProperty("name", row.name());
+    node.addProperty("rack", row.rack());
+    node.addProperty("address", row.address());
+    node.addProperty("state", row.state());
+    node.addProperty("remark", row.remark());
+    return node;
+  }
+
+  private static void printTable(List<Row> rows) {
+    printRow(new Row("NAME", "RACK", "ADDRESS", "STATE", ""));
+    rows.forEach(StatusCommand::printRow);
+  }
+
+  private static void printRow(Row row) {
+    String rack = row.rack() == null ? "-" : row.rack();
+    String line =
+        "%-12s %-6s %-22s %-12s %s"
+            .formatted(row.name(), rack, row.address(), row.state(), row.remark());
+    System.out.println(Terminal.printable(line.stripTrailing()));
+  }
+}
