@@ -22,7 +22,7 @@ import roost.wire.proto.Manifest;
  * <p>Bytes are destroyed only if two manifests of this worker's own cluster, at one epoch and the
  * delete delay apart, both call them garbage. Nothing of that survives a restart.
  */
-final class GroupPlanner {
+public final class GroupPlanner {
   /** Changes arrive through heartbeats, so this is only a safety net. */
   static final Duration QUIET_PERIOD = Duration.ofMinutes(30);
 
@@ -33,7 +33,7 @@ final class GroupPlanner {
    *
    * @param unfinished whether a repair has begun to write to it, so that its length proves nothing
    */
-  record Copy(long length, boolean unfinished) {}
+  public record Copy(long length, boolean unfinished) {}
 
   private record Sighting(List<Range> garbage, long since) {}
 

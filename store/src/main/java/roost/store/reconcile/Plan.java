@@ -8,16 +8,16 @@ import java.util.List;
  * @param member whether this worker holds the group or is joining it
  * @param lookAgainAt when to plan again, unless something changes sooner
  */
-record Plan(
+public record Plan(
     boolean member, List<Long> deletes, List<Punch> punches, List<Mend> mends, long lookAgainAt) {
 
   /** Gives back the space of these ranges. */
-  record Punch(long block, List<Range> holes) {}
+  public record Punch(long block, List<Range> holes) {}
 
   /**
    * Verifies these ranges, and fetches the frames that are bad or missing.
    *
    * @param sealed whether the block's live ranges can no longer grow
    */
-  record Mend(long block, List<Range> ranges, boolean sealed) {}
+  public record Mend(long block, List<Range> ranges, boolean sealed) {}
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import roost.wire.proto.BlockState;
 
 /** Offsets in a block from {@code start} up to {@code end}. Lists are sorted and don't overlap. */
-record Range(long start, long end) {
+public record Range(long start, long end) {
   static List<Range> live(BlockState block) {
     List<Range> ranges = new ArrayList<>();
     for (int i = 0; i + 1 < block.getLiveCount(); i += 2) {

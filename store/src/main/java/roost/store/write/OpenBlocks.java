@@ -22,7 +22,7 @@ import roost.wire.proto.WriteRequest;
  * side. Then the group that has waited longest gets its turn, so that groups fill evenly: tasks are
  * cut by group. A retired block is simply forgotten, and the metadata service seals it.
  */
-final class OpenBlocks {
+public final class OpenBlocks {
   static final long TURN_BYTES = 1 << 20;
   static final Duration IDLE_HEAD = Duration.ofSeconds(10);
 
@@ -69,7 +69,7 @@ final class OpenBlocks {
   private boolean hasEveryGroup;
 
   /** Lends a block, or returns null if the session should {@link #add} a new one. */
-  synchronized @Nullable WriteGrant lend(WriteRequest request) {
+  public synchronized @Nullable WriteGrant lend(WriteRequest request) {
     retire(block -> request.getSealedBlocksList().contains(block.opened.getBlock()));
     int preferred = request.getPreferGroup();
     Block best =
@@ -86,7 +86,7 @@ final class OpenBlocks {
   }
 
   /** Takes in a new block, lent to the session that asked for it. */
-  synchronized WriteGrant add(OpenedBlock opened, WriteRequest request, long now) {
+  public synchronized WriteGrant add(OpenedBlock opened, WriteRequest request, long now) {
     Block added = new Block(opened, now);
     // The metadata service goes round the head's groups, so a repeat means that we have them all.
     if (request.getPreferGroup() == 0) {
@@ -97,7 +97,7 @@ final class OpenBlocks {
   }
 
   /** Ends a clean session, which left the block at {@code end}. */
-  synchronized void giveBack(WriteGrant grant, long end, long now) {
+  public synchronized void giveBack(WriteGrant grant, long end, long now) {
     Block block = blocks.get(grant.getBlock());
     if (block == null) {
       throw new IllegalStateException(Frames.blockName(grant.getBlock()) + " was not lent");
@@ -117,17 +117,17 @@ final class OpenBlocks {
   }
 
   /** Ends a session that failed, and retires the other blocks that its culprits would break. */
-  synchronized void fail(WriteGrant grant, List<String> culprits) {
+  public synchronized void fail(WriteGrant grant, List<String> culprits) {
     blocks.remove(grant.getBlock());
     hasEveryGroup = false;
     retire(block -> block.includesAny(culprits));
   }
 
-  synchronized void retireGroup(int group) {
+  public synchronized void retireGroup(int group) {
     retire(block -> block.group() == group);
   }
 
-  synchronized void retireIdle(long now) {
+  public synchronized void retireIdle(long now) {
     boolean headIdle =
         now - lastReturn > IDLE_HEAD.toNanos()
             && blocks.values().stream().noneMatch(block -> block.lent);
@@ -138,7 +138,7 @@ final class OpenBlocks {
                 || (!block.lent && now - block.returnedAt > IDLE_BLOCK.toNanos()));
   }
 
-  synchronized List<Long> ids() {
+  public synchronized List<Long> ids() {
     return List.copyOf(blocks.keySet());
   }
 

@@ -13,7 +13,7 @@ import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
 
 /** What a new scheduler must be told of one job's ended attempts. Not thread-safe. */
-final class Outcomes {
+public final class Outcomes {
   /** Far longer than a live scheduler takes to log a result, which commits its blocks. */
   private static final int KEEP_BLOCKS_SECONDS = 120;
 
@@ -23,7 +23,7 @@ final class Outcomes {
   private final Map<Long, Integer> keepSecondsByBlock = new LinkedHashMap<>();
 
   /** Notes an end. {@code shuffled} says that its output is held by the shuffle. */
-  void add(AttemptEnded ended, boolean shuffled) {
+  public void add(AttemptEnded ended, boolean shuffled) {
     unsent.add(ended);
     if (!ended.hasResult()) {
       return;
@@ -43,30 +43,30 @@ final class Outcomes {
     }
   }
 
-  List<TaskResult> mapOutputs() {
+  public List<TaskResult> mapOutputs() {
     return mapOutputs;
   }
 
   /** Returns the ends that no session has been given. */
-  List<AttemptEnded> takeUnsent() {
+  public List<AttemptEnded> takeUnsent() {
     List<AttemptEnded> ends = List.copyOf(unsent);
     unsent.clear();
     return ends;
   }
 
   /** Returns the ends that a new session would be given. */
-  List<AttemptEnded> forNewSession() {
+  public List<AttemptEnded> forNewSession() {
     Map<AttemptId, AttemptEnded> ends = new LinkedHashMap<>(toRepeat);
     unsent.forEach(ended -> ends.put(ended.getAttempt(), ended));
     return List.copyOf(ends.values());
   }
 
-  Set<Long> blocksToKeep() {
+  public Set<Long> blocksToKeep() {
     return new LinkedHashSet<>(keepSecondsByBlock.keySet());
   }
 
   /** Call for each second with a scheduler attached. */
-  void age() {
+  public void age() {
     keepSecondsByBlock.replaceAll((_, seconds) -> seconds - 1);
     keepSecondsByBlock.values().removeIf(seconds -> seconds == 0);
   }

@@ -1,0 +1,191 @@
+package roost.store.reconcile;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import roost.store.reconcile.GroupPlanner.Copy;
+import roost.store.reconcile.Plan.Mend;
+import roost.store.reconcile.Plan.Punch;
+import roost.wire.RoostException;
+import roost.wire.proto.Assignment;
+import roost.wire.proto.GroupCopy;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.Manifest;
+
+/**
+ * What a worker knows of its copy of one group: when to look at it again, and what to report of it.
+ * Does no I/O. One thread runs the rounds, and any may assign, suspect and report.
+ *
+ * <p>A round is {@link #begin}, {@link #plan}, the plan's work, and {@link #finish} or {@link
+ * #fail}.
+ */
+public final class GroupState {
+  private static final long FIRST_RETRY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long LONGEST_RETRY_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int MOST_SUSPECTS_PER_BLOCK = 16;
+  private static final int MOST_SUSPECT_BLOCKS = 1024;
+
+  private final int group;
+  private final GroupPlanner planner;
+  private final Set<Long> damaged = new TreeSet<>();
+  private @Nullable Assignment assignment;
+  private @Nullable GroupCopy complete;
+  private long usedBytes;
+  private Map<Long, Set<Long>> suspects = new HashMap<>();
+
+  /** The suspects that this round took on, and has not dealt with yet. */
+  private Map<Long, Set<Long>> unsettled = new HashMap<>();
+
+  private boolean changed = true;
+  private boolean news;
+  private long lookAgainAt;
+  private long retryNanos = FIRST_RETRY_NANOS;
+
+  public GroupState(int group, String self, String clusterId) {
+    this.group = group;
+    planner = new GroupPlanner(self, clusterId);
+  }
+
+  public synchronized @Nullable Assignment assignment() {
+    return assignment;
+  }
+
+  public synchronized void assign(@Nullable Assignment latest) {
+    changed |= !Objects.equals(assignment, latest);
+    assignment = latest;
+  }
+
+  /** A read failed at this offset. */
+  public synchronized void suspect(long block, long offset) {
+    changed |= remember(block, offset) && !damaged.contains(block);
+  }
+
+  public synchronized void report(Heartbeat.Builder heartbeat) {
+    if (complete != null) {
+      heartbeat.addComplete(complete).addAllDamagedBlocks(damaged);
+    }
+    heartbeat.setUsedBytes(heartbeat.getUsedBytes() + usedBytes);
+  }
+
+  public synchronized boolean isUrgent() {
+    return assignment != null && assignment.getUrgent();
+  }
+
+  /** Whether a round should begin. */
+  public synchronized boolean isDue(long now) {
+    return changed || now >= lookAgainAt;
+  }
+
+  public synchronized long lookAgainAt() {
+    return lookAgainAt;
+  }
+
+  /** Comes before the manifest is asked for, so that any later change brings another round. */
+  public synchronized void begin() {
+    changed = false;
+    unsettled = suspects;
+    suspects = new HashMap<>();
+  }
+
+  /** Takes the arguments of {@link GroupPlanner#plan}, outside the lock that heartbeats need. */
+  public Plan plan(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
+      throws RoostException {
+    Plan plan = planner.plan(manifest, copies, unsettled, askedAt, now);
+    adopt(plan, copies);
+    return plan;
+  }
+
+  private synchronized void adopt(Plan plan, SortedMap<Long, Copy> copies) {
+    lookAgainAt = plan.lookAgainAt();
+    Set<Long> toMend = new HashSet<>(plan.mends().stream().map(Mend::block).toList());
+    unsettled.keySet().retainAll(toMend);
+    if (!plan.member()) {
+      complete = null;
+    }
+    news |= damaged.retainAll(toMend);
+    for (Mend mend : plan.mends()) {
+      Copy copy = copies.get(mend.block());
+      if (copy == null || copy.length() < mend.ranges().getLast().end()) {
+        markDamaged(mend.block());
+      }
+    }
+  }
+
+  public void punched(Punch punch) {
+    planner.punched(punch);
+  }
+
+  /** Garbage could not be removed. That holds up no repair. */
+  public synchronized void spaceNotReturned(long now) {
+    lookAgainAt = Math.min(lookAgainAt, now + LONGEST_RETRY_NANOS);
+  }
+
+  /** Whether the group's machines have changed during this round, which then {@link #fail}s. */
+  public synchronized boolean isOutdated(Manifest manifest) {
+    return changed && (assignment == null || assignment.getEpoch() > manifest.getEpoch());
+  }
+
+  public synchronized void markDamaged(long block) {
+    news |= damaged.add(block) && complete != null;
+  }
+
+  /** Every range of the block's {@link Mend} is good and durable. */
+  public synchronized void mended(long block) {
+    unsettled.remove(block);
+    news |= damaged.remove(block);
+  }
+
+  /** Ends a round in which each mend was tried. {@code left} is the folder as it is now. */
+  public synchronized void finish(
+      Manifest manifest, Plan plan, SortedMap<Long, Copy> left, long now) {
+    usedBytes = left.values().stream().mapToLong(Copy::length).sum() - planner.bytesPunched();
+    if (plan.member()) {
+      GroupCopy copy = GroupCopy.newBuilder().setGroup(group).setEpoch(manifest.getEpoch()).build();
+      news |= !copy.equals(complete);
+      complete = copy;
+    }
+    if (damaged.isEmpty()) {
+      retryNanos = FIRST_RETRY_NANOS;
+    } else {
+      retryLater(now);
+    }
+    keepUnsettled();
+  }
+
+  /** Ends a round that was broken off. */
+  public synchronized void fail(long now) {
+    lookAgainAt = Long.MAX_VALUE;
+    retryLater(now);
+    keepUnsettled();
+  }
+
+  /** Whether {@link #report} has had something new to say since the last call. */
+  public synchronized boolean takeNews() {
+    boolean taken = news;
+    news = false;
+    return taken;
+  }
+
+  private void keepUnsettled() {
+    unsettled.forEach((block, offsets) -> offsets.forEach(offset -> remember(block, offset)));
+  }
+
+  private boolean remember(long block, long offset) {
+    if (suspects.size() >= MOST_SUSPECT_BLOCKS && !suspects.containsKey(block)) {
+      return false;
+    }
+    Set<Long> offsets = suspects.computeIfAbsent(block, _ -> new HashSet<>());
+    return offsets.size() < MOST_SUSPECTS_PER_BLOCK && offsets.add(offset);
+  }
+
+  private void retryLater(long now) {
+    lookAgainAt = Math.min(lookAgainAt, now + retryNanos);
+    retryNanos = Math.min(2 * retryNanos, LONGEST_RETRY_NANOS);
+  }
+}
