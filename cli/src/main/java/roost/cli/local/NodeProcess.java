@@ -54,9 +54,10 @@ final class NodeProcess {
   void launch(Layout layout) throws IOException {
     int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), layout.workers().size());
     int slots = Math.clamp(share, 2, 8);
+    int metaCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16);
     List<String> command = new ArrayList<>(List.of("setsid"));
     // Sized for the whole machine, each JVM's thread pools would add up to thousands of threads.
-    String cores = "-XX:ActiveProcessorCount=" + (node.isMeta() ? 4 : slots);
+    String cores = "-XX:ActiveProcessorCount=" + (node.isMeta() ? metaCores : slots);
     command.addAll(Jvm.command(node.role(), List.of(cores), Main.class));
     command.addAll(List.of(node.role(), "--name", node.name(), "--dir", folder().toString()));
     command.add("--conf=" + cluster.clientFile());

@@ -20,20 +20,21 @@ final class Walk {
   private final boolean recursive;
   private final Tree.Visitor visitor;
   private final Deque<Level> levels = new ArrayDeque<>();
-  private long linksLeft;
+  private final long mostLinks;
+  private long links;
 
   Walk(Tree tree, boolean recursive, Tree.Visitor visitor, long mostLinks) {
     this.tree = tree;
     this.recursive = recursive;
     this.visitor = visitor;
-    linksLeft = mostLinks;
+    this.mostLinks = mostLinks;
   }
 
   /** Returns what is left, in walk order, cut into spans that are likely shorter than this walk. */
   List<Span> run(Span span) throws IOException {
     levels.push(new Level(span));
     try {
-      while (!levels.isEmpty() && linksLeft > 0) {
+      while (!levels.isEmpty() && links < mostLinks) {
         Level level = levels.element();
         Child child = level.next();
         if (child == null) {
@@ -53,7 +54,7 @@ final class Walk {
   private void visit(Level level, Child child) throws IOException {
     String path = level.span.path + "/" + new String(child.name, UTF_8);
     visitor.visit(path, child.link);
-    linksLeft--;
+    links++;
     if (recursive && child.link.hasFolder()) {
       if (levels.size() > MOST_OPEN_LEVELS) {
         level.close();
@@ -65,6 +66,7 @@ final class Walk {
   /** A folder that the walk is inside of. */
   private final class Level {
     final Span span;
+    private final long linksBefore = links;
     private byte @Nullable [] firstName;
     private byte @Nullable [] lastName;
     private @Nullable Children children;
@@ -87,14 +89,20 @@ final class Walk {
       return child;
     }
 
-    /** Names that share one byte more than those just walked did are probably fewer. */
+    /**
+     * Names that share one byte more than those just walked did are probably fewer. A level that
+     * the walk has only begun says too little, and would be cut too fine.
+     */
     List<Span> rest() {
       if (firstName == null || lastName == null) {
         return List.of(span);
       }
+      Span rest = span.resumed(Children.after(lastName));
+      if (links - linksBefore < mostLinks / 2) {
+        return List.of(rest);
+      }
       int shared = Arrays.mismatch(firstName, lastName);
-      return span.resumed(Children.after(lastName))
-          .cut(tree, shared < 0 ? lastName.length : shared + 1);
+      return rest.cut(tree, shared < 0 ? lastName.length : shared + 1);
     }
 
     /** Gives up the cursor. The next one starts after the last name. */

@@ -25,9 +25,9 @@ import roost.wire.proto.TaskResult;
 /** The scheduler's view of the node that hosts it. */
 record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> hints)
     implements JobLedger {
-  /** Half the cores, as the node has other callers to answer. Idle threads end. */
+  /** Not all cores, as the node has other callers to answer. Idle threads end. */
   private static final Executor READERS =
-      new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 16));
+      new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 2, 16));
 
   @Override
   public JobRecord job(long id) throws IOException {
