@@ -32,6 +32,7 @@ public final class Main {
   boolean help;
 
   public static void main(String[] args) {
+    HeadStart.begin();
     System.exit(run(args));
   }
 
