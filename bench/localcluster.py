@@ -32,6 +32,7 @@ class Cluster:
 
     def __init__(self, options: argparse.Namespace, folder: Path, *flags: str):
         self.launcher = str(Path(options.roost).resolve())
+        self.examples = Path(self.launcher).parents[1] / "build/roost-examples.jar"
         self.folder = folder
         self.flags = [f"--racks={options.racks}", f"--workers-per-rack={options.workers_per_rack}", *flags]
         self.env = dict(os.environ, ROOST_CONF=str(folder / "client.conf"))
@@ -69,6 +70,9 @@ class Cluster:
         start = time.monotonic()
         output = self.run(*args)
         return time.monotonic() - start, output
+
+    def healthy(self) -> bool:
+        return subprocess.run([self.launcher, "fsck"], env=self.env, capture_output=True).returncode == 0
 
     def nodes(self) -> list[dict]:
         return json.loads(self.run("cluster", "status", "--dir", self.folder, "--json"))["nodes"]

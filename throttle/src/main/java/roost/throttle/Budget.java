@@ -43,6 +43,11 @@ final class Budget {
   private static final int URGENT_TURN = 48;
   private static final int ARM = 56;
 
+  // Running totals for whoever measures: bytes and then nanoseconds, of each kind of traffic.
+  private static final int FOREGROUND_TOTALS = 64;
+  private static final int REPAIR_TOTALS = 80;
+  private static final int SEEKS = 96;
+
   private final ByteBuffer slots;
 
   Budget(ByteBuffer slots) {
@@ -86,6 +91,7 @@ final class Budget {
     long cost = seekNanos + (long) (bytes * nanosPerByte);
     long load = nanosPerByte == 0 ? cost + (long) (bytes * ASSUMED_NANOS_PER_BYTE) : cost;
     SLOT.setOpaque(slots, LAST_USED, now);
+    count(traffic, bytes, cost, seekNanos != 0);
     long end = cost == 0 ? now : advance(FREE_AT, now - SLACK_NANOS, cost, Long.MAX_VALUE);
     if (traffic == Traffic.FOREGROUND) {
       advance(WANTED_UNTIL, end - cost, DEMAND_FACTOR * load, end + LONGEST_DEMAND_NANOS);
@@ -98,6 +104,13 @@ final class Budget {
     long spacing = (long) (load / (urgent ? URGENT_SHARE : REPAIR_SHARE));
     long nextTurn = advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
     return nextTurn - spacing + cost;
+  }
+
+  private void count(Traffic traffic, long bytes, long nanos, boolean seek) {
+    int totals = traffic == Traffic.FOREGROUND ? FOREGROUND_TOTALS : REPAIR_TOTALS;
+    SLOT.getAndAdd(slots, totals, bytes);
+    SLOT.getAndAdd(slots, totals + Long.BYTES, nanos);
+    SLOT.getAndAdd(slots, SEEKS, seek ? 1L : 0L);
   }
 
   private long advance(int slot, long notBefore, long nanos, long notAfter) {

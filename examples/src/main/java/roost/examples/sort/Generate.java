@@ -3,6 +3,7 @@ package roost.examples.sort;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import roost.api.Bytes;
@@ -17,16 +18,21 @@ import roost.api.TaskContext;
 public final class Generate implements Job {
   @Override
   public Pipeline<Bytes, Bytes, Bytes> define(List<String> args) {
-    if (args.isEmpty() || args.size() > 2 || !args.stream().allMatch(a -> a.matches("\\d{1,12}"))) {
-      throw new IllegalArgumentException("Give the job these numbers: -- RECORDS [SEED]");
+    if (args.isEmpty() || args.size() > 3 || !args.stream().allMatch(a -> a.matches("\\d{1,12}"))) {
+      throw new IllegalArgumentException(
+          "Give the job these numbers: -- RECORDS [SEED [PERCENT_WITH_ONE_KEY]]");
     }
     long records = Long.parseLong(args.getFirst());
-    long seed = args.size() == 2 ? Long.parseLong(args.get(1)) : 0;
+    long seed = args.size() > 1 ? Long.parseLong(args.get(1)) : 0;
+    long hotPercent = args.size() > 2 ? Long.parseLong(args.get(2)) : 0;
     return Pipeline.map(
-        new Records(), Codec.BYTES, Codec.BYTES, context -> new Writer(context, records, seed));
+        new Records(),
+        Codec.BYTES,
+        Codec.BYTES,
+        context -> new Writer(context, records, seed, hotPercent));
   }
 
-  private record Writer(TaskContext context, long records, long seed)
+  private record Writer(TaskContext context, long records, long seed, long hotPercent)
       implements Mapper<Bytes, Bytes, Bytes> {
     @Override
     public void map(Bytes record, Emitter<Bytes, Bytes> out) {
@@ -44,6 +50,9 @@ public final class Generate implements Job {
         words.clear();
         while (words.hasRemaining()) {
           words.putLong(random.nextLong());
+        }
+        if (hotPercent > 0 && random.nextInt(100) < hotPercent) {
+          Arrays.fill(words.array(), 0, Records.KEY_BYTES, (byte) 'x');
         }
         record.writeTo(part);
         tally.add(record);
