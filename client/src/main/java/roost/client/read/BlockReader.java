@@ -32,6 +32,7 @@ public final class BlockReader {
   private final @Nullable LocalBlocks local;
   private final HolderReader holders;
   private final SweepSize sweepSize = new SweepSize();
+  private final SweepTurns turns = new SweepTurns();
 
   public BlockReader(MetaClient meta, Workers workers, @Nullable LocalBlocks local) {
     this.meta = meta;
@@ -45,6 +46,12 @@ public final class BlockReader {
 
   SweepSize sweepSize() {
     return sweepSize;
+  }
+
+  /** Waits for the local disk, if these pages are a long sweep of it. */
+  SweepTurns.Turn turnFor(List<Page> pages, @Nullable GroupLocation location) throws IOException {
+    boolean onDisk = local != null && location != null && local.holds(location);
+    return onDisk && pages.size() > 1 ? turns.take() : SweepTurns.Turn.NONE;
   }
 
   GroupLocation locate(int group) throws IOException {

@@ -36,8 +36,13 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     long reached = pages.getFirst().start;
     long bytes = 0;
     try (FileChannel file = FileChannel.open(folder.block(block))) {
-      throttle.disk(Traffic.FOREGROUND, block, reached, pages.getLast().end() - reached);
-      for (Page page : pages) {
+      long readyAt = book(block, reached, pages.getFirst());
+      for (int i = 0; i < pages.size(); i++) {
+        Page page = pages.get(i);
+        // Like read-ahead, the next page is asked for early, so that the disk never idles.
+        long nextAt = i + 1 < pages.size() ? book(block, page.end(), pages.get(i + 1)) : readyAt;
+        Throttle.awaitTime(readyAt);
+        readyAt = nextAt;
         reached = page.start;
         fill(page, file);
         for (Page.Run run : page.runs) {
@@ -60,7 +65,11 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     return true;
   }
 
-  private boolean holds(GroupLocation location) {
+  private long book(long block, long from, Page upTo) {
+    return throttle.bookDisk(Traffic.FOREGROUND, block, from, upTo.end() - from);
+  }
+
+  boolean holds(GroupLocation location) {
     for (WorkerInfo holder : location.getHoldersList()) {
       if (holder.getName().equals(worker.getName())) {
         return true;

@@ -89,10 +89,12 @@ public final class ReadScope {
 
   /** Loads a scan's pages, and learns from the time how long its next sweeps should be. */
   void sweep(List<Page> pages) throws IOException {
-    long start = System.nanoTime();
-    boolean local = load(pages);
-    long bytes = pages.getLast().end() - pages.getFirst().start;
-    blocks.sweepSize().observe(bytes, System.nanoTime() - start, local);
+    try (var _ = blocks.turnFor(pages, locations.get(Frames.group(pages.getFirst().block)))) {
+      long start = System.nanoTime();
+      boolean local = load(pages);
+      long bytes = pages.getLast().end() - pages.getFirst().start;
+      blocks.sweepSize().observe(bytes, System.nanoTime() - start, local);
+    }
   }
 
   /**
