@@ -24,6 +24,7 @@
     <module>examples</module>
     <module>cohort</module>
     <module>cli</module>
+    <module>faults</module>
     <module>system-tests</module>
   </modules>
 

@@ -1,0 +1,70 @@
+package roost.faults.history;
+
+/**
+ * One line of the record: something that was asked for between two instants, and what came of it.
+ *
+ * @param start microseconds since 1970, on a clock that never steps
+ * @param value what was sent or received; see {@link Kind}
+ * @param detail an error's text, or a remark
+ */
+public record Op(
+    long start, long end, Kind kind, String path, String value, Outcome outcome, String detail) {
+
+  public enum Kind {
+    /** The value is the content, as {@code size:digest}. */
+    WRITE,
+    /** The value is the content of a file, or the summary of a job's output. */
+    READ,
+    /** The value is all that lies below, in order, as {@code folder/} and {@code file=size}. */
+    LIST,
+    /** The value is the target. */
+    MOVE,
+    REMOVE,
+    /** The path is the output. The value is the summary of a failure-free run's output. */
+    JOB,
+    /** The path names the fault. The value is {@link #TOLERABLE} if service must go on. */
+    FAULT,
+    /** The path says what had to become true, such as a healthy fsck. */
+    CONDITION
+  }
+
+  public enum Outcome {
+    OK,
+    NOT_FOUND,
+    EXISTS,
+    /** Exit code 5: nothing changed. */
+    REFUSED,
+    /** A write that was never closed, or a job that was cancelled. */
+    ABANDONED,
+    /** Exit code 6: it takes effect once, at any later time, or never. */
+    UNKNOWN,
+    /** Any other error. It promises no more than UNKNOWN. */
+    FAILED,
+    /** It had not returned when the run ended. */
+    HUNG;
+
+    public boolean uncertain() {
+      return this == UNKNOWN || this == FAILED || this == HUNG;
+    }
+  }
+
+  public static final String TOLERABLE = "tolerable";
+
+  public boolean is(Kind wanted, Outcome result) {
+    return kind == wanted && outcome == result;
+  }
+
+  public boolean byClient() {
+    return kind != Kind.FAULT && kind != Kind.CONDITION;
+  }
+
+  public boolean mutates() {
+    return byClient() && kind != Kind.READ && kind != Kind.LIST;
+  }
+
+  /** The first name of the path. No operation spans two areas, so each is checked alone. */
+  public String area() {
+    int slash = path.indexOf('/', 1);
+    return slash < 0 ? path : path.substring(0, slash);
+  }
+}

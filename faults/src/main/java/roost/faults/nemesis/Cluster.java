@@ -1,0 +1,170 @@
+package roost.faults.nemesis;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import roost.client.ClientConfig;
+import roost.client.RoostClient;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+import roost.faults.workload.Cli;
+import roost.wire.methods.MemberMethods;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Empty;
+import roost.wire.proto.Health;
+import roost.wire.proto.MemberStatus;
+
+/**
+ * Five metadata nodes and three racks of workers, on a switch that leads nowhere else. It must run
+ * in the private network, mount and process namespaces that {@code bin/faults} makes, whose end
+ * removes all of it.
+ */
+public final class Cluster implements AutoCloseable {
+  static final String CLIENTS_IP = "10.0.0.1";
+  static final List<String> RACKS = List.of("r1", "r2", "r3");
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  interface Step {
+    void on(Machine machine) throws IOException, InterruptedException;
+  }
+
+  final List<Machine> all = new ArrayList<>();
+  final Cli cli;
+  final RoostClient client;
+
+  public Cluster(Cli cli, Path disks, Path logs, int workersPerRack)
+      throws IOException, InterruptedException {
+    this.cli = cli;
+    Files.createDirectories(logs);
+    Shell.run(
+        """
+        ip link add name switch up type bridge
+        ip address add $1/24 dev switch
+        ip link set lo up
+        """,
+        CLIENTS_IP);
+    List<String> metas = IntStream.range(0, 5).mapToObj(i -> ip(i) + ":" + Machine.PORT).toList();
+    ClientConfig config = new ClientConfig(metas, UUID.randomUUID().toString());
+    config.save(cli.conf());
+    client = RoostClient.connect(config, null);
+    String conf = "--conf=" + cli.conf();
+    for (int i = 0; i < metas.size(); i++) {
+      List<String> args =
+          List.of("meta", conf, "--block-size=256k", "--repair-delay=4", "--delete-delay=3");
+      String rack = RACKS.get(i % RACKS.size());
+      all.add(new Machine("meta" + (i + 1), rack, ip(i), cli.command(args), disks, logs));
+    }
+    for (String rack : RACKS) {
+      for (int i = 1; i <= workersPerRack; i++) {
+        String name = rack + "w" + i;
+        String ip = ip(all.size());
+        String address = "--address=" + ip + ":" + Machine.PORT;
+        List<String> args =
+            List.of("worker", conf, address, "--rack=" + rack, "--machine=" + name, "--slots=2");
+        all.add(new Machine(name, rack, ip, cli.command(args), disks, logs));
+      }
+    }
+  }
+
+  private static String ip(int machine) {
+    return "10.0.0." + (11 + machine);
+  }
+
+  List<Machine> metas() {
+    return all.stream().filter(Machine::isMeta).toList();
+  }
+
+  List<Machine> workers() {
+    return all.stream().filter(machine -> !machine.isMeta()).toList();
+  }
+
+  Optional<Machine> leader() {
+    return metas().stream().filter(meta -> status(meta).getLeader()).findFirst();
+  }
+
+  /** Does something to all of the machines at once. */
+  static void each(List<Machine> machines, Step step) throws InterruptedException {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Machine>> results = new ArrayList<>();
+      for (Machine machine : machines) {
+        results.add(
+            threads.submit(
+                () -> {
+                  step.on(machine);
+                  return machine;
+                }));
+      }
+      for (Future<Machine> result : results) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getCause());
+    }
+  }
+
+  /** Whether every node serves, and every block has its three copies. */
+  Result whole() throws IOException {
+    for (Machine meta : metas()) {
+      MemberStatus status = status(meta);
+      if (!status.getCaughtUp()) {
+        return Result.of(Outcome.FAILED, meta + " waits for " + status.getWaitingFor());
+      }
+    }
+    long serving =
+        client
+            .meta()
+            .call(MetaMethods.WORKERS, Empty.getDefaultInstance())
+            .getWorkersList()
+            .stream()
+            .filter(worker -> !worker.getWorker().getSilent() && worker.getCaughtUp())
+            .count();
+    return serving == workers().size()
+        ? replicated()
+        : Result.of(Outcome.FAILED, "only " + serving + " workers have caught up");
+  }
+
+  Result replicated() throws IOException {
+    Health health = client.health();
+    boolean healthy = health.getUnderReplicated() == 0 && health.getMissing() == 0;
+    return Result.of(healthy ? Outcome.OK : Outcome.FAILED, health.toString().replace('\n', ' '));
+  }
+
+  /** Whether no worker keeps anything in these subfolders. */
+  Result freeOf(List<String> subfolders) throws IOException, InterruptedException {
+    List<Path> left = new ArrayList<>();
+    for (Machine worker : workers()) {
+      for (String subfolder : subfolders) {
+        left.addAll(worker.disk.files(subfolder));
+      }
+    }
+    return left.isEmpty()
+        ? Result.OK
+        : Result.of(Outcome.FAILED, left.size() + " files remain, such as " + left.getFirst());
+  }
+
+  /** What {@code roost cluster status} asks. */
+  private MemberStatus status(Machine meta) {
+    String address = meta.ip + ":" + Machine.PORT;
+    try {
+      Empty nothing = Empty.getDefaultInstance();
+      return client.meta().rpc().call(address, MemberMethods.STATUS, nothing, STATUS_TIMEOUT);
+    } catch (IOException e) {
+      return MemberStatus.newBuilder().setWaitingFor("a start: " + e.getMessage()).build();
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

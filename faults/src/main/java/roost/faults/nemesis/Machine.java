@@ -1,0 +1,126 @@
+package roost.faults.nemesis;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node, with a network namespace, a disk and a wall clock of its own. */
+final class Machine {
+  static final int PORT = 7000;
+
+  final String name;
+  final String rack;
+  final String ip;
+  final Disk disk;
+  private final List<String> command;
+  private final Path log;
+  private final Path clock;
+  private @Nullable Process process;
+
+  Machine(String name, String rack, String ip, List<String> command, Path disks, Path logs)
+      throws IOException, InterruptedException {
+    this.name = name;
+    this.rack = rack;
+    this.ip = ip;
+    this.command = command;
+    disk = new Disk(disks.resolve(name));
+    log = logs.resolve(name + ".log");
+    clock = disks.resolve(name + ".clock");
+    setClock(0);
+    Shell.run(
+        """
+        ip netns add $1
+        ip link add name $1 master switch up type veth peer name eth0 netns $1
+        ip -n $1 address add $2/24 dev eth0
+        ip -n $1 link set eth0 up
+        ip -n $1 link set lo up
+        """,
+        name,
+        ip);
+  }
+
+  boolean isMeta() {
+    return name.startsWith("meta");
+  }
+
+  /** Starts the node unless it is running. */
+  void start() throws IOException {
+    if (process != null && process.isAlive()) {
+      return;
+    }
+    List<String> line = new ArrayList<>(List.of("nsenter", "--net=/run/netns/" + name));
+    line.addAll(command);
+    line.addAll(List.of("--name=" + name, "--dir=" + disk.folder()));
+    ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
+    builder.environment().put("LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1");
+    builder.environment().put("FAKETIME_TIMESTAMP_FILE", clock.toString());
+    builder.environment().put("FAKETIME_CACHE_DURATION", "1");
+    builder.environment().put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+    builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+    builder.environment().put("NO_FAKE_STAT", "1");
+    process = builder.redirectOutput(Redirect.appendTo(log.toFile())).start();
+  }
+
+  /** Whether the node has ended without being killed. */
+  boolean exited() {
+    return process != null && !process.isAlive();
+  }
+
+  /** Kills the node, and leaves it to Roost to end the node's tasks. */
+  void kill() throws InterruptedException {
+    if (process != null) {
+      process.destroyForcibly().waitFor();
+      process = null;
+    }
+  }
+
+  /** Signals every process on the machine. A second round gets those that forked in the first. */
+  void signal(String signal) throws IOException, InterruptedException {
+    Shell.run("for _ in 1 2; do kill -$2 $(ip netns pids $1) || true; done", name, signal);
+  }
+
+  /** Signals the node's tasks, and not the node. */
+  void signalTasks(String signal) throws IOException, InterruptedException {
+    if (process != null) {
+      String pids = process.descendants().map(task -> task.pid() + " ").collect(joining());
+      Shell.run("kill -$1 $2 || true", signal, pids);
+    }
+  }
+
+  /** Drops, without a word, what arrives from these addresses. */
+  void ignore(Collection<String> senders) throws IOException, InterruptedException {
+    filter("ip saddr { " + String.join(", ", senders) + " } drop");
+  }
+
+  void losePackets(int percent) throws IOException, InterruptedException {
+    filter("iifname eth0 numgen random mod 100 < " + percent + " drop");
+  }
+
+  void hearAll() throws IOException, InterruptedException {
+    Shell.run("nsenter --net=/run/netns/$1 nft flush ruleset", name);
+  }
+
+  void setClock(long offsetSeconds) throws IOException {
+    Path next = Files.writeString(Path.of(clock + ".next"), "%+d\n".formatted(offsetSeconds));
+    Files.move(next, clock, ATOMIC_MOVE);
+  }
+
+  private void filter(String rule) throws IOException, InterruptedException {
+    String table =
+        "table ip faults { chain in { type filter hook input priority 0; " + rule + "; }; }";
+    Shell.run("nsenter --net=/run/netns/$1 nft \"$2\"", name, table);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,123 @@
+package roost.faults.nemesis;
+
+import static java.util.Map.entry;
+import static roost.faults.nemesis.Cluster.each;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import roost.faults.history.History;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+import roost.faults.workload.Workload;
+
+/**
+ * Inflicts one fault after another, and has the cluster heal in between. The seed fixes the faults,
+ * their order and their victims, but for who is leader. It can't fix the timing of real processes.
+ */
+public final class Nemesis {
+  private interface Fault {
+    void strike(Stage stage) throws IOException, InterruptedException;
+  }
+
+  private static final SortedMap<String, Fault> FAULTS =
+      new TreeMap<>(
+          Map.<String, Fault>ofEntries(
+              entry("kill", ProcessFaults::kill),
+              entry("kill-leader", ProcessFaults::killLeader),
+              entry("kill-rack", ProcessFaults::killRack),
+              entry("kill-in-shuffle", ProcessFaults::killInShuffle),
+              entry("kill-all", ProcessFaults::killAll),
+              entry("flap", ProcessFaults::flap),
+              entry("pause", ProcessFaults::pause),
+              entry("pause-leader", ProcessFaults::pauseLeader),
+              entry("pause-long", ProcessFaults::pauseLong),
+              entry("pause-tasks", ProcessFaults::pauseTasks),
+              entry("limp", ProcessFaults::limp),
+              entry("jump-clocks", ProcessFaults::jumpClocks),
+              entry("recover", ProcessFaults::recover),
+              entry("partition", NetworkFaults::partition),
+              entry("partition-leader", NetworkFaults::partitionLeader),
+              entry("partition-rack", NetworkFaults::partitionRack),
+              entry("one-way", NetworkFaults::oneWay),
+              entry("partial", NetworkFaults::partial),
+              entry("lossy", NetworkFaults::lossy),
+              entry("storm", NetworkFaults::storm),
+              entry("destroy", DiskFaults::destroy),
+              entry("destroy-pair", DiskFaults::destroyPair),
+              entry("empty-folder", DiskFaults::emptyFolder),
+              entry("old-folder", DiskFaults::oldFolder),
+              entry("stale-majority", DiskFaults::staleMajority),
+              entry("power-cut", DiskFaults::powerCut),
+              entry("stall-disk", DiskFaults::stall),
+              entry("fill-disk", DiskFaults::fill),
+              entry("fill-all", DiskFaults::fillAll),
+              entry("flip-blocks", DiskFaults::flipBlocks),
+              entry("flip-shuffle", DiskFaults::flipShuffle)));
+
+  private final Cluster cluster;
+  private final History history;
+  private final Random random;
+
+  public Nemesis(Cluster cluster, History history, long seed) {
+    this.cluster = cluster;
+    this.history = history;
+    random = new Random(new SplittableRandom(seed).nextLong());
+  }
+
+  public static List<String> faults() {
+    return List.copyOf(FAULTS.keySet());
+  }
+
+  /** Inflicts each of the faults in every round, and stops early if the cluster does not heal. */
+  public void run(Workload workload, List<String> faults, int rounds)
+      throws IOException, InterruptedException {
+    for (int round = 0; round < rounds; round++) {
+      List<String> deck = new ArrayList<>(faults);
+      Collections.shuffle(deck, random);
+      for (String name : deck) {
+        Stage stage = new Stage(name, cluster, workload, history, new Random(random.nextLong()));
+        Objects.requireNonNull(FAULTS.get(name), name).strike(stage);
+        if (!heal(name)) {
+          stage.say("the cluster did not heal");
+          return;
+        }
+      }
+    }
+  }
+
+  /** Undoes every fault, starts what is down, and waits until the cluster is whole. */
+  public boolean heal(String after) throws InterruptedException {
+    each(cluster.all, Machine::hearAll);
+    each(cluster.all, machine -> machine.signal("CONT"));
+    requireNoExits(after);
+    each(cluster.all, Machine::start);
+    boolean whole = history.require("whole after " + after, Stage.HEALING, cluster::whole);
+    requireNoExits(after);
+    return whole;
+  }
+
+  /** With the clients stopped and their files removed, no write helps a member to catch up. */
+  public void finishIdle() throws InterruptedException {
+    DiskFaults.wipe(List.of(cluster.metas().get(random.nextInt(cluster.metas().size()))));
+    heal("emptying a member of an idle cluster");
+    List<String> subfolders = List.of(DiskFaults.BLOCKS, DiskFaults.SHUFFLE);
+    history.require("all space is returned", Stage.HEALING, () -> cluster.freeOf(subfolders));
+  }
+
+  private void requireNoExits(String after) {
+    List<Machine> exited = cluster.all.stream().filter(Machine::exited).toList();
+    if (!exited.isEmpty()) {
+      Result result = Result.of(Outcome.FAILED, exited + " exited");
+      history.require("nodes keep running after " + after, Duration.ZERO, () -> result);
+    }
+  }
+}

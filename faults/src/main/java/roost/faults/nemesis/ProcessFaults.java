@@ -1,0 +1,134 @@
+package roost.faults.nemesis;
+
+import static roost.faults.nemesis.Cluster.each;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import roost.faults.nemesis.Stage.Moment;
+
+/** Faults of processes and clocks. The nemesis restarts, resumes and reconnects afterwards. */
+final class ProcessFaults {
+  private ProcessFaults() {}
+
+  static void kill(Stage stage) throws InterruptedException {
+    kill(stage, stage.victims());
+  }
+
+  static void killLeader(Stage stage) throws InterruptedException {
+    kill(stage, List.of(stage.leader()));
+  }
+
+  static void killRack(Stage stage) throws InterruptedException {
+    kill(stage, stage.rack());
+  }
+
+  private static void kill(Stage stage, List<Machine> victims) throws InterruptedException {
+    stage.awaitMoment();
+    if (stage.random().nextBoolean()) {
+      stage.unplug(victims);
+    }
+    each(victims, Machine::kill);
+    stage.tolerate(victims);
+  }
+
+  /** A worker and its mate have both copies of some map output, which only some reducers read. */
+  static void killInShuffle(Stage stage) throws InterruptedException {
+    List<Machine> victims = stage.rackMates();
+    stage.await(Moment.HALF_REDUCED);
+    each(victims, Machine::kill);
+    stage.tolerate(victims);
+  }
+
+  static void killAll(Stage stage) throws InterruptedException {
+    stage.awaitMoment();
+    each(stage.cluster().all, Machine::kill);
+    // Sometimes longer than clients retry, so that they must say what they know.
+    stage.endure("all", stage.random().nextInt(4) == 0 ? 40 : 1);
+  }
+
+  /** Restarts workers again and again, also while they start or repair. */
+  static void flap(Stage stage) throws InterruptedException {
+    for (int i = 0; i < 6; i++) {
+      List<Machine> victims = stage.pick(stage.cluster().workers(), stage.random().nextInt(1, 5));
+      each(victims, Machine::kill);
+      each(victims, Machine::start);
+      stage.endure(victims, stage.random().nextInt(1, 4));
+    }
+  }
+
+  static void pause(Stage stage) throws InterruptedException {
+    pause(stage, stage.victims(), stage.random().nextInt(1, 10));
+  }
+
+  static void pauseLeader(Stage stage) throws InterruptedException {
+    pause(stage, List.of(stage.leader()), 4);
+  }
+
+  static void pauseLong(Stage stage) throws InterruptedException {
+    pause(stage, List.of(stage.leader(), stage.pick(stage.cluster().workers(), 1).getFirst()), 70);
+  }
+
+  private static void pause(Stage stage, List<Machine> victims, int seconds)
+      throws InterruptedException {
+    stage.awaitMoment();
+    each(victims, machine -> machine.signal("STOP"));
+    stage.tolerate(victims, seconds);
+  }
+
+  /** Freezes attempts while their worker lives, and wakes them once their backups have won. */
+  static void pauseTasks(Stage stage) throws InterruptedException {
+    List<Machine> victims = stage.oneOrTwo(stage.cluster().workers());
+    stage.awaitMoment();
+    each(victims, machine -> machine.signalTasks("STOP"));
+    stage.tolerate(victims);
+  }
+
+  /** Lets machines run for a fifth of the time. */
+  static void limp(Stage stage) {
+    List<Machine> victims = stage.victims();
+    int stopMillis = stage.random().nextInt(200, 1600);
+    AtomicBoolean over = new AtomicBoolean();
+    try (ExecutorService background = Executors.newSingleThreadExecutor()) {
+      var _ =
+          background.submit(
+              () -> {
+                while (!over.get()) {
+                  each(victims, machine -> machine.signal("STOP"));
+                  Thread.sleep(stopMillis);
+                  each(victims, machine -> machine.signal("CONT"));
+                  Thread.sleep(stopMillis / 4);
+                }
+                return victims;
+              });
+      stage.tolerate(victims + " in stops of " + stopMillis + " ms", 8);
+      over.set(true);
+    }
+  }
+
+  /** Steps wall clocks by up to a year either way. They stay wrong for the rest of the run. */
+  static void jumpClocks(Stage stage) throws IOException {
+    for (int round = 0; round < 2; round++) {
+      for (Machine machine : stage.cluster().all) {
+        long seconds = (long) Math.pow(365 * 86_400, stage.random().nextDouble());
+        machine.setClock(stage.random().nextBoolean() ? seconds : -seconds);
+      }
+      stage.tolerate("all", 2);
+    }
+  }
+
+  /** With one member gone and two restarted, only the operator can bring the service back. */
+  static void recover(Stage stage) throws InterruptedException {
+    List<Machine> victims = stage.pick(stage.cluster().metas(), 3);
+    each(victims, Machine::kill);
+    each(victims.subList(1, 3), Machine::start);
+    stage.endure(victims, 3);
+    Cluster cluster = stage.cluster();
+    stage
+        .history()
+        .require("meta recover works", Stage.HEALING, () -> cluster.cli.run("meta", "recover"));
+    stage.tolerate(victims.getFirst());
+  }
+}

@@ -1,0 +1,180 @@
+package roost.faults.nemesis;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import roost.client.jobs.JobClient;
+import roost.faults.check.Progress;
+import roost.faults.history.History;
+import roost.faults.history.Op;
+import roost.faults.history.Op.Kind;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+import roost.faults.workload.JobKind;
+import roost.faults.workload.Workload;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+
+/** What one fault works with: it picks victims and a moment, strikes, and holds. */
+record Stage(String fault, Cluster cluster, Workload workload, History history, Random random) {
+  static final Duration HEALING = Duration.ofMinutes(2);
+  private static final Duration PROGRESS = Duration.ofMinutes(1);
+  private static final Duration MOMENT = Duration.ofSeconds(8);
+
+  enum Moment {
+    MAPPING,
+    HALF_REDUCED,
+    COMMITTING
+  }
+
+  List<Machine> pick(List<Machine> among, int count) {
+    List<Machine> shuffled = new ArrayList<>(among);
+    Collections.shuffle(shuffled, random);
+    return shuffled.subList(0, count);
+  }
+
+  List<Machine> oneOrTwo(List<Machine> among) {
+    return pick(among, random.nextInt(3) == 0 ? 1 : 2);
+  }
+
+  /** One or two machines of any kind, often the leader among them. */
+  List<Machine> victims() {
+    List<Machine> victims = oneOrTwo(random.nextInt(3) == 0 ? cluster.workers() : cluster.all);
+    if (random.nextInt(3) == 0) {
+      Machine leader = leader();
+      if (!victims.contains(leader)) {
+        victims.set(0, leader);
+      }
+    }
+    return victims;
+  }
+
+  Machine leader() {
+    return cluster.leader().orElse(cluster.metas().getFirst());
+  }
+
+  List<Machine> rack() {
+    String rack = Cluster.RACKS.get(random.nextInt(Cluster.RACKS.size()));
+    return cluster.all.stream().filter(machine -> machine.rack.equals(rack)).toList();
+  }
+
+  List<Machine> rackMates() {
+    return pick(rack().stream().filter(machine -> !machine.isMeta()).toList(), 2);
+  }
+
+  List<Machine> allBut(List<Machine> some) {
+    return cluster.all.stream().filter(machine -> !some.contains(machine)).toList();
+  }
+
+  /** Loses what the senders send to the receivers. */
+  void cut(List<Machine> senders, List<Machine> receivers) throws InterruptedException {
+    Cluster.each(receivers, to -> to.ignore(senders.stream().map(from -> from.ip).toList()));
+  }
+
+  /** Parts some machines from the others. Clients still reach both sides. */
+  void part(List<Machine> some) throws InterruptedException {
+    cut(allBut(some), some);
+    cut(some, allBut(some));
+  }
+
+  /** Makes machines deaf to everyone, so that their death goes unannounced. */
+  void unplug(List<Machine> machines) throws InterruptedException {
+    Cluster.each(machines, machine -> machine.ignore(List.of(Cluster.CLIENTS_IP)));
+    part(machines);
+  }
+
+  void awaitMoment() throws InterruptedException {
+    await(Moment.values()[random.nextInt(Moment.values().length)]);
+  }
+
+  /** Waits a while for some job to be at that point. */
+  void await(Moment moment) throws InterruptedException {
+    JobClient jobs = new JobClient(cluster.client);
+    long deadline = System.nanoTime() + MOMENT.toNanos();
+    try {
+      while (System.nanoTime() < deadline && jobs.list().stream().noneMatch(j -> at(j, moment))) {
+        Thread.sleep(10);
+      }
+    } catch (IOException ignored) {
+      // An outage is as good a moment as any.
+    }
+  }
+
+  private static boolean at(JobRecord job, Moment moment) {
+    JobReport report = job.getReport();
+    int mapsLeft = report.getMaps() - report.getMapsDone();
+    int reducesLeft = report.getReduces() - report.getReducesDone();
+    return job.getState() == JobState.RUNNING
+        && report.getMapsDone() > 0
+        && switch (moment) {
+          case MAPPING -> mapsLeft > 0;
+          case HALF_REDUCED ->
+              job.getSpec().getOutput().contains(JobKind.KEYS.label())
+                  && report.getReducesDone() > 0
+                  && reducesLeft > 4;
+          case COMMITTING -> mapsLeft + reducesLeft <= 1;
+        };
+  }
+
+  /** Holds a fault that Roost must work through: for that long, and until it has. */
+  void tolerate(Object victims, int seconds) {
+    hold(
+        victims,
+        Op.TOLERABLE,
+        () -> {
+          long from = history.now();
+          Thread.sleep(Duration.ofSeconds(seconds));
+          return History.retry(
+              PROGRESS,
+              () -> {
+                List<String> lacking = Progress.lacking(history.ops(), from, history.now());
+                return lacking.isEmpty() ? Result.OK : Result.of(Outcome.FAILED, jobsWaiting());
+              });
+        });
+  }
+
+  void tolerate(Object victims) {
+    tolerate(victims, random.nextInt(1, 7));
+  }
+
+  /** Holds a fault under which Roost may stop, and must only stay right. */
+  void endure(Object victims, int seconds) {
+    hold(
+        victims,
+        "",
+        () -> {
+          Thread.sleep(Duration.ofSeconds(seconds));
+          return Result.OK;
+        });
+  }
+
+  void say(Object what) {
+    System.out.printf(
+        "%s %s: %s%n", LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MILLIS), fault, what);
+  }
+
+  private void hold(Object victims, String demand, History.Action wait) {
+    say(victims);
+    Result result = history.record(Kind.FAULT, fault + " " + victims, demand, wait);
+    if (!result.succeeded()) {
+      say("no progress. " + result.detail());
+    }
+  }
+
+  private String jobsWaiting() throws IOException {
+    return new JobClient(cluster.client)
+        .list().stream()
+            .filter(job -> job.getState() == JobState.RUNNING)
+            .map(job -> job.getSpec().getOutput() + " " + job.getReport())
+            .toList()
+            .toString()
+            .replaceAll("\\s+", " ");
+  }
+}

@@ -1,0 +1,42 @@
+package roost.faults.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import roost.faults.history.Result;
+
+/**
+ * The {@code roost} command, aimed at one cluster.
+ *
+ * @param checkout holds {@code bin/roost} and its build
+ */
+public record Cli(Path checkout, Path conf) {
+  public List<String> command(List<String> args) {
+    List<String> command = new ArrayList<>(List.of(checkout.resolve("bin/roost").toString()));
+    command.addAll(args);
+    return command;
+  }
+
+  public Process start(List<String> args) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command(args)).redirectErrorStream(true);
+    builder.environment().put("ROOST_CONF", conf.toString());
+    return builder.start();
+  }
+
+  public Result run(String... args) throws IOException, InterruptedException {
+    return finish(start(List.of(args)));
+  }
+
+  /** Waits for a command. What it printed is the result's detail. */
+  static Result finish(Process process) throws IOException, InterruptedException {
+    String printed = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    return Result.ofExit(process.waitFor(), printed);
+  }
+
+  String examples() {
+    return checkout.resolve("build/roost-examples.jar").toString();
+  }
+}

@@ -1,0 +1,73 @@
+package roost.faults.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** The jobs. Some sleep, so that faults find them in every phase. */
+public enum JobKind {
+  /** The association scan, which has a reference file and a finisher. */
+  SCAN,
+  /** Floating-point sums whose last digits depend on the order of the values. */
+  SUMS,
+  /** Each attempt draws other keys, so a mix of two attempts loses and doubles records. */
+  KEYS,
+  /** Map-only, so the maps commit the output. */
+  COPY,
+  /** A user's jar, partitioned by ranges from a sample. */
+  SORT,
+  /** Sends one reducer more than its worker keeps in memory. Run only on demand. */
+  SPILL;
+
+  static final List<JobKind> ROUTINE = List.of(SCAN, SUMS, KEYS, KEYS, COPY, SORT);
+
+  private static final String WEIGH =
+      "awk 'NR == FNR { w[$1] = $2; next } { print $1 % 97 \"\\t\" $2 * w[$1 % 97] }' weights -";
+  private static final String ADD =
+      "awk '$1 != k && NR > 1 { printf \"%s\\t%.17g\\n\", k, s; s = 0 } { k = $1; s = s * 0.999 + $2 }"
+          + " END { if (NR) printf \"%s\\t%.17g\\n\", k, s }'";
+  private static final String DRAW =
+      "awk -v seed=$((SRANDOM / 4)) 'BEGIN { srand(seed) } { print int(rand() * 1e6) \"\\t\" $0 }'";
+  private static final String INFLATE =
+      "awk 'NR % 8 == 0 { s = $0; while (length(s) < 49152) s = s s; print $1 \"\\t\" substr(s, 1, 49152) }'";
+
+  /** The start of the name of such a job's output. */
+  public String label() {
+    return "/" + name().toLowerCase(Locale.ROOT) + "-";
+  }
+
+  /** The command line, without its output. */
+  List<String> command(Inputs inputs, String lines) {
+    return switch (this) {
+      case SCAN ->
+          List.of(
+              "scan",
+              "--input=" + inputs.cohort(),
+              "--pheno=" + inputs.phenotypes(),
+              "--pheno-name=PHENO1",
+              "--covar-name=COV1,COV2",
+              "--maps=12",
+              "--reduces=4");
+      case SUMS ->
+          stream(lines, 6, "sleep 0.2; " + WEIGH, "--reducer=" + ADD, "--ref=" + inputs.weights());
+      case KEYS -> stream(lines, 24, DRAW, "--reducer=sleep 0.4; cut -f 2");
+      case COPY -> stream(lines, 0, "sleep 0.2; cat");
+      case SORT ->
+          List.of(
+              "run",
+              inputs.jar(),
+              "roost.examples.sort.Sort",
+              "--input=" + inputs.records(),
+              "--maps=12",
+              "--reduces=5");
+      case SPILL -> stream(lines, 1, INFLATE, "--reducer=cksum");
+    };
+  }
+
+  private static List<String> stream(String input, int reduces, String mapper, String... more) {
+    List<String> command = new ArrayList<>(List.of("stream", "--input=" + input, "--maps=18"));
+    command.addAll(List.of("--reduces=" + reduces, "--mapper=" + mapper));
+    command.addAll(List.of(more));
+    return command;
+  }
+}

@@ -1,0 +1,159 @@
+package roost.faults.workload;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import roost.client.ClientConfig;
+import roost.client.RoostClient;
+import roost.faults.history.History;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+
+/** All the clients of a run. It needs only a client file, and a cluster of two racks or more. */
+public final class Workload implements AutoCloseable {
+  private static final int FILE_USERS = 8;
+  private static final int JOB_USERS = 2;
+  private static final Duration LAST_CALLS = Duration.ofMinutes(2);
+
+  private interface Step {
+    void run() throws InterruptedException;
+  }
+
+  private final Cli cli;
+  private final History history;
+  private final String base;
+  private final Random random;
+  private final List<RoostClient> clients = new CopyOnWriteArrayList<>();
+  private final List<Thread> users = new ArrayList<>();
+  private final Map<JobKind, String> expected = new EnumMap<>(JobKind.class);
+  private final Session own;
+  private final Inputs inputs;
+  private volatile boolean stopping;
+
+  /** Loads the jobs' input, and runs each job once. No fault may strike until this returns. */
+  public Workload(Cli cli, History history, Path scratch, long seed)
+      throws IOException, InterruptedException {
+    this.cli = cli;
+    this.history = history;
+    base = "/faults-" + seed + "-" + history.now();
+    random = new Random(seed);
+    own = connect(null);
+    inputs = Inputs.load(own, scratch, seed);
+    for (JobKind kind : new TreeSet<>(JobKind.ROUTINE)) {
+      prepare(kind);
+    }
+  }
+
+  /** Learns what a job gives without faults, unless that is known. */
+  public void prepare(JobKind kind) throws IOException, InterruptedException {
+    if (!expected.containsKey(kind)) {
+      expected.put(kind, jobUser(own).failureFree(kind));
+    }
+  }
+
+  public void start() throws IOException {
+    List<String> workers = workers();
+    long started = System.nanoTime();
+    for (int i = 0; i < FILE_USERS; i++) {
+      Session session = connect(i % 4 == 0 ? null : workers.get(random.nextInt(workers.size())));
+      repeat(new FileUser(session, new Random(random.nextLong()), started)::step);
+    }
+    for (int i = 0; i < JOB_USERS; i++) {
+      repeat(jobUser(connect(null))::step);
+    }
+  }
+
+  /** Runs one prepared job beside the routine ones. */
+  public Thread startJob(JobKind kind) {
+    JobUser user = jobUser(own);
+    return spawn(() -> user.run(kind));
+  }
+
+  /** Reads every file through one worker, which so meets any damage in its own copies. */
+  public Result readAllThrough(String worker) throws IOException {
+    try (RoostClient client = RoostClient.connect(ClientConfig.load(cli.conf()), worker)) {
+      Session session = new Session(client, cli, history, base);
+      for (String file : session.files(base)) {
+        try {
+          session.bytes(file);
+        } catch (IOException e) {
+          if (Result.of(e).outcome() != Outcome.NOT_FOUND) {
+            throw e;
+          }
+        }
+      }
+    }
+    return Result.OK;
+  }
+
+  /** Lets the clients finish their calls, then reads everything back. */
+  public void stopAndAudit() throws InterruptedException {
+    stopping = true;
+    long deadline = System.nanoTime() + LAST_CALLS.toNanos();
+    for (Thread user : users) {
+      user.join(Duration.ofNanos(deadline - System.nanoTime()));
+    }
+    new Audit(own).run();
+  }
+
+  public void removeAll() {
+    history.require("the run's files can be removed", Duration.ZERO, () -> own.discard(base));
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    clients.forEach(RoostClient::close);
+  }
+
+  private List<String> workers() throws IOException {
+    TreeSet<String> names = new TreeSet<>();
+    for (String file : own.files(inputs.root())) {
+      own.client().locate(file).stream()
+          .flatMap(location -> location.replicas().stream())
+          .forEach(worker -> names.add(worker.getName()));
+    }
+    return List.copyOf(names);
+  }
+
+  private JobUser jobUser(Session session) {
+    return new JobUser(session, inputs, Map.copyOf(expected), new Random(random.nextLong()));
+  }
+
+  private Session connect(@Nullable String worker) throws IOException {
+    RoostClient client = RoostClient.connect(ClientConfig.load(cli.conf()), worker);
+    clients.add(client);
+    return new Session(client, cli, history, base);
+  }
+
+  private void repeat(Step step) {
+    spawn(
+        () -> {
+          while (!stopping) {
+            step.run();
+          }
+        });
+  }
+
+  /** An unchecked exception ends the thread, and leaves its operation hung, which fails the run. */
+  private Thread spawn(Step step) {
+    Runnable body =
+        () -> {
+          try {
+            step.run();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        };
+    users.add(Thread.ofPlatform().daemon().start(body));
+    return users.getLast();
+  }
+}
