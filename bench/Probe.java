@@ -5,6 +5,7 @@ import roost.client.Listing;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 
 /**
@@ -18,6 +19,10 @@ final class Probe {
   private interface Call {
     void run() throws IOException;
   }
+
+  /** The shares of a job's maps that get a line when they are done. */
+  private static final Map<String, Double> MARKS =
+      Map.of("first-map", 0.0, "most-maps", 0.9, "all-maps", 1.0);
 
   private static final int LOOK_UP_THREADS = 64;
   private static final Duration LOOK_UP_TIME = Duration.ofSeconds(10);
@@ -38,11 +43,11 @@ final class Probe {
       client.makeFolder("/bystander/" + i);
     }
     JobClient jobs = new JobClient(client);
-    Set<Long> begun = new HashSet<>();
+    Set<String> noted = new HashSet<>();
     ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
     every(timer, 20, "ls", () -> list(client));
     every(timer, 100, "write", () -> client.makeFolder("/bystander/0/" + System.nanoTime()));
-    timer.scheduleWithFixedDelay(() -> noteFirstMaps(jobs, begun), 0, 200, TimeUnit.MILLISECONDS);
+    timer.scheduleWithFixedDelay(() -> noteProgress(jobs, noted), 0, 200, TimeUnit.MILLISECONDS);
     System.in.readAllBytes();
   }
 
@@ -52,13 +57,20 @@ final class Probe {
     }
   }
 
-  private static void noteFirstMaps(JobClient jobs, Set<Long> begun) {
+  private static void noteProgress(JobClient jobs, Set<String> noted) {
     try {
       for (JobRecord job : jobs.list()) {
-        boolean mapping = job.getState() == JobState.RUNNING && job.getReport().getMapsDone() > 0;
-        if (mapping && begun.add(job.getId())) {
-          print("first-map", System.currentTimeMillis(), 0);
+        JobReport report = job.getReport();
+        if (job.getState() != JobState.RUNNING || report.getMapsDone() == 0) {
+          continue;
         }
+        double done = (double) report.getMapsDone() / report.getMaps();
+        MARKS.forEach(
+            (mark, share) -> {
+              if (done >= share && noted.add(mark + job.getId())) {
+                print(mark, System.currentTimeMillis(), 0);
+              }
+            });
       }
     } catch (IOException e) {
       System.err.println("The bystander can't list jobs: " + e.getMessage());

@@ -78,16 +78,20 @@ class Cluster:
         return json.loads(self.run("cluster", "status", "--dir", self.folder, "--json"))["nodes"]
 
 
-def signal_machine(pid: int, number: signal.Signals) -> None:
-    """Signals a node and all that it started, as if that happened to its machine."""
+def machine_pids(pid: int) -> list[int]:
+    """All that a node started, and then the node."""
     try:
         tasks = list(Path(f"/proc/{pid}/task").iterdir())
         children = [int(child) for task in tasks for child in (task / "children").read_text().split()]
     except (FileNotFoundError, ProcessLookupError):
         children = []
-    for child in children:
-        signal_machine(child, number)
-    try:
-        os.kill(pid, number)
-    except ProcessLookupError:
-        pass
+    return [each for child in children for each in machine_pids(child)] + [pid]
+
+
+def signal_machine(pid: int, number: signal.Signals) -> None:
+    """Signals a node and all that it started, as if that happened to its machine."""
+    for each in machine_pids(pid):
+        try:
+            os.kill(each, number)
+        except ProcessLookupError:
+            pass
