@@ -102,18 +102,6 @@ final class DiskFaults {
     each(machines, machine -> machine.disk.restoreBackup());
   }
 
-  /** Every machine loses power, and with it whatever was not synced. */
-  static void powerCut(Stage stage) throws InterruptedException {
-    List<Machine> all = stage.cluster().all;
-    stage.awaitMoment();
-    each(all, machine -> machine.signal("STOP"));
-    each(all, machine -> machine.disk.dropUnsynced());
-    each(all, machine -> machine.signal("KILL"));
-    each(all, Machine::kill);
-    each(all, machine -> machine.disk.remount());
-    stage.endure("all", 0);
-  }
-
   static void stall(Stage stage) throws InterruptedException {
     List<Machine> victims = stage.victims();
     stage.awaitMoment();

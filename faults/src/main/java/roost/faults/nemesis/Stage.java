@@ -7,8 +7,11 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
 import roost.client.jobs.JobClient;
 import roost.faults.check.Progress;
 import roost.faults.history.History;
@@ -96,10 +99,26 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
 
   /** Waits a while for some job to be at that point. */
   void await(Moment moment) throws InterruptedException {
+    awaitJob(job -> at(job, moment));
+  }
+
+  /** Waits a while for a job that it has seen running to succeed. */
+  void awaitCommit() throws InterruptedException {
+    Set<Long> seenRunning = new HashSet<>();
+    awaitJob(
+        job -> {
+          if (job.getState() == JobState.RUNNING) {
+            seenRunning.add(job.getId());
+          }
+          return job.getState() == JobState.SUCCEEDED && seenRunning.contains(job.getId());
+        });
+  }
+
+  private void awaitJob(Predicate<JobRecord> wanted) throws InterruptedException {
     JobClient jobs = new JobClient(cluster.client);
     long deadline = System.nanoTime() + MOMENT.toNanos();
     try {
-      while (System.nanoTime() < deadline && jobs.list().stream().noneMatch(j -> at(j, moment))) {
+      while (System.nanoTime() < deadline && jobs.list().stream().noneMatch(wanted)) {
         Thread.sleep(10);
       }
     } catch (IOException ignored) {
