@@ -13,6 +13,7 @@ import roost.cli.files.LsCommand;
 import roost.cli.files.MvCommand;
 import roost.cli.files.PutCommand;
 import roost.cli.files.RmCommand;
+import roost.cli.jobs.ImportCommand;
 import roost.cli.jobs.JobCommand;
 import roost.cli.jobs.RunCommand;
 import roost.cli.jobs.ScanCommand;
@@ -44,6 +45,7 @@ final class Subcommands {
           "scan",
           "stream",
           "run",
+          "import",
           "job",
           "generate",
           "verify");
@@ -76,6 +78,7 @@ final class Subcommands {
       case "scan" -> ScanCommand.class;
       case "stream" -> StreamCommand.class;
       case "run" -> RunCommand.class;
+      case "import" -> ImportCommand.class;
       case "job" -> JobCommand.class;
       case "generate" -> GenerateCommand.class;
       case "verify" -> VerifyCommand.class;

@@ -33,6 +33,7 @@ public class Progress {
   public final void addFound(long files, long bytes) {
     filesFound.addAndGet(files);
     bytesFound.addAndGet(bytes);
+    advanced();
   }
 
   public final void addSaved(long files) {
@@ -41,7 +42,11 @@ public class Progress {
 
   public final void addCopied(long bytes) {
     bytesCopied.addAndGet(bytes);
+    advanced();
   }
+
+  /** Called often, on any thread, as files are found and bytes are copied. */
+  protected void advanced() {}
 
   /** Called, on any thread, with the name of a local file that can't be saved and the reason. */
   public void skipped(String problem) {}

@@ -18,6 +18,7 @@ import roost.client.read.BlockReader;
 import roost.client.read.LocalBlocks;
 import roost.client.read.ReadScope;
 import roost.client.tree.TreeGet;
+import roost.client.tree.TreeImport;
 import roost.client.tree.TreePut;
 import roost.client.write.BlockWriter;
 import roost.client.write.NewFile;
@@ -130,6 +131,11 @@ public final class RoostClient implements AutoCloseable {
   /** Saves files that never lie on a local disk under the path, spread as a folder's are. */
   public void put(Iterator<MemoryFile> files, String path, Progress progress) throws IOException {
     new TreePut(namespace, workers, writer, progress).put(files, RoostPaths.normalize(path));
+  }
+
+  /** For the tasks of an import job. */
+  public TreeImport importer(Path source, String path, Progress progress) throws IOException {
+    return new TreeImport(namespace, workers, writer, source, RoostPaths.normalize(path), progress);
   }
 
   /** Copies a file, or a folder's content, to the local path. Never overwrites. */

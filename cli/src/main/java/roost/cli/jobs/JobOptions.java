@@ -12,8 +12,6 @@ import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.cli.Connection;
 import roost.client.RoostClient;
-import roost.client.jobs.JobClient;
-import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 
 /** What {@code scan}, {@code stream} and {@code run} share: options, submission and the wait. */
@@ -48,11 +46,7 @@ public final class JobOptions {
       description = "Fail an attempt that makes no progress for this long. Default: 600.")
   int taskTimeoutSeconds;
 
-  @Option(names = "--detach", description = "Print the job's id and return at once.")
-  boolean detach;
-
-  @Option(names = "--json", description = "Print the job's report as JSON.")
-  boolean json;
+  @Mixin Submission submission = new Submission();
 
   /** The job's output path. */
   public String output() {
@@ -66,7 +60,7 @@ public final class JobOptions {
 
   /** Whether the command returns before the job has ended. */
   public boolean detached() {
-    return detach;
+    return submission.detach;
   }
 
   /** Runs a job, from {@code jar} if it is not built in, and returns the exit code. */
@@ -90,19 +84,16 @@ public final class JobOptions {
       files.add(jar);
     }
     try (RoostClient client = connection.open()) {
-      JobClient jobs = new JobClient(client);
-      JobRecord record = jobs.submit(spec.build(), files);
-      if (detach) {
-        System.out.println(json ? JobJson.of(record) : Long.toString(record.getId()));
-        return 0;
-      }
-      return JobWait.follow(jobs, record.getId(), json);
+      return submission.run(client, spec.build(), files);
     }
   }
 
   private JobSpec.Builder shape(Pipeline<?, ?, ?> pipeline) {
     if (input.isEmpty() && maps == null) {
       throw new IllegalArgumentException("Give --input, or --maps for a job that reads nothing");
+    }
+    if (output.isEmpty()) {
+      throw new IllegalArgumentException("--output is empty. Name the folder to make.");
     }
     JobSpec.Builder spec =
         JobSpec.newBuilder()

@@ -6,6 +6,7 @@ import roost.cli.Main;
 import roost.cli.ProgressLine;
 import roost.cli.Terminal;
 import roost.client.jobs.JobClient;
+import roost.runner.imports.ImportJob;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
@@ -36,9 +37,15 @@ final class JobWait {
     }
     System.err.println(Terminal.printable(JobText.describe(job)));
     if (job.getState() == JobState.SUCCEEDED) {
-      return 0;
+      return isFlawedImport(job) ? 1 : 0;
     }
     boolean lostRace = job.getReport().getErrorCode() == ErrorCode.ALREADY_EXISTS;
     return lostRace ? Main.exitCode(ErrorCode.ALREADY_EXISTS) : 1;
+  }
+
+  private static boolean isFlawedImport(JobRecord job) {
+    return job.getSpec().getName().equals(ImportCommand.NAME)
+        && job.getReport().getCountersList().stream()
+            .anyMatch(counter -> counter.getName().equals(ImportJob.PROBLEMS));
   }
 }

@@ -2,6 +2,7 @@ package roost.client.cluster;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -12,6 +13,7 @@ import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Paths;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 
@@ -49,6 +51,12 @@ public record Namespace(MetaClient meta) {
       }
       throw e;
     }
+  }
+
+  /** By the index of each path that is taken: its entry, or a file in the way of its folders. */
+  public Map<Integer, Entry> occupants(List<String> paths) throws IOException {
+    Paths request = Paths.newBuilder().addAllPaths(paths).build();
+    return meta.call(MetaMethods.OCCUPANTS, request).getEntriesMap();
   }
 
   /** Spares an upload whose commit would be refused. Only the commit decides. */

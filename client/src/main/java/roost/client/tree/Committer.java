@@ -1,6 +1,7 @@
 package roost.client.tree;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,7 +15,10 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
 
-/** Names synced files. Each commit takes all that came while the last ones were under way. */
+/**
+ * Names synced files. Each commit takes all that came while the last ones were under way, or since
+ * the last one if they are to be spaced out.
+ */
 final class Committer implements AutoCloseable {
   private static final int COMMITS_AT_ONCE = 3;
   private static final long COMMIT_BYTES = 512 << 10;
@@ -33,7 +37,13 @@ final class Committer implements AutoCloseable {
     }
   }
 
+  /** Makes one commit. */
+  interface Naming {
+    void name(Batch batch, List<NamedFile> files, List<String> folders) throws IOException;
+  }
+
   private final BlockWriter writer;
+  private final Naming naming;
   private final Progress progress;
 
   /** Twice the size, since a thread is still in the crew for a moment after its last look. */
@@ -41,19 +51,26 @@ final class Committer implements AutoCloseable {
 
   private final Deque<Synced> waiting = new ArrayDeque<>();
   private long waitingBytes;
+  private long spacingNanos;
+  private long lastTaken = System.nanoTime();
   private int committing;
   private boolean stopped;
   private volatile boolean changed;
 
-  Committer(BlockWriter writer, Progress progress) {
+  Committer(BlockWriter writer, Progress progress, Duration spacing, Naming naming) {
     this.writer = writer;
     this.progress = progress;
+    this.naming = naming;
+    spacingNanos = spacing.toNanos();
+  }
+
+  static void nameAll(Batch batch, List<NamedFile> files, List<String> folders) throws IOException {
+    batch.commit(files, named -> Namespace.create(named, folders));
   }
 
   /** Waits if commits are falling behind, and throws if one has failed. */
   void add(Synced synced) throws IOException {
     long bytes = synced.bytes();
-    boolean needsThread;
     synchronized (this) {
       while (waitingBytes > COMMITS_AT_ONCE * COMMIT_BYTES && !stopped) {
         try {
@@ -64,17 +81,15 @@ final class Committer implements AutoCloseable {
       }
       waiting.addLast(synced);
       waitingBytes += bytes;
-      needsThread = committing < COMMITS_AT_ONCE && !stopped;
-      committing += needsThread ? 1 : 0;
     }
-    if (needsThread) {
-      crew.start(this::commitWaiting);
-    } else if (isStopped()) {
-      crew.finish();
-    }
+    commitIfDue();
   }
 
   void finish() throws IOException {
+    synchronized (this) {
+      spacingNanos = 0;
+    }
+    commitIfDue();
     crew.finish();
   }
 
@@ -88,6 +103,25 @@ final class Committer implements AutoCloseable {
   public void close() {
     stop();
     crew.drain();
+  }
+
+  private void commitIfDue() throws IOException {
+    boolean needsThread;
+    synchronized (this) {
+      needsThread = committing < COMMITS_AT_ONCE && isDue();
+      committing += needsThread ? 1 : 0;
+    }
+    if (needsThread) {
+      crew.start(this::commitWaiting);
+    } else if (isStopped()) {
+      crew.finish();
+    }
+  }
+
+  private synchronized boolean isDue() {
+    return !stopped
+        && !waiting.isEmpty()
+        && (waitingBytes >= COMMIT_BYTES || System.nanoTime() - lastTaken >= spacingNanos);
   }
 
   private void commitWaiting() throws IOException {
@@ -110,7 +144,7 @@ final class Committer implements AutoCloseable {
     }
     if (!files.isEmpty() || !folders.isEmpty()) {
       try (Batch rewrites = writer.batch()) {
-        rewrites.commit(files, named -> Namespace.create(named, folders));
+        naming.name(rewrites, files, folders);
       } catch (RoostException e) {
         if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
           changed = true;
@@ -126,7 +160,9 @@ final class Committer implements AutoCloseable {
   private synchronized List<Synced> take() {
     List<Synced> group = new ArrayList<>();
     long before = waitingBytes;
-    while (!stopped && !waiting.isEmpty() && before - waitingBytes < COMMIT_BYTES) {
+    boolean due = isDue();
+    while (due && !waiting.isEmpty() && before - waitingBytes < COMMIT_BYTES) {
+      lastTaken = System.nanoTime();
       group.add(waiting.removeFirst());
       waitingBytes -= group.getLast().bytes();
     }

@@ -62,7 +62,7 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
 
   void write(Spread.Run run, Batch batch) throws IOException {
     List<String> folders = new ArrayList<>();
-    List<String> targets = new ArrayList<>();
+    List<LocalFile> copied = new ArrayList<>();
     List<Draft> drafts = new ArrayList<>();
     try (Lane lane = batch.lane(heads.get(run.worker()))) {
       for (LocalFile file : run.files()) {
@@ -72,7 +72,7 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
         }
         try {
           copy(file, 0, Long.MAX_VALUE, lane);
-          targets.add(file.target());
+          copied.add(file);
           drafts.add(lane.endFile());
         } catch (Unreadable e) {
           lane.endFile();
@@ -83,7 +83,8 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
     }
     List<NamedFile> files = new ArrayList<>();
     for (int i = 0; i < drafts.size(); i++) {
-      files.add(drafts.get(i).named(targets.get(i)));
+      LocalFile file = copied.get(i);
+      files.add(file.source().stamp(drafts.get(i).named(file.target())));
     }
     committer.add(new Synced(files, folders, batch));
   }

@@ -23,7 +23,6 @@ import roost.client.cluster.RoostPaths;
  * thread or is done on the spot, so nothing queues up, however wide the tree.
  */
 final class LocalWalk implements AutoCloseable {
-  private static final int THREADS = 8;
   private static final int SLICE_NAMES = 512;
   private static final int SLICES_AHEAD = 256;
 
@@ -36,7 +35,7 @@ final class LocalWalk implements AutoCloseable {
 
   private final Skips skips;
   private final Progress progress;
-  private final Crew walkers = new Crew("put-walk", THREADS);
+  private final Crew walkers;
   private final Crew lead = new Crew("put-walk", 1);
 
   /** An empty slice marks the end. */
@@ -44,7 +43,9 @@ final class LocalWalk implements AutoCloseable {
 
   private boolean ended;
 
-  LocalWalk(Path root, String target, Skips skips, Progress progress) throws IOException {
+  LocalWalk(Path root, String target, int threads, Skips skips, Progress progress)
+      throws IOException {
+    walkers = new Crew("put-walk", threads);
     this.skips = skips;
     this.progress = progress;
     Folder top = new Folder(root, target, attributes(root), null);

@@ -7,9 +7,10 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import roost.wire.proto.NamedFile;
 
 /** Where a put finds one file's bytes. */
-sealed interface Source {
+interface Source {
   /** For messages. */
   String name();
 
@@ -17,6 +18,11 @@ sealed interface Source {
 
   /** Whether it differs from what was found. */
   boolean hasChanged() throws IOException;
+
+  /** Adds what is kept of the source besides its bytes. */
+  default NamedFile stamp(NamedFile file) {
+    return file;
+  }
 
   record OnDisk(Path path, long size, FileTime modified) implements Source {
     OnDisk(Path path, BasicFileAttributes found) {

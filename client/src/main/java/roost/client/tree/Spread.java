@@ -38,14 +38,25 @@ final class Spread {
 
   private final PriorityQueue<Fill> emptiest =
       new PriorityQueue<>(Comparator.comparingLong(Fill::bytes).thenComparingInt(Fill::worker));
+  private final long shortestPieceBytes;
   private final long longestPieceBytes;
   private long totalBytes;
 
   Spread(int workers, long blockSize) {
+    this(workers, SHORTEST_PIECE_BYTES, BLOCKS_PER_PIECE * blockSize);
+  }
+
+  private Spread(int workers, long shortestPieceBytes, long longestPieceBytes) {
     for (int worker = 0; worker < workers; worker++) {
       emptiest.add(new Fill(worker, 0));
     }
-    longestPieceBytes = Math.max(BLOCKS_PER_PIECE * blockSize, SHORTEST_PIECE_BYTES);
+    this.shortestPieceBytes = shortestPieceBytes;
+    this.longestPieceBytes = Math.max(longestPieceBytes, shortestPieceBytes);
+  }
+
+  /** Plans only runs. */
+  static Spread ofWholeFiles(int workers) {
+    return new Spread(workers, Long.MAX_VALUE / 4, 0);
   }
 
   /** Plans the next files of the tree, on top of those planned before. */
@@ -77,11 +88,11 @@ final class Spread {
     List<Piece> pieces = new ArrayList<>();
     for (long start = 0; start < file.size(); ) {
       long room = share - emptiest.element().bytes();
-      long end = start + Math.clamp(room, SHORTEST_PIECE_BYTES, longestPieceBytes);
-      if (end >= file.size() || file.size() - start < 2 * SHORTEST_PIECE_BYTES) {
+      long end = start + Math.clamp(room, shortestPieceBytes, longestPieceBytes);
+      if (end >= file.size() || file.size() - start < 2 * shortestPieceBytes) {
         end = file.size();
       } else {
-        end = Math.min(end, file.size() - SHORTEST_PIECE_BYTES);
+        end = Math.min(end, file.size() - shortestPieceBytes);
       }
       pieces.add(new Piece(assign(end - start), start, end));
       start = end;

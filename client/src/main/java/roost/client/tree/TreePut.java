@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -29,16 +30,11 @@ import roost.wire.proto.WorkerInfo;
 
 /** One put. A tree flows in waves: walk, {@link Spread}, {@link Loader}, {@link Committer}. */
 public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, Progress progress) {
-  private static final int WAVE_FILES = 32 << 10;
+  private static final int WALK_THREADS = 8;
   private static final long MEMORY_WAVE_BYTES = 256 << 20;
   private static final int FEWEST_LANES = 4;
   private static final int MOST_LANES = 128;
   private static final long MEMORY_PER_LANE = 16 << 20;
-
-  private interface Waves {
-    /** None are left when it is empty. */
-    List<LocalFile> next() throws IOException;
-  }
 
   public void put(InputStream source, String path) throws IOException {
     putOne(Channels.newChannel(source), "the input", path);
@@ -77,7 +73,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   private List<LocalFile> nextWave(Iterator<MemoryFile> files, String path) throws IOException {
     List<LocalFile> wave = new ArrayList<>();
     long bytes = 0;
-    while (wave.size() < WAVE_FILES && bytes < MEMORY_WAVE_BYTES && files.hasNext()) {
+    while (wave.size() < Intake.WAVE_FILES && bytes < MEMORY_WAVE_BYTES && files.hasNext()) {
       MemoryFile file = files.next();
       String target = RoostPaths.child(path, file.name());
       int size = file.content().remaining();
@@ -90,7 +86,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
 
   private void putTree(Path local, String path) throws IOException {
     Skips skips = new Skips(progress);
-    try (LocalWalk walk = new LocalWalk(local, path, skips, progress)) {
+    try (LocalWalk walk = new LocalWalk(local, path, WALK_THREADS, skips, progress)) {
       try {
         Entry existing = namespace.find(path);
         if (existing != null) {
@@ -99,42 +95,25 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       } catch (RoostException e) {
         throw withOutcome(e, false, path);
       }
-      putWaves(() -> walk.take(WAVE_FILES), skips, path);
+      putWaves(() -> walk.take(Intake.WAVE_FILES), skips, path);
     }
   }
 
-  private void putWaves(Waves waves, Skips skips, String path) throws IOException {
-    Committer committer = new Committer(writer, progress);
+  private void putWaves(Intake.Waves waves, Skips skips, String path) throws IOException {
+    Committer committer = new Committer(writer, progress, Duration.ZERO, Committer::nameAll);
     Batch all = writer.batch();
     try (all;
         committer) {
-      load(waves, new Loader(heads(), committer, skips, progress), all);
-      committer.finish();
+      List<WorkerInfo> heads = heads();
+      long lanes = Math.min(2L * heads.size(), Runtime.getRuntime().maxMemory() / MEMORY_PER_LANE);
+      new Intake(
+              new Spread(heads.size(), workers.blockSize()),
+              new Loader(heads, committer, skips, progress),
+              Math.clamp(lanes, FEWEST_LANES, MOST_LANES))
+          .load(waves, all);
       skips.failIfAny();
     } catch (RoostException e) {
       throw withOutcome(e, committer.changed(), path);
-    }
-  }
-
-  private void load(Waves waves, Loader loader, Batch all) throws IOException {
-    Spread spread = new Spread(loader.heads().size(), workers.blockSize());
-    long wanted =
-        Math.min(2L * loader.heads().size(), Runtime.getRuntime().maxMemory() / MEMORY_PER_LANE);
-    try (Crew lanes = new Crew("put-lane", Math.clamp(wanted, FEWEST_LANES, MOST_LANES))) {
-      for (var wave = waves.next(); !wave.isEmpty(); wave = waves.next()) {
-        for (Spread.Load load : spread.plan(wave)) {
-          Batch batch = all.part();
-          switch (load) {
-            case Spread.Run run -> lanes.start(() -> loader.write(run, batch));
-            case Spread.Cut cut -> {
-              for (Crew.Job piece : loader.jobsFor(cut, batch)) {
-                lanes.start(piece);
-              }
-            }
-          }
-        }
-      }
-      lanes.finish();
     }
   }
 

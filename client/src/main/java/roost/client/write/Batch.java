@@ -132,7 +132,9 @@ public final class Batch implements AutoCloseable {
           draft.append(extent);
         }
       }
-      rewritten.add(draft.named(file.getPath()));
+      FileData.Builder data = file.getData().toBuilder().clearExtents();
+      data.addAllExtents(draft.build().getExtentsList());
+      rewritten.add(file.toBuilder().setData(data).build());
     }
     return rewritten;
   }

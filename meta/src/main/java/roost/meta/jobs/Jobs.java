@@ -58,7 +58,9 @@ public final class Jobs {
       names.get(FilePath.parse(spec.getInput()));
     }
     List<NamedFile> staged = stage(request);
-    names.requireFree(FilePath.parse(spec.getOutput()));
+    if (!spec.getOutput().isEmpty()) {
+      names.requireFree(FilePath.parse(spec.getOutput()));
+    }
     blocks.commit(request.getAttachmentsList());
     save(
         jobs.toBuilder()
@@ -142,9 +144,12 @@ public final class Jobs {
             .clearStaged();
     if (request.getState() == JobState.SUCCEEDED) {
       new Results(store, index, running).requireWhole(job.getSpec(), request.getReport());
+    }
+    boolean wanted = !job.getSpec().getOutput().isEmpty();
+    if (wanted && ended.getState() == JobState.SUCCEEDED) {
       publish(running, ended);
     }
-    if (ended.getState() != JobState.SUCCEEDED) {
+    if (!wanted || ended.getState() != JobState.SUCCEEDED) {
       names.discard(running.getFolder());
     }
     job.getStagedList().stream()

@@ -10,6 +10,7 @@ import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Occupancy;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.wire.Frames;
@@ -23,6 +24,8 @@ import roost.wire.proto.ListPage;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.LocateRequest;
 import roost.wire.proto.Locations;
+import roost.wire.proto.Occupants;
+import roost.wire.proto.Paths;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.rpc.Exchange;
@@ -42,6 +45,7 @@ final class ReadService {
 
   void serveOn(RpcServer server) {
     server.handle(MetaMethods.STAT, this::stat);
+    server.handle(MetaMethods.OCCUPANTS, this::occupants);
     server.stream(MetaMethods.LIST, this::list);
     server.handle(MetaMethods.LOCATE, this::locate);
   }
@@ -54,6 +58,20 @@ final class ReadService {
           .setEntry(entry)
           .addAllLocations(locateNew(snapshot, entry, new HashSet<>()))
           .build();
+    }
+  }
+
+  private Occupants occupants(Paths request) throws RoostException {
+    try (View.Snapshot snapshot = log.readLatest()) {
+      Occupancy occupancy = new Occupancy(Tree.current(snapshot));
+      Occupants.Builder reply = Occupants.newBuilder();
+      for (int i = 0; i < request.getPathsCount(); i++) {
+        Occupancy.Holder holder = occupancy.of(FilePath.parse(request.getPaths(i)));
+        if (holder != null) {
+          reply.putEntries(i, entry(holder.path().toString(), holder.link(), false));
+        }
+      }
+      return reply.build();
     }
   }
 
@@ -95,7 +113,7 @@ final class ReadService {
     Entry.Builder entry = Entry.newBuilder().setPath(path).setFolder(link.hasFolder());
     if (link.hasFile()) {
       FileData file = link.getFile();
-      entry.setData(withExtents ? file : FileData.newBuilder().setSize(file.getSize()).build());
+      entry.setData(withExtents ? file : file.toBuilder().clearExtents().build());
     }
     return entry.build();
   }

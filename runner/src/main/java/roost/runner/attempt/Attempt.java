@@ -62,6 +62,11 @@ public final class Attempt {
     context = new AttemptContext(this, List.of());
   }
 
+  /** For built-in jobs that need more than the job API. */
+  public static Attempt of(TaskContext context) {
+    return ((AttemptContext) context).attempt;
+  }
+
   public AttemptEnded run(Work work) {
     log.captureThisThread();
     AttemptEnded.Builder ended = AttemptEnded.newBuilder().setAttempt(id());

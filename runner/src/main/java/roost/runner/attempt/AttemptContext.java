@@ -21,12 +21,12 @@ import roost.wire.proto.RunnerJob;
 final class AttemptContext implements TaskContext {
   private static final int MOST_NOTE_BYTES = 1 << 20;
 
+  final Attempt attempt;
   final Counters counters = new Counters();
   final ReadMeter openedBytes = new ReadMeter();
   final AtomicLong opens = new AtomicLong();
   volatile ByteString note = ByteString.EMPTY;
 
-  private final Attempt attempt;
   private final RunnerJob setup;
   private final Phase phase;
   private final List<String> inputs;

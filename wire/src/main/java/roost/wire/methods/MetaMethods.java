@@ -12,6 +12,8 @@ import roost.wire.proto.LocateRequest;
 import roost.wire.proto.Locations;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
+import roost.wire.proto.Occupants;
+import roost.wire.proto.Paths;
 import roost.wire.proto.Reply;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
@@ -52,6 +54,9 @@ public final class MetaMethods {
 
   /** Leader only. */
   public static final Method<Empty, Health> HEALTH = new Method<>(9, Empty::parser, Health::parser);
+
+  public static final Method<Paths, Occupants> OCCUPANTS =
+      new Method<>(10, Paths::parser, Occupants::parser);
 
   private MetaMethods() {}
 }

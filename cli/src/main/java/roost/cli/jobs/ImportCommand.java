@@ -1,0 +1,73 @@
+package roost.cli.jobs;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import roost.cli.Connection;
+import roost.client.RoostClient;
+import roost.client.cluster.RoostPaths;
+import roost.client.cluster.Workers;
+import roost.runner.imports.ImportJob;
+import roost.wire.proto.JobSpec;
+
+/** {@code roost import}. */
+@Command(
+    name = ImportCommand.NAME,
+    description = {
+      "Have the workers copy a folder that they all mount.",
+      "Only files that are not stored yet are copied, so run it again to resume, or to add new"
+          + " files. Exits 1 if a file was left out or has changed since it was stored."
+    },
+    footer = {"%nExample:", "  roost import /mnt/archive/cohort /cohort"})
+public final class ImportCommand implements Callable<Integer> {
+  static final String NAME = "import";
+
+  @Mixin Connection connection = new Connection();
+  @Mixin Submission submission = new Submission();
+
+  @Parameters(
+      index = "0",
+      paramLabel = "SOURCE",
+      description = "A folder that has this path on every worker.")
+  String source = "";
+
+  @Parameters(index = "1", paramLabel = "PATH", description = "Where its content lands.")
+  String path = "";
+
+  @Option(
+      names = "--report",
+      paramLabel = "PATH",
+      description = "A folder to make in Roost, whose parts name every problem.")
+  String report = "";
+
+  @Override
+  public Integer call() throws IOException {
+    if (source.isEmpty()) {
+      throw new IllegalArgumentException("SOURCE is empty. Write . for the working folder.");
+    }
+    String target = RoostPaths.normalize(path);
+    try (RoostClient client = connection.open()) {
+      int workers = Workers.near(client.meta(), null).live().size();
+      if (workers == 0) {
+        throw Workers.noneLive();
+      }
+      client.makeFolder(target);
+      var order = new ImportJob.Order(Path.of(source).toAbsolutePath(), target, workers);
+      JobSpec.Builder spec =
+          JobSpec.newBuilder()
+              .setName(NAME)
+              .setJobClass(ImportJob.class.getName())
+              .addAllArgs(order.toArgs())
+              .setOutput(report)
+              .setMaps(1)
+              .setReduces(order.reduces())
+              .setHasFinisher(true);
+      return submission.run(client, spec.build(), List.of());
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package roost.cli.jobs;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Option;
+import roost.client.RoostClient;
+import roost.client.jobs.JobClient;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+
+/** Submits a job, and waits for it unless told not to. */
+final class Submission {
+  @Option(names = "--detach", description = "Print the job's id and return at once.")
+  boolean detach;
+
+  @Option(names = "--json", description = "Print the job's report as JSON.")
+  boolean json;
+
+  /** Returns the exit code. */
+  int run(RoostClient client, JobSpec spec, List<Path> attachments) throws IOException {
+    JobClient jobs = new JobClient(client);
+    JobRecord record = jobs.submit(spec, attachments);
+    if (detach) {
+      System.out.println(json ? JobJson.of(record) : Long.toString(record.getId()));
+      return 0;
+    }
+    return JobWait.follow(jobs, record.getId(), json);
+  }
+}

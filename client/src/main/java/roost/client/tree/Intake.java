@@ -1,0 +1,36 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.util.List;
+import roost.client.write.Batch;
+
+/** Drives waves of files through a {@link Spread}, a {@link Loader} and its {@link Committer}. */
+record Intake(Spread spread, Loader loader, int lanes) {
+  static final int WAVE_FILES = 32 << 10;
+
+  interface Waves {
+    /** None are left when it is empty. */
+    List<LocalFile> next() throws IOException;
+  }
+
+  /** Returns once all is committed. Uncommitted bytes are kept until {@code all} is closed. */
+  void load(Waves waves, Batch all) throws IOException {
+    try (Crew crew = new Crew("put-lane", lanes)) {
+      for (var wave = waves.next(); !wave.isEmpty(); wave = waves.next()) {
+        for (Spread.Load load : spread.plan(wave)) {
+          Batch batch = all.part();
+          switch (load) {
+            case Spread.Run run -> crew.start(() -> loader.write(run, batch));
+            case Spread.Cut cut -> {
+              for (Crew.Job piece : loader.jobsFor(cut, batch)) {
+                crew.start(piece);
+              }
+            }
+          }
+        }
+      }
+      crew.finish();
+    }
+    loader.committer().finish();
+  }
+}

@@ -1,0 +1,75 @@
+package roost.client.tree;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import roost.client.cluster.Pause;
+import roost.wire.proto.NamedFile;
+
+/** A file that is saved exactly as it was found, with its modification time, or not at all. */
+record SteadyFile(Source.OnDisk found) implements Source {
+  /** The coarsest clock of a common file system. A write within one tick leaves no trace. */
+  private static final long TICK_MILLIS = 1000;
+
+  @Override
+  public String name() {
+    return found.name();
+  }
+
+  @Override
+  public ReadableByteChannel open(long start) throws IOException {
+    long age = System.currentTimeMillis() - found.modified().toMillis();
+    if (Math.abs(age) < TICK_MILLIS) {
+      Pause.millis(TICK_MILLIS - age);
+    }
+    return new Reader(found.open(start), found.size() - start);
+  }
+
+  @Override
+  public boolean hasChanged() throws IOException {
+    // NFS answers from its cache of attributes, until the file is opened again.
+    FileChannel.open(found.path()).close();
+    return found.hasChanged();
+  }
+
+  @Override
+  public NamedFile stamp(NamedFile file) {
+    NamedFile.Builder stamped = file.toBuilder();
+    stamped.getDataBuilder().setSourceModifiedNanos(found.modified().to(NANOSECONDS));
+    return stamped.build();
+  }
+
+  /** Fails in place of reaching the end of a file that has changed. */
+  private final class Reader implements ReadableByteChannel {
+    private final ReadableByteChannel file;
+    private long left;
+
+    Reader(ReadableByteChannel file, long left) {
+      this.file = file;
+      this.left = left;
+    }
+
+    @Override
+    public int read(ByteBuffer into) throws IOException {
+      int count = file.read(into);
+      left -= Math.max(count, 0);
+      if (left < 0 || (count < 0 && (left > 0 || hasChanged()))) {
+        throw new IOException("it changed during the import, and was left for the next one");
+      }
+      return count;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return file.isOpen();
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package roost.client.tree;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import roost.client.Progress;
+import roost.client.cluster.Namespace;
+import roost.client.cluster.RoostPaths;
+import roost.client.cluster.Workers;
+import roost.client.write.Batch;
+import roost.client.write.BlockWriter;
+import roost.wire.RoostException;
+import roost.wire.proto.Entry;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * The two halves of an import: {@link #survey} deals the new files out, and each share's worker
+ * runs {@link #copy}. The namespace is the only record of what is done, so either half may be
+ * repeated, or run twice at once. Whatever is left out goes to {@link Progress#skipped}.
+ */
+public final class TreeImport {
+  /** The source is far away, so its threads mostly wait. */
+  private static final int WALK_THREADS = 64;
+
+  private static final int LANES = 4;
+  private static final int PATHS_PER_LOOK_UP = 4096;
+
+  /** Bounds what two attempts at one share both copy. */
+  private static final long BYTES_PER_LOOK_UP = 1 << 30;
+
+  private static final Duration COMMIT_EVERY = Duration.ofSeconds(5);
+  private static final int MOST_CLASHES = 16;
+
+  /** Takes the files that are not stored yet. */
+  public interface Shares {
+    void add(int share, ImportEntry entry) throws IOException;
+  }
+
+  private final Namespace namespace;
+  private final Workers workers;
+  private final BlockWriter writer;
+  private final Path source;
+  private final String path;
+  private final Progress progress;
+  private final Skips skips;
+
+  public TreeImport(
+      Namespace namespace,
+      Workers workers,
+      BlockWriter writer,
+      Path source,
+      String path,
+      Progress progress) {
+    this.namespace = namespace;
+    this.workers = workers;
+    this.writer = writer;
+    this.source = source;
+    this.path = path;
+    this.progress = progress;
+    skips = new Skips(progress);
+  }
+
+  /** Walks the source, and deals what is new into this many shares of equal bytes. */
+  public void survey(int count, Shares shares) throws IOException {
+    Spread spread = Spread.ofWholeFiles(count);
+    try (LocalWalk walk = new LocalWalk(source, path, WALK_THREADS, skips, progress)) {
+      for (var wave = walk.take(Intake.WAVE_FILES);
+          !wave.isEmpty();
+          wave = walk.take(Intake.WAVE_FILES)) {
+        for (Spread.Load load : spread.plan(unstored(wave, ImportEntry::of))) {
+          Spread.Run run = (Spread.Run) load;
+          for (LocalFile file : run.files()) {
+            shares.add(run.worker(), ImportEntry.of(file));
+          }
+        }
+      }
+    }
+  }
+
+  /** Saves those of a share's entries that are still missing, with this worker as their head. */
+  public void copy(Iterator<ImportEntry> share) throws IOException {
+    WorkerInfo own = Objects.requireNonNull(workers.own(), "An import runs on a worker");
+    try (Batch all = writer.batch();
+        Committer committer = new Committer(writer, progress, COMMIT_EVERY, this::nameUnstored)) {
+      new Intake(
+              Spread.ofWholeFiles(1), new Loader(List.of(own), committer, skips, progress), LANES)
+          .load(() -> nextWave(share), all);
+    }
+  }
+
+  private List<LocalFile> nextWave(Iterator<ImportEntry> share) throws IOException {
+    List<LocalFile> wave = new ArrayList<>();
+    while (wave.isEmpty() && share.hasNext()) {
+      List<ImportEntry> entries = new ArrayList<>();
+      long bytes = 0;
+      while (entries.size() < PATHS_PER_LOOK_UP && bytes < BYTES_PER_LOOK_UP && share.hasNext()) {
+        entries.add(share.next());
+        bytes += entries.getLast().size();
+      }
+      for (ImportEntry entry : unstored(entries, Function.identity())) {
+        FileTime modified = FileTime.from(entry.modifiedNanos(), NANOSECONDS);
+        Source file = new SteadyFile(new Source.OnDisk(sourceOf(entry), entry.size(), modified));
+        wave.add(new LocalFile(file, entry.target(), entry.folder(), entry.size()));
+      }
+    }
+    return wave;
+  }
+
+  /** Another attempt may have named some of them meanwhile. */
+  private void nameUnstored(Batch batch, List<NamedFile> synced, List<String> empty)
+      throws IOException {
+    List<NamedFile> files = synced;
+    List<String> folders = empty;
+    for (int clashes = 0; !files.isEmpty() || !folders.isEmpty(); clashes++) {
+      try {
+        Committer.nameAll(batch, files, folders);
+        return;
+      } catch (RoostException e) {
+        if (e.code() != ErrorCode.ALREADY_EXISTS || clashes == MOST_CLASHES) {
+          throw e;
+        }
+        files = unstored(files, ImportEntry::of);
+        folders = unstored(folders, ImportEntry::ofFolder);
+      }
+    }
+  }
+
+  /** Keeps those whose paths are free, and reports those that differ from what is stored. */
+  private <T> List<T> unstored(List<T> all, Function<T, ImportEntry> describe) throws IOException {
+    List<T> free = new ArrayList<>();
+    for (int from = 0; from < all.size(); from += PATHS_PER_LOOK_UP) {
+      List<T> some = all.subList(from, Math.min(all.size(), from + PATHS_PER_LOOK_UP));
+      List<ImportEntry> entries = some.stream().map(describe).toList();
+      Map<Integer, Entry> stored =
+          namespace.occupants(entries.stream().map(ImportEntry::target).toList());
+      for (int i = 0; i < some.size(); i++) {
+        Entry occupant = stored.get(i);
+        String difference = occupant == null ? null : entries.get(i).differenceFrom(occupant);
+        if (occupant == null) {
+          free.add(some.get(i));
+        } else if (difference != null) {
+          skips.add(sourceOf(entries.get(i)), difference);
+        }
+      }
+    }
+    return free;
+  }
+
+  private Path sourceOf(ImportEntry entry) {
+    return entry.target().equals(path)
+        ? source
+        : source.resolve(RoostPaths.below(path, entry.target()));
+  }
+}

@@ -1,0 +1,48 @@
+package roost.runner.imports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import roost.api.Bytes;
+import roost.api.Codec;
+import roost.client.tree.ImportEntry;
+
+/** What the survey tells a copying task. */
+sealed interface Finding {
+  Codec<Finding> CODEC = Codec.of(Finding::encode, Finding::decode);
+
+  byte FILE = 0;
+  byte FOLDER = 1;
+  byte PROBLEM = 2;
+  int HEADER_BYTES = 1 + 2 * Long.BYTES;
+
+  record Missing(ImportEntry entry) implements Finding {}
+
+  /** A line for the report. */
+  record Problem(String text) implements Finding {}
+
+  private static Bytes encode(Finding finding) {
+    return switch (finding) {
+      case Missing(ImportEntry e) ->
+          encode(e.folder() ? FOLDER : FILE, e.size(), e.modifiedNanos(), e.target());
+      case Problem(String text) -> encode(PROBLEM, 0, 0, text);
+    };
+  }
+
+  private static Bytes encode(byte kind, long size, long modifiedNanos, String text) {
+    byte[] tail = text.getBytes(UTF_8);
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + tail.length);
+    return Bytes.of(bytes.put(kind).putLong(size).putLong(modifiedNanos).put(tail).array());
+  }
+
+  private static Finding decode(Bytes encoded) {
+    ByteBuffer bytes = ByteBuffer.wrap(encoded.array(), encoded.offset(), encoded.length());
+    byte kind = bytes.get();
+    long size = bytes.getLong();
+    long modifiedNanos = bytes.getLong();
+    String text = new String(encoded.array(), bytes.position(), bytes.remaining(), UTF_8);
+    return kind == PROBLEM
+        ? new Problem(text)
+        : new Missing(new ImportEntry(text, kind == FOLDER, size, modifiedNanos));
+  }
+}

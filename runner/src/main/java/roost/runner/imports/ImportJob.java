@@ -1,0 +1,107 @@
+package roost.runner.imports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import roost.api.Bytes;
+import roost.api.Codec;
+import roost.api.Finisher;
+import roost.api.InputFormat;
+import roost.api.Job;
+import roost.api.Pipeline;
+import roost.client.Progress;
+import roost.client.tree.TreeImport;
+import roost.runner.attempt.Attempt;
+
+/**
+ * Copies a folder that all workers mount. One map surveys it, and each reduce copies a share of the
+ * new files. Reduces commit those files themselves; the job's output only lists the problems.
+ */
+public final class ImportJob implements Job {
+  /** Counts the files that were left out, or differ from what is stored. */
+  public static final String PROBLEMS = "problems";
+
+  static final String FILES_FOUND = "files found";
+  static final String FILES_NEW = "files new";
+  static final String BYTES_NEW = "bytes new";
+  static final int PROBLEMS_SHOWN = 20;
+
+  /** With two, a lost worker's files go to two others, and no share waits for a slot. */
+  static final int SHARES_PER_WORKER = 2;
+
+  /**
+   * The job's arguments.
+   *
+   * @param workers how many to spread the files over
+   */
+  public record Order(Path source, String path, int workers) {
+    public List<String> toArgs() {
+      return List.of(source.toString(), path, Integer.toString(workers));
+    }
+
+    public int reduces() {
+      return SHARES_PER_WORKER * workers;
+    }
+
+    TreeImport start(Attempt attempt, Progress progress) throws IOException {
+      checkMounted();
+      return attempt.machine().client().importer(source, path, progress);
+    }
+
+    /** An empty mount point would pass for a source with nothing new. */
+    private void checkMounted() throws IOException {
+      if (Files.isDirectory(source)) {
+        try (DirectoryStream<Path> names = Files.newDirectoryStream(source)) {
+          if (names.iterator().hasNext()) {
+            return;
+          }
+        }
+      }
+      throw new IOException(
+          source + " is empty or is not a folder on this worker. Mount it on every worker.");
+    }
+  }
+
+  @Override
+  public Pipeline<Bytes, Bytes, Finding> define(List<String> args) {
+    Order order = new Order(Path.of(args.get(0)), args.get(1), Integer.parseInt(args.get(2)));
+    InputFormat<Bytes> nothing = (_, _) -> {};
+    return Pipeline.<Bytes, Bytes, Finding>map(
+            nothing, Codec.BYTES, Finding.CODEC, context -> new Survey(order, Attempt.of(context)))
+        .reduce(context -> new Copy(order, Attempt.of(context)))
+        .finish((_, results) -> summarize(results));
+  }
+
+  private static String summarize(Finisher.Results results) {
+    Map<String, Long> totals = results.counters();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Found %,d files, of which %,d (%,.1f MB) were new.",
+            totals.getOrDefault(FILES_FOUND, 0L),
+            totals.getOrDefault(FILES_NEW, 0L),
+            totals.getOrDefault(BYTES_NEW, 0L) / 1e6));
+    long problems = totals.getOrDefault(PROBLEMS, 0L);
+    if (problems > 0) {
+      List<String> shown =
+          results.notes().stream()
+              .flatMap(note -> new String(note, UTF_8).lines())
+              .limit(PROBLEMS_SHOWN)
+              .toList();
+      lines.add(String.format(Locale.ROOT, "All are stored but %,d:", problems));
+      shown.stream().sorted().forEach(problem -> lines.add("  " + problem));
+      if (shown.size() < problems) {
+        lines.add("  ... and more. --report PATH lists them all.");
+      }
+    }
+    return String.join("\n", lines);
+  }
+}

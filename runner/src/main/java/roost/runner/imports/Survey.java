@@ -1,0 +1,57 @@
+package roost.runner.imports;
+
+import java.io.IOException;
+import roost.api.Bytes;
+import roost.api.Emitter;
+import roost.api.Mapper;
+import roost.api.TaskContext;
+import roost.client.tree.ImportEntry;
+import roost.runner.attempt.Attempt;
+
+/** The import's map. All pairs have one key, so a reducer gets them in the order of dealing. */
+final class Survey implements Mapper<Bytes, Bytes, Finding> {
+  private final Bytes key = new Bytes();
+  private final ImportJob.Order order;
+  private final Attempt attempt;
+  private long newFiles;
+  private long newBytes;
+  private int nextForProblems;
+
+  Survey(ImportJob.Order order, Attempt attempt) {
+    this.order = order;
+    this.attempt = attempt;
+  }
+
+  @Override
+  public void map(Bytes record, Emitter<Bytes, Finding> out) {
+    throw new IllegalArgumentException("An import takes no input from Roost");
+  }
+
+  @Override
+  public void finish(Emitter<Bytes, Finding> out) throws IOException {
+    TaskContext context = attempt.context();
+    TaskProgress progress = new TaskProgress(attempt, problem -> pass(problem, out));
+    progress.run(
+        () ->
+            order
+                .start(attempt, progress)
+                .survey(order.reduces(), (share, entry) -> deal(share, entry, out)));
+    context.count(ImportJob.FILES_FOUND, progress.filesFound());
+    context.count(ImportJob.FILES_NEW, newFiles);
+    context.count(ImportJob.BYTES_NEW, newBytes);
+  }
+
+  /** Neighbouring reducers share a worker, and neighbouring shares must not. */
+  private synchronized void deal(int share, ImportEntry entry, Emitter<Bytes, Finding> out)
+      throws IOException {
+    int reducer = share % order.workers() * ImportJob.SHARES_PER_WORKER + share / order.workers();
+    out.emitTo(reducer, key, new Finding.Missing(entry));
+    newFiles += entry.folder() ? 0 : 1;
+    newBytes += entry.size();
+  }
+
+  private synchronized void pass(String problem, Emitter<Bytes, Finding> out) throws IOException {
+    out.emitTo(nextForProblems, key, new Finding.Problem(problem));
+    nextForProblems = (nextForProblems + 1) % order.reduces();
+  }
+}

@@ -1,0 +1,50 @@
+package roost.runner.imports;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import roost.client.Progress;
+import roost.runner.attempt.Attempt;
+import roost.wire.RoostException;
+
+/** Joins a half of an import to its attempt: signs of life, problems, and who is to blame. */
+final class TaskProgress extends Progress {
+  interface Step {
+    void run() throws IOException;
+  }
+
+  /** Called on any thread. */
+  interface Problems {
+    void add(String problem) throws IOException;
+  }
+
+  private final Attempt attempt;
+  private final Problems problems;
+
+  TaskProgress(Attempt attempt, Problems problems) {
+    this.attempt = attempt;
+    this.problems = problems;
+  }
+
+  /** The cluster's failures don't count against the task. The source's do. */
+  void run(Step step) throws IOException {
+    try {
+      step.run();
+    } catch (RoostException e) {
+      throw attempt.faults().record(e);
+    }
+  }
+
+  @Override
+  protected void advanced() {
+    attempt.progress().advance();
+  }
+
+  @Override
+  public void skipped(String problem) {
+    try {
+      problems.add(problem);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

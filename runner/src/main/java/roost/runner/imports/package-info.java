@@ -1,0 +1,5 @@
+/** The import job. It lives here because its tasks commit files, which the job API can't. */
+@NullMarked
+package roost.runner.imports;
+
+import org.jspecify.annotations.NullMarked;
