@@ -25,6 +25,7 @@
     <module>cohort</module>
     <module>cli</module>
     <module>faults</module>
+    <module>simulation</module>
     <module>system-tests</module>
   </modules>
 

@@ -150,7 +150,9 @@ public final class GroupState {
       news |= !copy.equals(complete);
       complete = copy;
     }
-    if (damaged.isEmpty()) {
+    // If the worker leaves the group before any heartbeat's answer names it, no answer will change.
+    boolean unannounced = plan.member() && assignment == null;
+    if (damaged.isEmpty() && !unannounced) {
       retryNanos = FIRST_RETRY_NANOS;
     } else {
       retryLater(now);

@@ -1,0 +1,70 @@
+package roost.simulation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import org.apache.commons.io.FileUtils;
+import roost.simulation.scale.ScaleRun;
+import roost.simulation.world.RarePath;
+import roost.simulation.world.Totals;
+
+/** What bin/simulate runs. */
+public final class Main {
+  private static final int FAILURES_SHOWN = 20;
+  private static final String USAGE =
+      """
+      Usage: bin/simulate cluster|admission FIRST_SEED COUNT   runs many seeds
+             bin/simulate cluster|admission SEED               replays one, and prints its events
+             bin/simulate scale RACKS FILES                    measures a night, with 25 workers a rack
+      """;
+
+  private Main() {}
+
+  public static void main(String[] args) throws IOException {
+    String line = String.join(" ", args);
+    if (line.matches("(cluster|admission)( \\d{1,15}){1,2}")) {
+      runSeeds(args);
+    } else if (line.matches("scale [1-9]\\d{0,2} [1-9]\\d{3,9}")) {
+      runAtScale(Integer.parseInt(args[1]), Long.parseLong(args[2]));
+    } else {
+      System.err.print(USAGE);
+      System.exit(2);
+    }
+  }
+
+  private static void runAtScale(int racks, long files) throws IOException {
+    Path folder = Files.createTempDirectory("roost-simulation");
+    try {
+      ScaleRun.run(racks, files, folder, System.out::println);
+    } finally {
+      FileUtils.deleteDirectory(folder.toFile());
+    }
+  }
+
+  private static void runSeeds(String[] args) {
+    Scenario scenario = Scenario.valueOf(args[0].toUpperCase(Locale.ROOT));
+    long seed = Long.parseLong(args[1]);
+    if (args.length == 2) {
+      print(scenario, scenario.run(seed, true));
+      return;
+    }
+    Scenario.Outcome outcome = scenario.run(seed, Long.parseLong(args[2]));
+    print(scenario, outcome.totals());
+    outcome.failures().stream()
+        .limit(FAILURES_SHOWN)
+        .map(Throwable::getMessage)
+        .forEach(System.out::println);
+    System.out.printf("%,d seeds failed%n", outcome.failures().size());
+    System.exit(outcome.failures().isEmpty() ? 0 : 1);
+  }
+
+  private static void print(Scenario scenario, Totals totals) {
+    for (RarePath path : scenario.rarePaths()) {
+      System.out.printf("%,13d %s%n", totals.reached().getOrDefault(path, 0L), path);
+    }
+    System.out.printf(
+        "%,d seeds passed: %,d events in %,d simulated seconds, fingerprint %016x%n",
+        totals.seeds(), totals.events(), totals.seconds(), totals.fingerprint());
+  }
+}

@@ -1,0 +1,47 @@
+package roost.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.simulation.scale.ScaleRun;
+import roost.simulation.world.Totals;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobState;
+
+/** The quick set. bin/simulate runs more seeds. */
+class SimulationTest {
+  @Test
+  void theClusterKeepsItsPromisesAndMeetsEveryRarePath() {
+    assertClean(Scenario.CLUSTER, 150);
+  }
+
+  @Test
+  void returningMembersLoseNoCommittedEntry() {
+    assertClean(Scenario.ADMISSION, 500);
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (Scenario scenario : Scenario.values()) {
+      Totals first = scenario.run(0, 8).totals();
+      assertThat(scenario.run(0, 8).totals()).isEqualTo(first);
+      assertThat(scenario.run(8, 8).totals().fingerprint()).isNotEqualTo(first.fingerprint());
+    }
+  }
+
+  @Test
+  void theScaleRunWorksAtASmallShape(@TempDir Path folder) throws IOException {
+    JobRecord night = ScaleRun.run(2, 50_000, folder, _ -> {});
+    assertThat(night.getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(night.getReport().getMapsDone()).isEqualTo(750);
+  }
+
+  private static void assertClean(Scenario scenario, int seeds) {
+    Scenario.Outcome outcome = scenario.run(0, seeds);
+    assertThat(outcome.failures()).isEmpty();
+    assertThat(outcome.totals().reached().keySet()).containsAll(scenario.rarePaths());
+  }
+}

@@ -1,0 +1,108 @@
+package roost.simulation.cluster;
+
+import static roost.simulation.world.Violation.require;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import roost.simulation.store.Disk;
+import roost.simulation.store.Frame;
+import roost.simulation.store.Machine;
+import roost.simulation.store.Machines;
+import roost.simulation.store.Place;
+import roost.simulation.world.RarePath;
+import roost.simulation.world.World;
+import roost.wire.proto.FileData;
+
+/** Watches every disk, and holds the product to its promises about stored bytes. */
+final class Durability implements Disk.Watcher {
+  private final World world;
+  private final Machines machines;
+  private final long deleteDelayNanos;
+  private final Map<Place, Frame> written = new HashMap<>();
+  private final Map<Place, Set<String>> syncedBy = new HashMap<>();
+  private final Map<Place, Long> lastNeeded = new HashMap<>();
+  private Set<Place> needed = Set.of();
+  private boolean changed;
+
+  Durability(Machines machines, Duration deleteDelay) {
+    this.machines = machines;
+    world = machines.meta.world;
+    deleteDelayNanos = deleteDelay.toNanos();
+  }
+
+  /** The frames of visible files, and of running jobs' input and recorded output. */
+  Set<Place> needed() {
+    return needed;
+  }
+
+  void need(Set<Place> places) {
+    for (Place place : places) {
+      if (!needed.contains(place)) {
+        List<String> holders =
+            machines.holdersOf(place.group()).stream().map(Machine::name).toList();
+        Set<String> synced = syncedBy.getOrDefault(place, Set.of());
+        require(
+            Set.copyOf(holders).size() == 3 && synced.containsAll(holders),
+            "A commit follows a sync on three holders",
+            place,
+            holders,
+            synced);
+      }
+    }
+    needed.forEach(place -> lastNeeded.put(place, world.now()));
+    needed = places;
+    changed = true;
+  }
+
+  List<Frame> framesOf(FileData file) {
+    return Place.of(file).stream().map(written::get).toList();
+  }
+
+  @Override
+  public void synced(String worker, Place place, Frame frame) {
+    require(written.computeIfAbsent(place, _ -> frame).equals(frame), "Bytes never change", place);
+    syncedBy.computeIfAbsent(place, _ -> new TreeSet<>()).add(worker);
+  }
+
+  @Override
+  public void erased(String worker, Place place) {
+    if (machines.holdersOf(place.group()).contains(machines.get(worker))) {
+      require(!needed.contains(place), "A holder deletes only garbage", worker, place);
+      require(
+          !lastNeeded.containsKey(place) || world.now() - lastNeeded.get(place) >= deleteDelayNanos,
+          "Deletion waits for the delay",
+          worker,
+          place);
+    }
+  }
+
+  /** A fault or an entry may have taken copies away. */
+  void touch() {
+    changed = true;
+  }
+
+  void check() {
+    if (changed) {
+      changed = false;
+      long fewest = 3;
+      for (Place place : needed) {
+        fewest = Math.min(fewest, keepers(place).size());
+        require(fewest > 0, "Saved bytes survive any two failures", place);
+      }
+      if (fewest == 1) {
+        world.reach(RarePath.LAST_COPY_LEFT);
+      }
+    }
+  }
+
+  /** The holders that have a good and durable copy. */
+  List<Machine> keepers(Place place) {
+    return machines.holdersOf(place.group()).stream()
+        .filter(each -> each.disk.keeps(place))
+        .toList();
+  }
+}

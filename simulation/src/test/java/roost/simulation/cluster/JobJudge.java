@@ -1,0 +1,92 @@
+package roost.simulation.cluster;
+
+import static roost.simulation.world.Violation.require;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import roost.simulation.jobs.Sums;
+import roost.simulation.store.Frame;
+import roost.simulation.store.Place;
+import roost.simulation.world.RarePath;
+import roost.simulation.world.World;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.Counter;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.TaskResult;
+
+/** Judges one job by the input that it was submitted on. */
+final class JobJudge {
+  /** The frames that the job must be able to read until it ends. */
+  final Set<Place> pinned;
+
+  private final World world;
+  private final JobSpec spec;
+  private final List<Frame> records;
+  private final Set<String> recordedParts = new HashSet<>();
+  private Boundaries boundaries;
+
+  JobJudge(World world, JobSpec spec, List<Frame> records, Set<Place> pinned) {
+    this.world = world;
+    this.spec = spec;
+    this.records = records;
+    this.pinned = pinned;
+  }
+
+  void boundariesLogged(Boundaries logged) {
+    boundaries = boundaries == null ? logged : boundaries;
+  }
+
+  void recorded(TaskResult result) {
+    if (!recordedParts.add(result.getFiles(0).getPath())) {
+      world.reach(RarePath.RECORDED_PART_REPLACED);
+    }
+  }
+
+  void failed(JobReport report, boolean outputFree) {
+    boolean lostPath = report.getErrorCode() == ErrorCode.ALREADY_EXISTS && !outputFree;
+    require(
+        lostPath || spec.getArgsList().contains(Sums.DOOMED),
+        "A fault may delay a job, but not fail it",
+        report.getError());
+    world.reach(lostPath ? RarePath.JOB_LOST_ITS_OUTPUT_PATH : RarePath.JOB_FAILED);
+  }
+
+  /** {@code output} holds the content of each file, in name order. */
+  void succeeded(JobReport report, Map<String, Long> output) {
+    int count = spec.getReduces() > 0 ? spec.getReduces() : report.getMaps();
+    List<String> names =
+        new ArrayList<>(IntStream.range(0, count).mapToObj(Sums::partName).toList());
+    List<Long> parts = new ArrayList<>(names.stream().map(output::get).toList());
+    if (spec.getHasFinisher()) {
+      names.add(Sums.SUMMARY);
+    }
+    require(List.copyOf(output.keySet()).equals(names), "Output is whole", output.keySet(), names);
+    require(
+        parts.stream().mapToLong(Long::longValue).sum()
+            == records.stream().mapToLong(Sums::value).sum(),
+        "Each record counts once",
+        spec);
+    if (spec.getReduces() > 0 && !spec.getArgsList().contains(Sums.FICKLE)) {
+      Boundaries logged = Objects.requireNonNullElse(boundaries, Boundaries.getDefaultInstance());
+      require(
+          parts.equals(Sums.map(records, count, logged, 0)),
+          "Parts are those of a clean run",
+          spec);
+    }
+    long counted = report.getCountersList().stream().mapToLong(Counter::getValue).sum();
+    require(counted == records.size(), "Counters count each task once", counted, records.size());
+    parts.add(counted);
+    require(
+        !spec.getHasFinisher() || output.get(Sums.SUMMARY) == Sums.hash(parts),
+        "The finisher saw these very parts",
+        spec);
+    world.reach(RarePath.JOB_SUCCEEDED);
+  }
+}

@@ -1,0 +1,235 @@
+package roost.simulation.cluster;
+
+import static roost.simulation.world.World.MILLI;
+import static roost.simulation.world.World.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import roost.simulation.meta.MetaService;
+import roost.simulation.store.Disk;
+import roost.simulation.store.Machine;
+import roost.simulation.store.Place;
+import roost.simulation.world.Network;
+import roost.simulation.world.World;
+import roost.wire.proto.Command;
+import roost.wire.proto.Reply;
+
+/**
+ * Picks faults. Any number of machines may be down or cut off, but at most two may have lost saved
+ * bytes since all data last had three copies.
+ */
+final class Nemesis {
+  private final Cluster cluster;
+  private final World world;
+  private final List<Runnable> faults = new ArrayList<>();
+  private final Set<Machine> wounded = new LinkedHashSet<>();
+  private final Map<String, Disk.Image> backups = new HashMap<>();
+  private final long longestGap;
+  private boolean stopped;
+
+  /** Each seed leaves some kinds out, so that the others meet more often. */
+  Nemesis(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world;
+    longestGap = world.between(2 * SECOND, 20 * SECOND);
+    faults.add(() -> restart(anyMachine()));
+    Stream.<Runnable>of(
+            () -> restartTwice(anyMachine()),
+            () -> pause(anyMachine()),
+            () -> cutOff(someNodes()),
+            () -> cutOff(anyRack().stream().map(Machine::name).toList()),
+            () -> anyRack().forEach(this::restart),
+            this::cutAllPower,
+            () -> wound(1, this::replaceFolder),
+            () -> wound(2, this::replaceFolder),
+            () -> wound(2, this::destroy),
+            () -> wound(1, this::flipBits),
+            this::fillDisk,
+            () -> cluster.agents.spoilShuffleData(anyMachine().name()),
+            () -> cluster.agents.breakSession(anyMachine().name()),
+            this::changeWeather,
+            this::jumpClocks,
+            this::depose,
+            this::depose)
+        .filter(_ -> world.chance(0.6))
+        .forEach(faults::add);
+    cluster.meta.addWitness(this::strikeAtCommit);
+    world.after(3 * SECOND, this::strike);
+  }
+
+  /** Ends every fault that can end. */
+  void stop() {
+    stopped = true;
+    cluster.network.heal();
+    cluster.meta.setSlowCommits(0);
+    for (Machine machine : cluster.survivors()) {
+      machine.disk.setFull(false);
+      machine.node().resume();
+      machine.start();
+    }
+  }
+
+  private void strike() {
+    world.after(world.between(50 * MILLI, longestGap), this::strike);
+    if (world.chance(0.3)) {
+      Machine machine = anyMachine();
+      backups.put(machine.name(), machine.disk.image());
+    }
+    strikeOnce();
+  }
+
+  /** The moments after these entries are short, and a fault at a random time would miss them. */
+  private void strikeAtCommit(Command command, Reply reply) {
+    boolean delicate = command.hasRecordResults() || command.getUpkeep().getStepsCount() > 0;
+    if (world.chance(delicate ? 0.1 : 0.01)) {
+      world.after(world.between(MILLI / 10, 100 * MILLI), this::strikeOnce);
+    }
+  }
+
+  private void strikeOnce() {
+    if (!stopped) {
+      world.pick(faults).run();
+      cluster.durability.touch();
+    }
+  }
+
+  private void restart(Machine machine) {
+    world.note(() -> "FAULT " + machine.name() + " loses power");
+    machine.crash();
+    world.after(outage(), machine::start);
+  }
+
+  /** The first new process dies with its registration on the way. */
+  private void restartTwice(Machine machine) {
+    for (int i = 0; i < 2; i++) {
+      machine.crash();
+      machine.start();
+    }
+  }
+
+  private void cutAllPower() {
+    if (world.chance(0.3)) {
+      cluster.meta.depose(MetaService.Fate.CRASHED, 0);
+      cluster.survivors().forEach(this::restart);
+    }
+  }
+
+  private void pause(Machine machine) {
+    world.note(() -> "FAULT " + machine.name() + " pauses");
+    machine.node().pause();
+    world.after(outage(), machine.node()::resume);
+  }
+
+  private void cutOff(List<String> side) {
+    int ways = 1 + world.random.nextInt(4);
+    world.note(() -> "FAULT " + side + " cut off");
+    cluster.network.cut(new Network.Partition(Set.copyOf(side), ways != 1, ways != 2), outage());
+  }
+
+  private void wound(int count, Consumer<Machine> harm) {
+    if (hasRecovered()) {
+      wounded.clear();
+    }
+    for (Machine machine : world.shuffled(cluster.survivors()).subList(0, count)) {
+      if (wounded.size() < 2 || wounded.contains(machine)) {
+        wounded.add(machine);
+        harm.accept(machine);
+      }
+    }
+  }
+
+  /** Whether no earlier loss can still cost a copy, through a late commit or a late swap. */
+  private boolean hasRecovered() {
+    return cluster.durability.needed().stream()
+            .allMatch(place -> cluster.durability.keepers(place).size() == 3)
+        && wounded.stream().allMatch(machine -> machine.isRegistered() || isForgotten(machine))
+        && cluster.meta.topology().groups().stream()
+            .allMatch(group -> group.getJoining().isEmpty());
+  }
+
+  private boolean isForgotten(Machine machine) {
+    return machine.isLostForGood()
+        && cluster.meta.topology().groupsOf(machine.name()).stream()
+            .allMatch(group -> group.getOpenCount() == 0);
+  }
+
+  private void replaceFolder(Machine machine) {
+    restart(machine);
+    Disk.Image old = backups.remove(machine.name());
+    world.note(
+        () ->
+            "FAULT " + machine.name() + " gets an " + (old == null ? "empty" : "old") + " folder");
+    machine.disk.restore(old == null ? new Disk.Image() : old);
+  }
+
+  private void destroy(Machine machine) {
+    if (cluster.survivors().size() > 3) {
+      world.note(() -> "FAULT " + machine.name() + " is lost for good");
+      machine.destroy();
+    }
+  }
+
+  private void flipBits(Machine machine) {
+    for (Place place : cluster.durability.needed()) {
+      if (machine.disk.keeps(place) && world.chance(0.2)) {
+        world.note(() -> "FAULT " + machine.name() + " flips " + place);
+        machine.disk.flip(place);
+      }
+    }
+  }
+
+  private void fillDisk() {
+    Machine machine = anyMachine();
+    world.note(() -> "FAULT " + machine.name() + " is full");
+    machine.disk.setFull(true);
+    world.after(outage(), () -> machine.disk.setFull(false));
+  }
+
+  private void changeWeather() {
+    List<Double> chances = List.of(0.0, 0.005, 0.05);
+    cluster.network.setWeather(
+        new Network.Weather(world.pick(chances), world.pick(chances), 4 * world.pick(chances)));
+    cluster.meta.setSlowCommits(8 * world.pick(chances));
+  }
+
+  private void jumpClocks() {
+    long day = Duration.ofDays(1).toMillis();
+    cluster.meta.jumpWallClock(world.random.nextLong(-day, day));
+    if (cluster.meta.leader() != null) {
+      cluster.meta.leader().jumpMonotonicClock(world.between(1000, day));
+    }
+  }
+
+  private void depose() {
+    MetaService.Fate fate = world.pick(List.of(MetaService.Fate.values()));
+    world.note(() -> "FAULT the leader is " + fate);
+    cluster.meta.depose(fate, outage());
+  }
+
+  private long outage() {
+    return world.between(200 * MILLI, world.chance(0.1) ? 90 * SECOND : 20 * SECOND);
+  }
+
+  private Machine anyMachine() {
+    return world.pick(cluster.survivors());
+  }
+
+  private List<Machine> anyRack() {
+    String rack = anyMachine().info.getRack();
+    return cluster.survivors().stream().filter(each -> each.info.getRack().equals(rack)).toList();
+  }
+
+  private List<String> someNodes() {
+    return Stream.concat(
+            cluster.meta.memberNames().stream(), cluster.survivors().stream().map(Machine::name))
+        .filter(_ -> world.chance(0.3))
+        .toList();
+  }
+}

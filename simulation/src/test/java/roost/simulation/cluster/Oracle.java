@@ -1,0 +1,212 @@
+package roost.simulation.cluster;
+
+import static roost.simulation.world.Violation.require;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.FilePath;
+import roost.meta.namespace.Tree;
+import roost.simulation.meta.MetaService;
+import roost.simulation.store.Frame;
+import roost.simulation.store.Place;
+import roost.simulation.world.RarePath;
+import roost.simulation.world.World;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupStep;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.RecordResults;
+import roost.wire.proto.Reply;
+
+/** Follows the log with its own idea of each command, and compares the product's state with it. */
+final class Oracle implements MetaService.Witness {
+  final Names names = new Names();
+  final Map<Long, JobJudge> running = new TreeMap<>();
+
+  /** The product's files, as of the last entry. */
+  final NavigableMap<String, FileData> files = new TreeMap<>();
+
+  private final MetaService meta;
+  private final World world;
+  private final Durability durability;
+  private final Map<ByteString, List<Frame>> intended = new HashMap<>();
+  private final Map<ByteString, Reply> firstReplies = new HashMap<>();
+  private final Map<Long, Long> submissionTerms = new HashMap<>();
+  private final Set<String> folders = new TreeSet<>();
+
+  Oracle(MetaService meta, Durability durability) {
+    this.meta = meta;
+    this.durability = durability;
+    world = meta.world;
+  }
+
+  /** What the user wrote, in the file that this command names. */
+  void intend(ByteString command, List<Frame> frames) {
+    intended.put(command, frames);
+  }
+
+  @Override
+  public void committed(Command command, Reply reply) {
+    Reply first =
+        command.getId().isEmpty() ? null : firstReplies.putIfAbsent(command.getId(), reply);
+    try {
+      readTree();
+      if (first == null) {
+        follow(command, reply);
+      } else {
+        world.reach(RarePath.COMMAND_REPEATED);
+        require(first.equals(reply), "A repeat gets the first reply", command, reply);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    durability.need(neededPlaces());
+    Map<String, Names.Item> found = new TreeMap<>();
+    folders.forEach(folder -> found.put(folder, Names.Item.FOLDER));
+    files.forEach(
+        (path, data) -> found.put(path, new Names.Item(false, durability.framesOf(data))));
+    require(
+        found.equals(names.items),
+        "Readers see just the closed files",
+        command,
+        found.keySet(),
+        names.items.keySet());
+  }
+
+  private void readTree() throws IOException {
+    files.clear();
+    folders.clear();
+    Tree.current(meta.view())
+        .walk(
+            FilePath.parse("/"),
+            true,
+            (path, link) -> {
+              if (link.hasFile()) {
+                files.put(path, link.getFile());
+              } else {
+                folders.add(path);
+              }
+            });
+  }
+
+  private void follow(Command command, Reply reply) {
+    if (reply.getFailure().getCode() == ErrorCode.BLOCK_SEALED) {
+      world.reach(
+          command.hasCreateFiles()
+              ? RarePath.FILE_REWRITTEN_AFTER_SEAL
+              : RarePath.RESULT_REFUSED_AFTER_SEAL);
+      return;
+    }
+    boolean done = !reply.hasFailure();
+    boolean allowed =
+        switch (command.getKindCase()) {
+          case CREATE_FILES ->
+              names.create(
+                  command.getCreateFiles().getFiles(0).getPath(),
+                  new Names.Item(false, intended.get(command.getId())));
+          case REMOVE ->
+              names.remove(command.getRemove().getPath(), command.getRemove().getRecursive());
+          case MOVE -> names.move(command.getMove().getFrom(), command.getMove().getTo());
+          case SUBMIT_JOB -> submit(command.getSubmitJob().getSpec(), reply.getJob().getId());
+          default -> done;
+        };
+    require(allowed == done, "A command does what it says", command, reply);
+    if (done) {
+      followJobs(command, reply);
+      command.getUpkeep().getStepsList().forEach(this::count);
+    }
+  }
+
+  private boolean submit(JobSpec spec, long job) {
+    SortedMap<String, Names.Item> input = names.at(spec.getInput());
+    if (input.isEmpty() || !names.isFree(spec.getOutput())) {
+      return false;
+    }
+    List<Frame> records = input.values().stream().flatMap(item -> item.frames().stream()).toList();
+    Stream<FileData> data = input.keySet().stream().filter(files::containsKey).map(files::get);
+    running.put(job, new JobJudge(world, spec, records, placesOf(data)));
+    submissionTerms.put(job, meta.term());
+    return true;
+  }
+
+  private void followJobs(Command command, Reply reply) {
+    if (command.hasSetBoundaries() && running.containsKey(command.getSetBoundaries().getJob())) {
+      running
+          .get(reply.getJob().getId())
+          .boundariesLogged(command.getSetBoundaries().getBoundaries());
+    } else if (command.hasRecordResults()) {
+      RecordResults results = command.getRecordResults();
+      results.getResultsList().forEach(running.get(results.getJob())::recorded);
+    } else if (command.hasEndJob() && running.containsKey(command.getEndJob().getJob())) {
+      end(running.remove(reply.getJob().getId()), reply.getJob());
+    }
+  }
+
+  private void end(JobJudge judge, JobRecord job) {
+    String output = job.getSpec().getOutput();
+    if (job.getState() == JobState.CANCELLED) {
+      world.reach(RarePath.JOB_CANCELLED);
+    } else if (job.getState() == JobState.FAILED) {
+      judge.failed(job.getReport(), names.isFree(output));
+    } else {
+      require(names.create(output, Names.Item.FOLDER), "Output overwrites nothing", output);
+      SortedMap<String, Long> contents = new TreeMap<>();
+      files
+          .subMap(output + "/", output + "0")
+          .forEach(
+              (path, data) -> {
+                long content = durability.framesOf(data).getFirst().content();
+                contents.put(path.substring(output.length() + 1), content);
+                names.create(path, new Names.Item(false, Frame.of(content, data.getSize())));
+              });
+      judge.succeeded(job.getReport(), contents);
+      if (submissionTerms.get(job.getId()) != meta.term()) {
+        world.reach(RarePath.JOB_OUTLIVED_ITS_SCHEDULER);
+      }
+      if (!placesOf(files.values().stream()).containsAll(judge.pinned)) {
+        world.reach(RarePath.PINNED_INPUT_REMOVED);
+      }
+    }
+  }
+
+  private void count(GroupStep step) {
+    if (!step.getLeaving().isEmpty()) {
+      world.reach(RarePath.HOLDER_REPLACED);
+    } else if (step.getJoining().isEmpty()) {
+      world.reach(RarePath.MOVE_CANCELLED);
+    }
+  }
+
+  private Set<Place> neededPlaces() {
+    Stream<FileData> recorded =
+        running.keySet().stream()
+            .flatMap(job -> new JobRecords(meta.view()).results(job).stream())
+            .flatMap(result -> result.getFilesList().stream())
+            .map(NamedFile::getData);
+    Set<Place> places = placesOf(Stream.concat(files.values().stream(), recorded));
+    running.values().forEach(judge -> places.addAll(judge.pinned));
+    return places;
+  }
+
+  private static Set<Place> placesOf(Stream<FileData> files) {
+    return files
+        .flatMap(file -> Place.of(file).stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

@@ -1,0 +1,147 @@
+package roost.simulation.cluster;
+
+import static roost.simulation.world.Violation.require;
+import static roost.simulation.world.World.MILLI;
+import static roost.simulation.world.World.SECOND;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import roost.simulation.jobs.Sums;
+import roost.simulation.meta.MetaCaller;
+import roost.simulation.store.Frame;
+import roost.simulation.store.Place;
+import roost.simulation.store.Reader;
+import roost.simulation.store.Writer;
+import roost.simulation.world.Node;
+import roost.simulation.world.World;
+import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.Move;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Remove;
+import roost.wire.proto.Reply;
+import roost.wire.proto.SubmitJob;
+
+/** A client that does one random thing after another, among few enough paths to collide. */
+final class User {
+  private static final List<String> FOLDERS = List.of("/a", "/b", "/a/c", "/b/d");
+  private static final int MOST_JOBS = 3;
+  private static final int MOST_FILES = 40;
+  private static final int MOST_REWRITES = 8;
+
+  private final Cluster cluster;
+  private final World world;
+  private final Oracle oracle;
+  private final MetaCaller meta;
+
+  User(Cluster cluster, Node node) {
+    this.cluster = cluster;
+    world = cluster.world;
+    oracle = cluster.oracle;
+    meta = new MetaCaller(cluster.meta, node);
+    rest();
+  }
+
+  private void rest() {
+    meta.node.after(world.between(5 * MILLI, 3 * SECOND), this::act);
+  }
+
+  private void act() {
+    int choice = world.random.nextInt(100);
+    if (oracle.files.size() > MOST_FILES || choice < 10) {
+      Remove.Builder remove =
+          Remove.newBuilder().setPath(existingPath()).setRecursive(world.chance(0.7));
+      send(Command.newBuilder().setRemove(remove));
+    } else if (choice < 20) {
+      send(
+          Command.newBuilder().setMove(Move.newBuilder().setFrom(existingPath()).setTo(anyPath())));
+    } else if (choice < 32 && !oracle.files.isEmpty()) {
+      read(world.pick(List.copyOf(oracle.files.keySet())));
+    } else if (choice < 50 && oracle.running.size() < MOST_JOBS) {
+      send(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder().setSpec(anyJob())));
+    } else if (choice == 50 && !oracle.running.isEmpty()) {
+      long job = world.pick(List.copyOf(oracle.running.keySet()));
+      send(
+          Command.newBuilder()
+              .setEndJob(EndJob.newBuilder().setJob(job).setState(JobState.CANCELLED)));
+    } else {
+      long size = world.chance(0.05) ? 0 : world.between(10_000, 400_000);
+      List<Frame> frames = Frame.of(world.random.nextLong(), size);
+      save(new Writer(cluster.machines, meta, frames), frames, List.of(), MOST_REWRITES);
+    }
+  }
+
+  private void send(Command.Builder command) {
+    meta.mutate(command, _ -> rest());
+  }
+
+  private void read(String path) {
+    List<Frame> expected = oracle.names.items.get(path).frames();
+    Reader.read(
+        cluster.machines,
+        meta,
+        Place.of(oracle.files.get(path)),
+        frames -> {
+          require(
+              frames == null || frames.equals(expected), "Every reader gets the same bytes", path);
+          rest();
+        });
+  }
+
+  private void save(Writer writer, List<Frame> frames, List<Long> sealed, int rewritesLeft) {
+    Consumer<Reply> closed =
+        reply -> {
+          if (reply.getFailure().getCode() == ErrorCode.BLOCK_SEALED && rewritesLeft > 0) {
+            save(writer, frames, reply.getFailure().getBlocksList(), rewritesLeft - 1);
+          } else {
+            writer.close();
+            rest();
+          }
+        };
+    writer.write(
+        sealed,
+        data -> {
+          if (data == null || world.chance(0.05)) {
+            closed.accept(Reply.getDefaultInstance());
+          } else {
+            long dawdle = world.chance(0.1) ? world.between(SECOND, 20 * SECOND) : 0;
+            meta.node.after(dawdle, () -> meta.mutate(create(data, frames), closed));
+          }
+        });
+  }
+
+  private Command.Builder create(FileData data, List<Frame> frames) {
+    ByteString id = meta.newId();
+    oracle.intend(id, frames);
+    NamedFile.Builder file = NamedFile.newBuilder().setPath(anyPath()).setData(data);
+    return Command.newBuilder().setId(id).setCreateFiles(CreateFiles.newBuilder().addFiles(file));
+  }
+
+  private JobSpec.Builder anyJob() {
+    return JobSpec.newBuilder()
+        .setInput(world.pick(FOLDERS))
+        .setOutput("/out/" + world.random.nextInt(12))
+        .setMaps(1 + world.random.nextInt(12))
+        .setReduces(world.pick(List.of(0, 1, 2, 5, 12)))
+        .setSplittable(world.chance(0.7))
+        .setRangePartitioned(world.chance(0.3))
+        .setHasFinisher(world.chance(0.5))
+        .addArgs(world.chance(0.04) ? Sums.DOOMED : world.chance(0.5) ? Sums.FICKLE : "");
+  }
+
+  private String anyPath() {
+    return world.pick(FOLDERS) + (world.chance(0.02) ? "" : "/" + world.random.nextInt(30));
+  }
+
+  private String existingPath() {
+    return oracle.names.items.isEmpty() || world.chance(0.1)
+        ? anyPath()
+        : world.pick(List.copyOf(oracle.names.items.keySet()));
+  }
+}

@@ -1,0 +1,148 @@
+package roost.simulation.jobs;
+
+import static roost.simulation.world.Violation.require;
+import static roost.simulation.world.World.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import roost.simulation.meta.MetaCaller;
+import roost.simulation.meta.SchedulerLink;
+import roost.simulation.store.Machines;
+import roost.simulation.world.Node;
+import roost.simulation.world.RarePath;
+import roost.wire.proto.Attach;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.Empty;
+import roost.wire.proto.JobSetup;
+import roost.wire.proto.Launch;
+import roost.wire.proto.Phase;
+import roost.wire.proto.RunnerJob;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.WorkerEvent;
+import roost.worker.runners.RunnableJob;
+import roost.worker.runners.Supervisor;
+
+/** Passes the scheduler's orders to the production supervisor, and its outcomes back. */
+final class Agent implements SchedulerLink.Party {
+  final Agents agents;
+  final Machines machines;
+  final MetaCaller meta;
+  final Node node;
+  final SchedulerLink link;
+  final Supervisor supervisor;
+  final Map<Long, HostedJob> jobs = new TreeMap<>();
+  private final Attach identity;
+  private long runners;
+
+  Agent(Agents agents, Machines machines, MetaCaller meta, Attach identity) {
+    this.agents = agents;
+    this.machines = machines;
+    this.meta = meta;
+    this.identity = identity;
+    node = meta.node;
+    link = new SchedulerLink(meta.service, node, this);
+    supervisor = new Supervisor(agents.slots, () -> new FakeRunner(this, ++runners), this::ended);
+    node.every(SECOND, this::tick);
+  }
+
+  boolean isIdle() {
+    return jobs.isEmpty() && supervisor.attempts().isEmpty();
+  }
+
+  @Override
+  public Attach.Builder state() {
+    Attach.Builder state = identity.toBuilder().addAllRunning(supervisor.attempts());
+    jobs.values().forEach(job -> job.describe(state, node.name));
+    return state;
+  }
+
+  @Override
+  public void attached() {
+    for (HostedJob job : jobs.values()) {
+      job.outcomes.forNewSession().forEach(this::report);
+      job.outcomes.takeUnsent();
+      job.pushes.forEach(pushed -> link.send(WorkerEvent.newBuilder().setOutputsPushed(pushed)));
+    }
+  }
+
+  @Override
+  public void obey(SchedulerOrder order) {
+    if (order.getKindCase() != SchedulerOrder.KindCase.KIND_NOT_SET) {
+      node.world.note(() -> node.name + " gets " + brief(order));
+    }
+    switch (order.getKindCase()) {
+      case SETUP -> setUp(order.getSetup());
+      case LAUNCH -> launch(order.getLaunch());
+      case KILL -> supervisor.kill(order.getKill());
+      case MAP_OUTPUTS -> known(order.getMapOutputs().getJob()).sources = order.getMapOutputs();
+      case FORGET_JOB -> {
+        jobs.remove(order.getForgetJob());
+        supervisor.forget(order.getForgetJob());
+      }
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  private static Object brief(SchedulerOrder order) {
+    return switch (order.getKindCase()) {
+      case SETUP -> "the setup of job " + order.getSetup().getJob().getId();
+      case LAUNCH -> "a launch of " + order.getLaunch().getAttempt();
+      default -> order;
+    };
+  }
+
+  private void setUp(JobSetup setup) {
+    jobs.computeIfAbsent(setup.getJob().getId(), _ -> new HostedJob()).setup = setup;
+    RunnerJob job = RunnerJob.newBuilder().setJob(setup.getJob()).build();
+    supervisor.admit(new RunnableJob(job, RunnableJob.BUILT_IN));
+  }
+
+  private void launch(Launch launch) {
+    AttemptId id = launch.getAttempt();
+    HostedJob job = known(id.getJob());
+    require(id.getPhase() != Phase.REDUCE || job.sources != null, "Sources precede a reduce", id);
+    long reducers =
+        supervisor.attempts().stream().filter(other -> other.getPhase() == Phase.REDUCE).count();
+    if (id.getPhase() == Phase.MAP && launch.getAtOnce() && reducers >= agents.slots) {
+      node.world.reach(RarePath.MAP_RAN_PAST_FULL_SLOTS);
+    }
+    supervisor.launch(launch);
+  }
+
+  private HostedJob known(long job) {
+    require(jobs.containsKey(job), "A job's setup precedes its orders", node.name, job);
+    return jobs.get(job);
+  }
+
+  private void ended(AttemptEnded ended) {
+    HostedJob job = jobs.get(ended.getAttempt().getJob());
+    node.world.note(() -> node.name + " ends " + ended);
+    if (job == null) {
+      report(ended);
+      return;
+    }
+    job.outcomes.add(
+        ended, ended.getAttempt().getPhase() == Phase.MAP && job.setup.getReduces() > 0);
+    if (link.isAttached()) {
+      job.outcomes.takeUnsent().forEach(this::report);
+    }
+  }
+
+  private void report(AttemptEnded ended) {
+    link.send(WorkerEvent.newBuilder().setEnded(ended));
+  }
+
+  private void tick() {
+    supervisor.tick();
+    List<Long> kept =
+        jobs.values().stream().flatMap(job -> job.outcomes.blocksToKeep().stream()).toList();
+    if (!kept.isEmpty()) {
+      meta.<Empty>call((leader, reply) -> leader.keep(kept, reply), _ -> {});
+    }
+    if (link.isAttached()) {
+      jobs.values().forEach(job -> job.outcomes.age());
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package roost.simulation.jobs;
+
+import static roost.simulation.world.World.MILLI;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import roost.simulation.store.Frame;
+import roost.simulation.store.Place;
+import roost.simulation.store.Reader;
+import roost.simulation.store.Writer;
+import roost.simulation.world.RarePath;
+import roost.simulation.world.World;
+import roost.wire.Frames;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptId;
+import roost.wire.proto.AttemptProgress;
+import roost.wire.proto.Counter;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.TaskResult;
+import roost.wire.proto.WorkerEvent;
+import roost.worker.runners.Runner;
+
+/** One attempt at a task of {@link Sums}: it reads, takes its time, and writes. */
+final class Run {
+  private static final long PROGRESS_INTERVAL = 500 * MILLI;
+
+  private final Agent agent;
+  private final Runner runner;
+  private final Launch launch;
+  private final AttemptId id;
+  private final HostedJob job;
+  private final World world;
+  private final TaskResult.Builder result;
+  private final long nanos;
+  private long nanosDone;
+  private boolean over;
+
+  Run(Agent agent, Runner runner, Launch launch) {
+    this.agent = agent;
+    this.runner = runner;
+    this.launch = launch;
+    id = launch.getAttempt();
+    job = agent.jobs.get(id.getJob());
+    world = agent.node.world;
+    result = TaskResult.newBuilder().setAttempt(id);
+    nanos = world.between(10 * MILLI, agent.agents.longestTaskNanos) * (world.chance(0.05) ? 8 : 1);
+  }
+
+  void start() {
+    if (nanosDone >= nanos) {
+      work();
+    } else if (!over) {
+      AttemptProgress.Builder progress =
+          AttemptProgress.newBuilder().setAttempt(id).setFraction((float) nanosDone / nanos);
+      agent.supervisor.progressed(runner, id);
+      agent.link.send(WorkerEvent.newBuilder().setProgress(progress));
+      long step = Math.min(PROGRESS_INTERVAL, nanos - nanosDone);
+      nanosDone += step;
+      agent.node.after(step, this::start);
+    }
+  }
+
+  void kill() {
+    fail(Blame.CLUSTER, "Killed");
+  }
+
+  private void work() {
+    switch (id.getPhase()) {
+      case SAMPLE -> sample();
+      case MAP -> Reader.read(agent.machines, agent.meta, input(), this::map);
+      case REDUCE -> new Fetch(agent, job, launch, () -> over, this::reduce).next();
+      default -> summarize();
+    }
+  }
+
+  /** The frames that start in a split. */
+  private List<Place> input() {
+    List<Place> places = new ArrayList<>();
+    for (InputSplit split : launch.getSplitsList()) {
+      places.addAll(
+          Place.of(split.getFile().getData())
+              .subList(
+                  (int) Math.ceilDiv(split.getStart(), Frames.DATA_BYTES),
+                  (int) Math.ceilDiv(split.getEnd(), Frames.DATA_BYTES)));
+    }
+    return places;
+  }
+
+  /** Its keys are random, so that boundaries from another sample would give other parts. */
+  private void sample() {
+    for (int i = 0; i < launch.getSplitsCount(); i++) {
+      result.addKeysPerSplit(1).addSampledKeys(agent.meta.newId());
+    }
+    succeed();
+  }
+
+  private void map(List<Frame> records) {
+    int reduces = job.setup.getReduces();
+    if (records == null) {
+      fail(Blame.CLUSTER, "No holder gave the input");
+    } else if (job.has(Sums.DOOMED)) {
+      fail(Blame.TASK, Sums.DOOMED);
+    } else {
+      result.addCounters(Counter.newBuilder().setName(Sums.RECORDS).setValue(records.size()));
+      long salt = job.has(Sums.FICKLE) ? world.random.nextLong(3) : 0;
+      List<Long> sums =
+          Sums.map(records, Math.max(1, reduces), job.setup.getJob().getBoundaries(), salt);
+      if (reduces == 0) {
+        writePart(sums.getFirst());
+      } else {
+        shuffle(sums);
+      }
+    }
+  }
+
+  private void shuffle(List<Long> sums) {
+    long digest = Sums.hash(sums);
+    if (job.sources != null && job.sources.getMapDigests(id.getTask()) != digest) {
+      world.reach(RarePath.MAP_RERUN_GAVE_OTHER_BYTES);
+    }
+    if (over) {
+      world.reach(RarePath.KILLED_ATTEMPT_LEFT_OUTPUT);
+    }
+    for (int partition = 0; partition < sums.size(); partition++) {
+      job.slices.put(new HostedJob.Slice(id.getTask(), digest, partition), sums.get(partition));
+    }
+    if (world.chance(agent.agents.pushChance)) {
+      new Push(agent, job, id.getTask(), digest, sums).next();
+    }
+    result.setDigest(digest);
+    succeed();
+  }
+
+  private void reduce(Optional<Long> sum) {
+    result.setDigest(launch.getDigest());
+    sum.ifPresentOrElse(this::writePart, () -> fail(Blame.CLUSTER, "The map outputs changed"));
+  }
+
+  private void writePart(long sum) {
+    result.setNote(ByteString.copyFromUtf8(Long.toString(sum)));
+    write(Sums.partName(id.getTask()), sum);
+  }
+
+  /** The summary tells exactly which parts and totals the finisher was given. */
+  private void summarize() {
+    List<Long> given = new ArrayList<>();
+    launch.getNotesList().forEach(note -> given.add(Long.parseLong(note.toStringUtf8())));
+    given.add(launch.getCountersList().stream().mapToLong(Counter::getValue).sum());
+    write(Sums.SUMMARY, Sums.hash(given));
+  }
+
+  private void write(String name, long content) {
+    Writer writer =
+        new Writer(
+            agent.machines, agent.meta, Frame.of(content, 1 + Math.floorMod(content, 90_000)));
+    writer.write(
+        List.of(),
+        data -> {
+          writer.close();
+          if (data == null) {
+            fail(Blame.CLUSTER, "The output could not be written");
+          } else {
+            result.addFiles(NamedFile.newBuilder().setPath(name).setData(data));
+            succeed();
+          }
+        });
+  }
+
+  private void succeed() {
+    end(AttemptEnded.newBuilder().setResult(result));
+  }
+
+  private void fail(Blame blame, String message) {
+    end(
+        AttemptEnded.newBuilder()
+            .setFailure(AttemptFailure.newBuilder().setBlame(blame).setMessage(message)));
+  }
+
+  private void end(AttemptEnded.Builder ended) {
+    if (!over) {
+      over = true;
+      agent.supervisor.ended(runner, ended.setAttempt(id).build());
+    }
+  }
+}

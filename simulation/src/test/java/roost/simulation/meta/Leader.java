@@ -1,0 +1,170 @@
+package roost.simulation.meta;
+
+import static roost.simulation.world.World.MILLI;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import roost.meta.MetaState;
+import roost.meta.blocks.Catalog;
+import roost.meta.blocks.Topology;
+import roost.meta.leader.Controller;
+import roost.simulation.world.Node;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Health;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.Manifest;
+import roost.wire.proto.OpenBlock;
+import roost.wire.proto.Reply;
+import roost.wire.proto.Upkeep;
+
+/** One term's shell around the production controller. A null reply sends the caller elsewhere. */
+public final class Leader {
+  final MetaService service;
+  final Node node;
+  final Replica replica;
+  final long term;
+  final SchedulerShell scheduler;
+  private final Controller controller;
+  private final Meter meter;
+  private boolean over;
+  private long clockJumpMillis;
+
+  Leader(MetaService service, Node node, Replica replica, long term) {
+    this.service = service;
+    this.node = node;
+    this.replica = replica;
+    this.term = term;
+    meter = service.parts.meter();
+    controller =
+        new Controller(
+            replica.state().topology(),
+            service.parts.settings(),
+            () -> nanoTime() / MILLI,
+            node.world.random.split());
+    scheduler = new SchedulerShell(this);
+    repeat(() -> meter.time(Meter.Work.CONTROLLER, controller::upkeep));
+    repeat(this::reaping);
+  }
+
+  long nanoTime() {
+    return node.world.now() + clockJumpMillis * MILLI;
+  }
+
+  /** As after the machine was suspended. */
+  public void jumpMonotonicClock(long millis) {
+    clockJumpMillis += millis;
+  }
+
+  void after(long nanos, Runnable step) {
+    node.after(
+        nanos,
+        () -> {
+          if (!over) {
+            step.run();
+          }
+        });
+  }
+
+  void end() {
+    over = true;
+    scheduler.dropSessions();
+  }
+
+  void propose(Command.Builder command, Consumer<Reply> done) {
+    service.propose(this, command, reply -> after(0, () -> done.accept(reply)));
+  }
+
+  private void repeat(Supplier<Optional<Upkeep>> chore) {
+    after(
+        Controller.TICK.toNanos(),
+        () ->
+            chore
+                .get()
+                .ifPresentOrElse(
+                    work -> propose(Command.newBuilder().setUpkeep(work), _ -> repeat(chore)),
+                    () -> repeat(chore)));
+  }
+
+  /** Small budgets stop the reaper in the middle of its work. */
+  private Optional<Upkeep> reaping() {
+    return MetaState.hasGarbage(replica.view())
+        ? Optional.of(Upkeep.newBuilder().setReap((int) node.world.between(1, 2000)).build())
+        : Optional.empty();
+  }
+
+  /** Stands in for a read index. */
+  private boolean isConfirmed() {
+    return equals(service.leader());
+  }
+
+  void mutate(Command command, Consumer<Reply> done) {
+    if (!command.hasOpenBlock()) {
+      propose(command.toBuilder(), done);
+      return;
+    }
+    try {
+      meter
+          .time(Meter.Work.CONTROLLER, () -> place(command.getOpenBlock()))
+          .ifPresentOrElse(
+              placed -> propose(command.toBuilder().setOpenBlock(placed), done),
+              () -> done.accept(null));
+    } catch (RoostException refusal) {
+      done.accept(isConfirmed() ? Reply.newBuilder().setFailure(refusal.failure()).build() : null);
+    }
+  }
+
+  public Optional<OpenBlock> place(OpenBlock request) throws RoostException {
+    return controller.isReadyToPlace() ? controller.place(request) : Optional.empty();
+  }
+
+  /** Empty if the worker is fenced. */
+  public void heartbeat(Heartbeat beat, Consumer<Optional<HeartbeatReply>> done) {
+    try {
+      done.accept(Optional.of(meter.time(Meter.Work.CONTROLLER, () -> controller.heartbeat(beat))));
+    } catch (RoostException fenced) {
+      done.accept(isConfirmed() ? Optional.empty() : null);
+    }
+  }
+
+  public void keep(List<Long> blocks, Consumer<Empty> done) {
+    controller.keep(blocks);
+    done.accept(Empty.getDefaultInstance());
+  }
+
+  public void manifest(int group, Consumer<Manifest> done) {
+    try {
+      done.accept(
+          isConfirmed()
+              ? new Catalog(service.view())
+                  .manifest(group)
+                  .setClusterId(MetaState.clusterId(service.view()))
+                  .setDeleteDelayMillis(service.parts.settings().deleteDelay().toMillis())
+                  .build()
+              : null);
+    } catch (RoostException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Optional<Health> health() {
+    return controller.health(new Catalog(replica.view())::hasLiveBytes);
+  }
+
+  /** Null unless the job is running here. */
+  public JobReport report(long job) {
+    return scheduler.report(job);
+  }
+
+  GroupLocation locate(int group) {
+    Topology topology = replica.state().topology();
+    return controller.withHints(Catalog.location(topology.findGroup(group), topology::info));
+  }
+}

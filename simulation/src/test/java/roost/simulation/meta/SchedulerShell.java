@@ -1,0 +1,154 @@
+package roost.simulation.meta;
+
+import static roost.simulation.world.World.MILLI;
+import static roost.simulation.world.World.SECOND;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import roost.meta.jobs.JobRecords;
+import roost.scheduler.core.Action;
+import roost.scheduler.core.Event;
+import roost.scheduler.core.SchedulerCore;
+import roost.scheduler.plan.Planner;
+import roost.simulation.world.World;
+import roost.wire.RoostException;
+import roost.wire.proto.Attach;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.SchedulerOrder;
+
+/** Feeds the production scheduler and planner, and carries out their actions. */
+final class SchedulerShell {
+  private static final long SIGN_OF_LIFE_INTERVAL = 250 * MILLI;
+
+  private final Leader leader;
+  private final World world;
+  private final MetaService.Parts parts;
+  private final SchedulerCore core;
+  private final Map<Long, SchedulerLink.Session> sessions = new TreeMap<>();
+  private long lastSession;
+
+  SchedulerShell(Leader leader) {
+    this.leader = leader;
+    world = leader.node.world;
+    parts = leader.service.parts;
+    core = new SchedulerCore(leader.term, 1, leader.nanoTime(), leader::locate);
+    try {
+      records().list().forEach(job -> post(new Event.JobChanged(job)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    tick();
+    showLife();
+  }
+
+  JobReport report(long job) {
+    return core.report(job);
+  }
+
+  void post(Event event) {
+    leader.after(0, () -> handle(event));
+  }
+
+  long open(SchedulerLink.Session session, Attach attach) {
+    sessions.put(++lastSession, session);
+    session.order(inEpoch().build());
+    post(new Event.Attached(lastSession, attach));
+    return lastSession;
+  }
+
+  void close(long id) {
+    SchedulerLink.Session session = sessions.remove(id);
+    if (session != null) {
+      session.closedByScheduler();
+      post(new Event.Detached(id));
+    }
+  }
+
+  void dropSessions() {
+    List.copyOf(sessions.keySet()).forEach(this::close);
+  }
+
+  private void tick() {
+    post(new Event.Tick());
+    leader.after(Event.Tick.INTERVAL.toNanos(), this::tick);
+  }
+
+  private void showLife() {
+    SchedulerOrder signOfLife = inEpoch().build();
+    sessions.values().forEach(session -> session.order(signOfLife));
+    leader.after(SIGN_OF_LIFE_INTERVAL, this::showLife);
+  }
+
+  private void handle(Event event) {
+    parts
+        .meter()
+        .time(Meter.Work.SCHEDULER, () -> core.on(event, leader.nanoTime()))
+        .forEach(this::carryOut);
+  }
+
+  private void carryOut(Action action) {
+    switch (action) {
+      case Action.Send send -> send(send.session(), send.order());
+      case Action.Start start ->
+          send(
+              start.session(),
+              parts.meter().time(Meter.Work.BUILDING_LAUNCHES, () -> launch(start)));
+      case Action.Drop drop -> close(drop.session());
+      case Action.PlanJob(JobRecord job) ->
+          leader.after(world.between(MILLI, 2 * SECOND), () -> plan(job));
+      case Action.Release release -> release(release);
+      case Action.Note(String text) -> world.note(() -> text);
+      case Action.Propose propose ->
+          leader.propose(
+              propose.command().build(), reply -> post(new Event.Replied(propose.job(), reply)));
+    }
+  }
+
+  private void send(long id, SchedulerOrder order) {
+    if (sessions.containsKey(id)) {
+      sessions.get(id).order(order);
+    }
+  }
+
+  private SchedulerOrder launch(Action.Start start) {
+    try {
+      List<InputSplit> splits = start.input() == null ? List.of() : start.input().splits();
+      return inEpoch().setLaunch(start.launch().toBuilder().addAllSplits(splits)).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void plan(JobRecord job) {
+    Planner.Input input = files -> records().walkInput(job, parts.readers(), files);
+    try {
+      var plan = parts.meter().time(Meter.Work.PLANNING, () -> parts.planner().plan(job, input));
+      post(new Event.Planned(job.getId(), plan, records().results(job.getId())));
+    } catch (RoostException refusal) {
+      post(new Event.PlanFailed(job.getId(), refusal.failure()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void release(Action.Release release) {
+    try {
+      release.plan().close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private JobRecords records() {
+    return new JobRecords(leader.replica.view());
+  }
+
+  private SchedulerOrder.Builder inEpoch() {
+    return SchedulerOrder.newBuilder().setEpoch(leader.term);
+  }
+}

@@ -1,0 +1,58 @@
+package roost.simulation.store;
+
+import roost.simulation.world.Node;
+import roost.wire.proto.WorkerInfo;
+
+/** A worker's machine: its disk, and the process that runs on it now or ran last. */
+public final class Machine {
+  public final WorkerInfo info;
+  public final Disk disk;
+  private final Machines machines;
+  private Store store;
+  private boolean lostForGood;
+
+  Machine(Machines machines, WorkerInfo info, Disk disk) {
+    this.machines = machines;
+    this.info = info;
+    this.disk = disk;
+    store = new Store(machines, this);
+  }
+
+  public String name() {
+    return info.getName();
+  }
+
+  public Node node() {
+    return store.node;
+  }
+
+  Store store() {
+    return store;
+  }
+
+  public void start() {
+    if (!node().isAlive() && !lostForGood) {
+      store = new Store(machines, this);
+    }
+  }
+
+  public void crash() {
+    node().kill();
+    disk.losePower();
+  }
+
+  public void destroy() {
+    crash();
+    disk.restore(new Disk.Image());
+    lostForGood = true;
+  }
+
+  public boolean isLostForGood() {
+    return lostForGood;
+  }
+
+  /** Whether the leader knows of this process, and so has sealed what an earlier one had open. */
+  public boolean isRegistered() {
+    return node().isAlive() && store.incarnation != 0;
+  }
+}
