@@ -189,7 +189,7 @@ public final class JobShuffle implements AutoCloseable {
         return piece.map();
       }
       Piece.Builder header = Piece.newBuilder().setMap(piece.map());
-      runner.send(
+      runner.sendSoon(
           header.setPartition(piece.partition()).setChecksum(piece.checksum()).build(), payload);
     }
     return run.nextMap();

@@ -99,7 +99,9 @@ final class Shuffle {
               .setPartition(chunk.partition())
               .setChecksum(chunk.checksum())
               .build();
-      attempt.faults().run(() -> exchange.send(piece, ByteBuffer.wrap(bytes, 0, chunk.length())));
+      attempt
+          .faults()
+          .run(() -> exchange.sendSoon(piece, ByteBuffer.wrap(bytes, 0, chunk.length())));
       sent += chunk.length();
       attempt.usage().setShuffleBytes(sent);
       attempt.progress().step();

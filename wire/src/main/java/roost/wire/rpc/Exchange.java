@@ -25,6 +25,7 @@ public final class Exchange implements AutoCloseable {
   public static final int MAX_BYTES = 64 << 20;
 
   private static final int HEADER_BYTES = 16;
+  private static final int MOST_HELD_BYTES = 128 << 10;
   private static final int MESSAGE = 0;
   private static final int FAILURE = -1;
   private static final ByteBuffer[] NO_PAYLOAD = {};
@@ -33,6 +34,7 @@ public final class Exchange implements AutoCloseable {
   private final Consumer<Link> reuse;
   private final ReentrantLock sending = new ReentrantLock();
   private final AtomicBoolean over = new AtomicBoolean();
+  private ByteBuffer held = ByteBuffer.allocate(0);
   private int kind;
   private byte[] body = {};
   private int payloadLeft;
@@ -55,6 +57,30 @@ public final class Exchange implements AutoCloseable {
   /** Sends the buffers' remaining bytes as one payload, and leaves their positions alone. */
   public void send(Message message, ByteBuffer... payload) throws RoostException {
     write(MESSAGE, message, payload);
+  }
+
+  /**
+   * Like {@link #send}, but a small message may wait to leave with the next ones, in one write. End
+   * with a plain send. The payload's buffer is free for reuse on return.
+   */
+  public void sendSoon(Message message, ByteBuffer payload) throws RoostException {
+    ByteBuffer[] buffers = encode(MESSAGE, message, new ByteBuffer[] {payload});
+    int length = HEADER_BYTES + message.getSerializedSize() + payload.remaining();
+    sending.lock();
+    try {
+      if (held.position() + length > MOST_HELD_BYTES) {
+        write(buffers);
+        return;
+      }
+      if (held.capacity() == 0) {
+        held = ByteBuffer.allocate(MOST_HELD_BYTES);
+      }
+      for (ByteBuffer buffer : buffers) {
+        held.put(buffer);
+      }
+    } finally {
+      sending.unlock();
+    }
   }
 
   /**
@@ -147,6 +173,29 @@ public final class Exchange implements AutoCloseable {
   }
 
   private void write(int kind, Message message, ByteBuffer[] payload) throws RoostException {
+    ByteBuffer[] buffers = encode(kind, message, payload);
+    sending.lock();
+    try {
+      write(buffers);
+    } finally {
+      sending.unlock();
+    }
+  }
+
+  private void write(ByteBuffer[] buffers) throws RoostException {
+    if (held.position() == 0) {
+      link.write(buffers);
+      return;
+    }
+    ByteBuffer[] all = new ByteBuffer[1 + buffers.length];
+    all[0] = held.slice(0, held.position());
+    System.arraycopy(buffers, 0, all, 1, buffers.length);
+    held.clear();
+    link.write(all);
+  }
+
+  private static ByteBuffer[] encode(int kind, Message message, ByteBuffer[] payload)
+      throws RoostException {
     byte[] bytes = message.toByteArray();
     ByteBuffer[] buffers = new ByteBuffer[2 + payload.length];
     long payloadBytes = 0;
@@ -162,12 +211,7 @@ public final class Exchange implements AutoCloseable {
     header.putInt(kind).putInt(bytes.length).putInt((int) payloadBytes);
     buffers[0] = header.putInt(checksum(header, bytes)).flip();
     buffers[1] = ByteBuffer.wrap(bytes);
-    sending.lock();
-    try {
-      link.write(buffers);
-    } finally {
-      sending.unlock();
-    }
+    return buffers;
   }
 
   private static int checksum(ByteBuffer header, byte[] body) {

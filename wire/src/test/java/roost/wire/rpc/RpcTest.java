@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +22,7 @@ class RpcTest {
   private static final Method<Counter, Counter> INCREMENT = method(1);
   private static final Method<Counter, Counter> ECHO = method(2);
   private static final Method<Counter, Counter> REFUSE = method(3);
+  private static final Method<Counter, Counter> ECHO_MANY = method(4);
   private static final Counter ONE = Counter.newBuilder().setValue(1).build();
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
@@ -45,6 +48,15 @@ class RpcTest {
         (_, exchange) -> {
           Counter message = exchange.receive(Counter.parser());
           exchange.send(message, ByteBuffer.wrap(exchange.readPayload()));
+        });
+    server.stream(
+        ECHO_MANY,
+        (count, exchange) -> {
+          for (int i = 0; i < count.getValue(); i++) {
+            Counter message = exchange.receive(Counter.parser());
+            exchange.sendSoon(message, ByteBuffer.wrap(exchange.readPayload()));
+          }
+          exchange.send(exchange.receive(Counter.parser()));
         });
     server.handle(
         REFUSE,
@@ -78,6 +90,33 @@ class RpcTest {
       exchange.finish();
     }
     assertThat(call(rpc, INCREMENT).getValue()).isEqualTo(2);
+  }
+
+  @Test
+  void heldMessagesArriveInOrderAndAsTheyWereWhenSent() throws Exception {
+    int[] lengths = {0, 5, 70_000, 70_000, 3, 200_000, 9};
+    Counter count = Counter.newBuilder().setValue(lengths.length).build();
+    try (Exchange exchange = rpc.open(server.address(), ECHO_MANY, count, TIMEOUT)) {
+      FutureTask<Counter> sender =
+          new FutureTask<>(
+              () -> {
+                byte[] reused = new byte[200_000];
+                for (int length : lengths) {
+                  Arrays.fill(reused, (byte) length);
+                  exchange.sendSoon(ONE, ByteBuffer.wrap(reused, 0, length));
+                }
+                exchange.send(count);
+                return count;
+              });
+      Thread.startVirtualThread(sender);
+      for (int length : lengths) {
+        byte[] expected = new byte[length];
+        Arrays.fill(expected, (byte) length);
+        assertThat(exchange.receive(Counter.parser())).isEqualTo(ONE);
+        assertThat(exchange.readPayload()).isEqualTo(expected);
+      }
+      assertThat(exchange.receive(Counter.parser())).isEqualTo(sender.get());
+    }
   }
 
   @Test
