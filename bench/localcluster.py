@@ -13,11 +13,11 @@ CHECKOUT = Path(__file__).resolve().parent.parent
 THROTTLES = ("disk-mib-s", "disk-seek-ms", "uplink-mib-s")
 
 
-def add_cluster_options(parser: argparse.ArgumentParser) -> None:
+def add_cluster_options(parser: argparse.ArgumentParser, throttles: bool = True) -> None:
     parser.add_argument("--roost", default=CHECKOUT / "bin/roost", help="the launcher of the version to measure")
     parser.add_argument("--racks", type=int, default=4)
     parser.add_argument("--workers-per-rack", type=int, default=3)
-    for throttle in THROTTLES:
+    for throttle in THROTTLES if throttles else ():
         parser.add_argument(f"--{throttle}", type=float, default=0)
 
 
