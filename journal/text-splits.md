@@ -10,7 +10,9 @@ search, so either every border is right or the job fails. This costs inflating 6
 
 A line belongs to the split that holds the newline before it, so no split has to look into an earlier block.
 
-The rule can't carry a split over a plain gzip member in the middle of a BGZF file, so such a file is refused.
+At first a plain gzip member in a BGZF file was refused, since no search can find it or its end. But it needn't be found. A split now
+reads on, member by member, until it stands where the next split's search ends, so a plain member falls to the split before it.
+The later splits search its bytes in vain, which costs a second read of that member.
 
 ## Inflating
 Best of four passes on one thread of a busy machine, in GB/s of text, so only indicative. I measured no other library.

@@ -27,7 +27,7 @@ final class BgzfBlocks {
   /** The stored size that a block header here states, or -1 if there is no such header. */
   static int sizeAt(StoredBytes stored, long position) throws IOException {
     if (position + FIXED_HEADER > stored.size()
-        || stored.number(position, 4) != (GzipSource.MAGIC | GzipSource.HAS_EXTRA << 24)) {
+        || stored.number(position, 4) != (GzipMember.MAGIC | GzipMember.HAS_EXTRA << 24)) {
       return -1;
     }
     int header = FIXED_HEADER + stored.number(position + 10, 2);

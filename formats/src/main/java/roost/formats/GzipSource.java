@@ -1,109 +1,104 @@
 package roost.formats;
 
 import java.io.IOException;
-import java.util.zip.CRC32;
-import java.util.zip.DataFormatException;
-import java.util.zip.Inflater;
 
 /**
- * All members of a gzip file (RFC 1952). The JDK's GZIPInputStream would take a damaged or cut
- * header of a later member for the end of the file.
+ * The text of a split's gzip members. BGZF blocks are members that a search can find, so a split
+ * runs from the first that it finds to the first that the next split will find. A plain member in
+ * between thus belongs to the split of the block before it.
+ *
+ * <p>Having found its first member, a split knows where each later one starts, and checks that the
+ * next split's search ends at one of them. The first split needs no search, so by induction no
+ * member is skipped or made up without an error.
  */
 final class GzipSource implements TextSource {
-  static final int MAGIC = 0x088B1F;
-  static final int HAS_EXTRA = 4;
-  private static final int HAS_HEADER_CRC = 2;
-  private static final int HAS_NAME = 8;
-  private static final int HAS_COMMENT = 16;
-
   private final StoredBytes stored;
-  private final Inflater inflater;
-  private final CRC32 crc = new CRC32();
+  private final BgzfBlocks blocks;
+  private final GzipMember plain;
+  private final byte[] scratch;
   private long position;
-  private boolean inMember;
 
-  GzipSource(StoredBytes stored, Inflater inflater) {
+  /** The next split's search finds nothing before this. */
+  private long border;
+
+  private boolean pastSplit;
+
+  GzipSource(
+      StoredBytes stored, BgzfBlocks blocks, GzipMember plain, long start, long end, byte[] scratch)
+      throws IOException {
     this.stored = stored;
-    this.inflater = inflater;
+    this.blocks = blocks;
+    this.plain = plain;
+    this.scratch = scratch;
+    border = end;
+    position = start == 0 ? 0 : blocks.find(start, end, scratch);
+    pastSplit = position == end;
   }
 
   @Override
   public int read(byte[] into, int offset, int room) throws IOException {
-    if (!inMember) {
-      if (onlyPaddingLeft()) {
-        return -1;
-      }
-      startMember();
+    if (position == stored.size()) {
+      return -1;
     }
-    if (inflater.needsInput()) {
-      int index = stored.load(position, 1);
-      int length = stored.loadedFrom(position);
-      inflater.setInput(stored.array(), index, length);
-      position += length;
-    }
-    int inflated;
-    try {
-      inflated = inflater.inflate(into, offset, room);
-    } catch (DataFormatException e) {
-      throw stored.bad("its gzip data is damaged (" + e.getMessage() + ")");
-    }
-    crc.update(into, offset, inflated);
-    if (inflater.finished()) {
-      endMember();
-    }
-    return inflated;
+    int length = 0;
+    do {
+      length += readMember(into, offset + length, room - length);
+    } while (!pastSplit && room - length >= BgzfBlocks.MAX_BLOCK);
+    return length;
   }
 
   @Override
   public boolean pastSplit() {
-    return false;
+    return pastSplit;
   }
 
-  /** Tape and block devices pad a file with zeros, which gzip accepts. */
-  private boolean onlyPaddingLeft() throws IOException {
-    while (position < stored.size() && stored.number(position, 1) == 0) {
-      position++;
+  /** Reads a block, or some of a plain member. */
+  private int readMember(byte[] into, int offset, int room) throws IOException {
+    if (!plain.isOpen()) {
+      int size = BgzfBlocks.sizeAt(stored, position);
+      if (size > 0) {
+        return readBlock(size, into, offset);
+      }
+      plain.open(position);
     }
-    return position == stored.size();
+    int length = plain.read(into, offset, room);
+    if (!plain.isOpen()) {
+      moveTo(afterPadding(plain.end()));
+    }
+    return length;
   }
 
-  private void startMember() throws IOException {
-    if (stored.number(position, 3) != MAGIC) {
-      throw stored.bad("what follows byte " + position + " is not gzip data");
+  private int readBlock(int size, byte[] into, int offset) throws IOException {
+    int length = blocks.inflate(position, size, into, offset);
+    if (length < 0) {
+      throw stored.bad("the BGZF block at byte " + position + " is damaged (bad data or CRC)");
     }
-    int flags = stored.number(position + 3, 1);
-    position += 10;
-    if ((flags & HAS_EXTRA) != 0) {
-      position += 2 + stored.number(position, 2);
+    long next = afterPadding(position + size);
+    if (next == stored.size() && length > 0) {
+      throw stored.bad("it lacks the BGZF end-of-file block, so it was cut short");
     }
-    if ((flags & HAS_NAME) != 0) {
-      skipString();
-    }
-    if ((flags & HAS_COMMENT) != 0) {
-      skipString();
-    }
-    if ((flags & HAS_HEADER_CRC) != 0) {
-      position += 2;
-    }
-    inflater.reset();
-    crc.reset();
-    inMember = true;
+    moveTo(next);
+    return length;
   }
 
-  private void skipString() throws IOException {
-    while (stored.number(position, 1) != 0) {
-      position++;
+  /** Tape and block devices pad a file's end with zeros, which gzip accepts. */
+  private long afterPadding(long from) throws IOException {
+    long at = from;
+    while (at < stored.size() && stored.number(at, 1) == 0) {
+      at++;
     }
-    position++;
+    return at == stored.size() ? at : from;
   }
 
-  private void endMember() throws IOException {
-    position -= inflater.getRemaining();
-    if (stored.number(position, 4) != (int) crc.getValue()
-        || stored.number(position + 4, 4) != (int) inflater.getBytesWritten()) {
-      throw stored.bad("the gzip member that ends at byte " + position + " fails its CRC check");
+  private void moveTo(long member) throws IOException {
+    position = member;
+    if (!pastSplit && member >= border) {
+      long found = blocks.find(border, Math.min(member + 1, stored.size()), scratch);
+      if (found < member) {
+        throw stored.bad("its BGZF blocks overlap near byte " + member);
+      }
+      pastSplit = found == member;
+      border = member + 1;
     }
-    position += 8;
-    inMember = false;
   }
 }

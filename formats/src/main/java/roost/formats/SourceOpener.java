@@ -37,19 +37,22 @@ final class SourceOpener implements AutoCloseable {
     head = Math.min(head, window.length);
     System.arraycopy(text, 0, window, 0, head);
     StoredBytes stored = new StoredBytes(split, window, head);
-    if (BgzfBlocks.sizeAt(stored, 0) > 0) {
-      if (decompressor == null) {
-        decompressor = new LibdeflateDecompressor();
-      }
-      return new BgzfSource(stored, new BgzfBlocks(stored, decompressor), start, end, scratch);
+    // A file that starts as plain gzip is not worth a search, so the first split reads it all.
+    boolean splittable = BgzfBlocks.sizeAt(stored, 0) > 0;
+    if (start > 0 && !splittable) {
+      return null;
     }
-    if (start > 0) {
-      return null; // Plain gzip can't be entered midway, so the first split reads it all.
-    }
-    if (inflater == null) {
+    if (decompressor == null || inflater == null) {
+      decompressor = new LibdeflateDecompressor();
       inflater = new Inflater(true);
     }
-    return new GzipSource(stored, inflater);
+    return new GzipSource(
+        stored,
+        new BgzfBlocks(stored, decompressor),
+        new GzipMember(stored, inflater),
+        start,
+        splittable ? end : stored.size(),
+        scratch);
   }
 
   @Override

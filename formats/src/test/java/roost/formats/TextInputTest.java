@@ -58,6 +58,38 @@ class TextInputTest {
   }
 
   @Test
+  void readsBlocksAndPlainMembersInAnyOrder() throws IOException {
+    byte[] part = "a\nb".getBytes(UTF_8);
+    for (int kinds = 0; kinds < 8; kinds++) {
+      byte[] file = {};
+      for (int member = 0; member < 3; member++) {
+        file = join(file, (kinds >> member & 1) == 0 ? bgzf(part, 2) : gzip(part));
+      }
+      assertEveryCutGives(join(file, new byte[kinds % 3]), List.of("a", "ba", "ba", "b"));
+    }
+  }
+
+  @Test
+  void splitsTheBlocksAroundLargePlainMembers() throws IOException {
+    List<String> lines = new Random(2).longs(60_000).mapToObj(Long::toString).toList();
+    byte[] text = String.join("\n", lines).getBytes(UTF_8);
+    byte[] file = {};
+    for (int fifth = 0; fifth < 5; fifth++) {
+      byte[] part =
+          Arrays.copyOfRange(text, text.length * fifth / 5, text.length * (fifth + 1) / 5);
+      file = join(file, fifth % 2 == 0 ? bgzf(part, 9_000) : gzip(part));
+    }
+    for (int splitSize : new int[] {3_001, 50_001, 200_000, Integer.MAX_VALUE}) {
+      assertThat(read(file, splitSize).equals(lines)).isTrue();
+    }
+  }
+
+  @Test
+  void refusesBlocksThatFollowAPlainMemberAndLackTheirEnd() {
+    assertRefusedAtAnySplitSize(join(gzip(TEXT), block(TEXT, Deflater.BEST_SPEED)), "cut short");
+  }
+
+  @Test
   void emptyFilesHaveNoLines() throws IOException {
     for (byte[] file : List.of(new byte[0], gzip(new byte[0]), emptyBlock())) {
       assertEveryCutGives(file, List.of());

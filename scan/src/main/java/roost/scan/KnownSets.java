@@ -27,6 +27,7 @@ final class KnownSets {
         int[] rows = set.usableRows(phenotype);
         totals[phenotype] = new SampleSums(table.model(phenotype));
         totals[phenotype].addRows(rows, rows.length);
+        totals[phenotype].trim();
       }
     }
 

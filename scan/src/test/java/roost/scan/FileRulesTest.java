@@ -1,13 +1,16 @@
 package roost.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import roost.scan.MemoryJob.Plan;
 
 /** Which files are read, and how their variants and samples are put together. */
 class FileRulesTest extends ScanFixture {
@@ -71,6 +74,15 @@ class FileRulesTest extends ScanFixture {
   void refusesABadSite(String site, String column) {
     records(site + " . . . " + CALLS);
     assertFails("a.vcf, line 3", column);
+  }
+
+  @Test
+  void numbersALineFarIntoALargeFile() {
+    String[] lines = new String[40];
+    Arrays.setAll(lines, i -> "1 " + i + " . A C . . " + "x".repeat(1 << 20) + " " + CALLS);
+    lines[38] = record(38, "GT 0/0");
+    records(lines);
+    assertThatThrownBy(() -> run(new Plan(3 << 20, 4, 1))).hasMessageContaining("a.vcf, line 41 ");
   }
 
   @Test

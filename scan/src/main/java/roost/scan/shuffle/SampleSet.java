@@ -129,12 +129,8 @@ public final class SampleSet {
     if (dosages == null) {
       sums.addCopy(genotypes.carriers(), columns, rows, false);
       sums.addCopy(genotypes.homozygous(), columns, rows, true);
-      return;
-    }
-    for (int column = 0; column < rows.length; column++) {
-      if (dosages[column] != 0 && (columns[column >>> 6] >>> column & 1) != 0) {
-        sums.addDosage(rows[column], dosages[column]);
-      }
+    } else {
+      sums.addDosages(genotypes.carriers(), columns, rows, dosages);
     }
   }
 }

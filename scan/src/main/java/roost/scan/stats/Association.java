@@ -1,6 +1,7 @@
 package roost.scan.stats;
 
-import static roost.scan.stats.SampleSums.triangle;
+import static roost.scan.stats.Triangles.diagonal;
+import static roost.scan.stats.Triangles.triangle;
 
 /** Tests one variant after another against one phenotype, and holds the last result. */
 public final class Association {
@@ -94,24 +95,12 @@ public final class Association {
   /** Symmetric Gaussian elimination, which leaves [yy], [gy] and [gg] in the last two rows. */
   private boolean eliminateCovariates(SampleSums covered) {
     for (int pivot = 0; pivot < y; pivot++) {
-      double size = matrix[diagonal(pivot)];
-      if (!(size > SINGULAR * covered.products[diagonal(pivot)])) {
+      if (!(matrix[diagonal(pivot)] > SINGULAR * covered.products[diagonal(pivot)])) {
         return false;
       }
-      for (int i = pivot + 1; i <= g; i++) {
-        int row = triangle(i);
-        double entry = matrix[row + pivot];
-        multipliers[i] = entry / size;
-        for (int j = pivot + 1; j <= i; j++) {
-          matrix[row + j] -= entry * multipliers[j];
-        }
-      }
+      Triangles.eliminate(matrix, pivot, multipliers);
     }
     return true;
-  }
-
-  private static int diagonal(int row) {
-    return triangle(row) + row;
   }
 
   private int degreesOfFreedom() {

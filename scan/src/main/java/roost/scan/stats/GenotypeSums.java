@@ -3,6 +3,7 @@ package roost.scan.stats;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
@@ -51,56 +52,111 @@ public final class GenotypeSums {
       count += Long.bitCount(columns[word] & usable[word]);
     }
     double weight = count;
-    if (products.length == 2 && model.test() != Model.Test.SCORE) {
+    if (products.length == 2 && model.roots == null) {
       products[0] += count;
       products[1] += sumOutcomes(columns, usable, rows);
     } else {
-      for (int first = 0; first < products.length; first += PASS_WIDTH) {
-        sumPass(columns, usable, rows, first);
-        weight = first == 0 ? pass[0] : weight;
-        for (int j = first; j < Math.min(first + PASS_WIDTH, products.length); j++) {
-          products[j] += pass[j - first];
-        }
-      }
+      weight = addProducts(columns, usable, rows, null);
     }
     copies += count;
     squares += second ? 3 * weight : weight;
   }
 
+  /** Gives some samples their dosages, which are listed by column. */
+  public void addDosages(long[] columns, long[] usable, int[] rows, double[] dosages) {
+    addProducts(columns, usable, rows, dosages);
+    double[] roots = model.roots;
+    double sum = 0;
+    double sumOfSquares = 0;
+    for (int word = 0; word < usable.length; word++) {
+      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
+        int column = word << 6 | Long.numberOfTrailingZeros(bits);
+        double scaled = roots == null ? dosages[column] : dosages[column] * roots[rows[column]];
+        sum += dosages[column];
+        sumOfSquares += scaled * scaled;
+      }
+    }
+    copies += sum;
+    squares += sumOfSquares;
+  }
+
+  /** Returns what it added for the intercept. */
+  private double addProducts(
+      long[] columns, long[] usable, int[] rows, double @Nullable [] dosages) {
+    int y = products.length - 1;
+    double intercept = 0;
+    for (int first = 0; first < y; first += PASS_WIDTH) {
+      double outcomes =
+          model.roots == null && dosages == null
+              ? sumPass(columns, usable, rows, first)
+              : sumScaledPass(columns, usable, rows, first, dosages);
+      if (first == 0) {
+        intercept = pass[0];
+        products[y] += outcomes;
+      }
+      for (int j = first; j < Math.min(first + PASS_WIDTH, y); j++) {
+        products[j] += pass[j - first];
+      }
+    }
+    return intercept;
+  }
+
   private double sumOutcomes(long[] columns, long[] usable, int[] rows) {
-    double[] terms = model.perCopy;
+    double[] outcomes = model.outcomes;
     double sum = 0;
     for (int word = 0; word < usable.length; word++) {
       for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
-        sum += terms[2 * rows[word << 6 | Long.numberOfTrailingZeros(bits)] + 1];
+        sum += outcomes[rows[word << 6 | Long.numberOfTrailingZeros(bits)]];
       }
     }
     return sum;
   }
 
-  private void sumPass(long[] columns, long[] usable, int[] rows, int first) {
-    double[] terms = model.perCopy;
-    int width = products.length;
+  /** Sums some covariates into {@link #pass}, and returns the sum of the outcomes. */
+  private double sumPass(long[] columns, long[] usable, int[] rows, int first) {
+    double[] x = model.x;
+    double[] outcomes = model.outcomes;
+    int width = products.length - 1;
     DoubleVector low = DoubleVector.zero(DOUBLES);
     DoubleVector high = low;
+    double sum = 0;
     for (int word = 0; word < usable.length; word++) {
       for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
-        int at = width * rows[word << 6 | Long.numberOfTrailingZeros(bits)] + first;
-        low = low.add(DoubleVector.fromArray(DOUBLES, terms, at));
-        high = high.add(DoubleVector.fromArray(DOUBLES, terms, at + DOUBLES.length()));
+        int row = rows[word << 6 | Long.numberOfTrailingZeros(bits)];
+        int at = width * row + first;
+        low = low.add(DoubleVector.fromArray(DOUBLES, x, at));
+        high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()));
+        sum += outcomes[row];
       }
     }
     low.intoArray(pass, 0);
     high.intoArray(pass, DOUBLES.length());
+    return sum;
   }
 
-  public void addDosage(int row, double dosage) {
-    int at = row * products.length;
-    copies += dosage;
-    squares += dosage * dosage * model.perCopy[at];
-    for (int j = 0; j < products.length; j++) {
-      products[j] += dosage * model.perCopy[at + j];
+  /** The same with weights or dosages, whose multiplications the usual pass is spared. */
+  private double sumScaledPass(
+      long[] columns, long[] usable, int[] rows, int first, double @Nullable [] dosages) {
+    double[] x = model.x;
+    double[] roots = model.roots;
+    DoubleVector low = DoubleVector.zero(DOUBLES);
+    DoubleVector high = low;
+    double sum = 0;
+    for (int word = 0; word < usable.length; word++) {
+      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
+        int column = word << 6 | Long.numberOfTrailingZeros(bits);
+        int row = rows[column];
+        int at = (products.length - 1) * row + first;
+        double root = roots == null ? 1 : roots[row];
+        double g = dosages == null ? root : root * dosages[column];
+        low = low.add(DoubleVector.fromArray(DOUBLES, x, at).mul(g * root));
+        high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()).mul(g * root));
+        sum += g * model.outcomes[row];
+      }
     }
+    low.intoArray(pass, 0);
+    high.intoArray(pass, DOUBLES.length());
+    return sum;
   }
 
   /** About how many bytes {@link #write} takes for hard calls. */

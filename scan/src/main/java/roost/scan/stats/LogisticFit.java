@@ -83,7 +83,7 @@ public final class LogisticFit {
     return sum;
   }
 
-  Basis weighted() {
+  public Basis weighted() {
     return weighted;
   }
 

@@ -1,5 +1,7 @@
 package roost.scan.stats;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One phenotype's z = (intercept, covariates, outcome) for each row of the table. Immutable.
  *
@@ -20,51 +22,80 @@ public final class Model {
   private static final byte USABLE = 1;
   private static final byte CASE = 3;
 
-  /** Vector loads may run this far past the last row. */
-  private static final int PADDING = GenotypeSums.PASS_WIDTH + 4;
+  /** The least variance that each covariate must keep, given those before it. It starts with 1. */
+  private static final double WELL_CONDITIONED = 1e-3;
 
   private final Test test;
   private final int width;
+  private final int[] usableRows;
   private final byte[] status;
 
-  /** Row after row, {@link #width} values each. */
-  final double[] z;
+  /** See {@link Design}. Without the factor √w. */
+  final double[] x;
 
-  /** What one copy of an allele adds to Σgz: z times its own first value. */
-  final double[] perCopy;
+  final double[] outcomes;
 
-  private Model(Test test, int tableRows, int[] rows, Basis basis, double[] outcome) {
+  /** √w, in the score test. */
+  final double @Nullable [] roots;
+
+  private Model(Test test, Design design, int[] rows, double[] outcome, double @Nullable [] roots) {
     this.test = test;
-    width = basis.size() + 1;
-    status = new byte[tableRows];
-    z = new double[Math.multiplyExact(tableRows, width) + PADDING];
-    for (int j = 0; j < width; j++) {
-      double[] column = j < basis.size() ? basis.column(j) : outcome;
-      for (int i = 0; i < rows.length; i++) {
-        z[rows[i] * width + j] = column[i];
-      }
-    }
+    width = design.columns() + 1;
+    usableRows = rows;
+    x = design.values();
+    status = new byte[design.tableRows()];
     for (int row : rows) {
       status[row] = USABLE;
     }
-    perCopy = test == Test.SCORE ? new double[z.length] : z;
-    for (int at = 0; test == Test.SCORE && at < z.length; at++) {
-      perCopy[at] = z[at] * z[at - at % width];
+    outcomes = spread(outcome, rows, status.length);
+    this.roots = roots == null ? null : spread(roots, rows, status.length);
+  }
+
+  private static double[] spread(double[] values, int[] rows, int tableRows) {
+    double[] byRow = new double[tableRows];
+    for (int i = 0; i < rows.length; i++) {
+      byRow[rows[i]] = values[i];
     }
+    return byRow;
   }
 
-  /** The basis and y have a value for each of the usable {@code rows}. */
-  public static Model linear(int tableRows, int[] rows, Basis basis, double[] y) {
-    return new Model(Test.LINEAR, tableRows, rows, basis, Basis.centred(y));
+  /** There is a y for each of the usable {@code rows}. */
+  public static Model linear(Design design, int[] rows, double[] y) {
+    return new Model(Test.LINEAR, design, rows, Basis.centred(y), null);
   }
 
-  public static Model trend(int tableRows, int[] rows, Basis intercept, double[] isCase) {
-    return new Model(Test.TREND, tableRows, rows, intercept, isCase).withCases(rows, isCase);
+  public static Model trend(Design intercept, int[] rows, double[] isCase) {
+    return new Model(Test.TREND, intercept, rows, isCase, null).withCases(rows, isCase);
   }
 
-  public static Model score(int tableRows, int[] rows, LogisticFit fit, double[] isCase) {
-    return new Model(Test.SCORE, tableRows, rows, fit.weighted(), fit.residuals())
+  public static Model score(Design design, int[] rows, LogisticFit fit, double[] isCase) {
+    return new Model(Test.SCORE, design, rows, fit.residuals(), fit.weighted().column(0))
         .withCases(rows, isCase);
+  }
+
+  /** Whether a design that was made for other rows or weights is nearly orthogonal in these too. */
+  public boolean isWellConditioned() {
+    SampleSums sums = new SampleSums(this);
+    sums.addRows(usableRows, usableRows.length);
+    double[] matrix = sums.products;
+    double[] multipliers = new double[width];
+    for (int pivot = 0; pivot < width - 1; pivot++) {
+      if (!(matrix[Triangles.diagonal(pivot)] > WELL_CONDITIONED * matrix[0])) {
+        return false;
+      }
+      Triangles.eliminate(matrix, pivot, multipliers);
+    }
+    return true;
+  }
+
+  /** Writes a row's z. */
+  void copyRow(int row, double[] into, int offset) {
+    int columns = width - 1;
+    double scale = roots == null ? 1 : roots[row];
+    for (int j = 0; j < columns; j++) {
+      into[offset + j] = scale * x[row * columns + j];
+    }
+    into[offset + columns] = outcomes[row];
   }
 
   private Model withCases(int[] rows, double[] isCase) {
@@ -72,6 +103,10 @@ public final class Model {
       status[rows[i]] = isCase[i] == 1 ? CASE : USABLE;
     }
     return this;
+  }
+
+  public boolean sharesCovariatesWith(Model other) {
+    return x == other.x;
   }
 
   public Test test() {

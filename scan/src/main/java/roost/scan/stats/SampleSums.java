@@ -1,6 +1,7 @@
 package roost.scan.stats;
 
 import static roost.scan.stats.GenotypeSums.DOUBLES;
+import static roost.scan.stats.Triangles.triangle;
 
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
@@ -8,13 +9,14 @@ import jdk.incubator.vector.DoubleVector;
 /** S = Σzzᵀ over some usable samples, as its lower triangle row by row, with their counts. */
 public final class SampleSums {
   /** Few enough that their z stays in the core's cache for all tiles. */
-  private static final int ROWS_AT_ONCE = 256;
+  private static final int ROWS_AT_ONCE = 128;
 
   /** A tile of the triangle is this high, and one vector wide. */
   private static final int TILE_HEIGHT = 4;
 
   private final Model model;
   private final double[] lanes = new double[DOUBLES.length()];
+  private double[] gathered = {};
   final double[] products;
   private int samples;
   private int cases;
@@ -22,11 +24,6 @@ public final class SampleSums {
   public SampleSums(Model model) {
     this.model = model;
     products = new double[triangle(model.width())];
-  }
-
-  /** Where a row of a lower triangle starts. */
-  static int triangle(int row) {
-    return row * (row + 1) / 2;
   }
 
   public void clear() {
@@ -45,7 +42,7 @@ public final class SampleSums {
 
   /** Adds usable rows of the table. Each product is summed in their order, whatever the CPU. */
   public void addRows(int[] rows, int count) {
-    if (model.width() == 2) {
+    if (model.width() == 2 && model.roots == null) {
       addWithoutCovariates(rows, count);
     } else {
       for (int from = 0; from < count; from += ROWS_AT_ONCE) {
@@ -59,39 +56,42 @@ public final class SampleSums {
   }
 
   private void addWithoutCovariates(int[] rows, int count) {
-    double[] z = model.z;
-    double xx = 0;
     double xy = 0;
     double yy = 0;
     for (int i = 0; i < count; i++) {
-      double x = z[2 * rows[i]];
-      double y = z[2 * rows[i] + 1];
-      xx += x * x;
-      xy += x * y;
+      double y = model.outcomes[rows[i]];
+      xy += y;
       yy += y * y;
     }
-    products[0] += xx;
+    products[0] += count;
     products[1] += xy;
     products[2] += yy;
   }
 
   private void addTiles(int[] rows, int from, int to) {
-    for (int top = 0; top < model.width(); top += TILE_HEIGHT) {
-      for (int left = 0; left < Math.min(model.width(), top + TILE_HEIGHT); left += lanes.length) {
-        addTile(rows, from, to, top, left);
+    int width = model.width();
+    if (gathered.length == 0) {
+      gathered = new double[ROWS_AT_ONCE * width + lanes.length + TILE_HEIGHT];
+    }
+    for (int i = from; i < to; i++) {
+      model.copyRow(rows[i], gathered, (i - from) * width);
+    }
+    for (int top = 0; top < width; top += TILE_HEIGHT) {
+      for (int left = 0; left < Math.min(width, top + TILE_HEIGHT); left += lanes.length) {
+        addTile(to - from, top, left);
       }
     }
   }
 
-  private void addTile(int[] rows, int from, int to, int top, int left) {
-    double[] z = model.z;
+  private void addTile(int count, int top, int left) {
+    double[] z = gathered;
     int width = model.width();
     DoubleVector a = DoubleVector.zero(DOUBLES);
     DoubleVector b = a;
     DoubleVector c = a;
     DoubleVector d = a;
-    for (int i = from; i < to; i++) {
-      int at = rows[i] * width;
+    for (int i = 0; i < count; i++) {
+      int at = i * width;
       DoubleVector across = DoubleVector.fromArray(DOUBLES, z, at + left);
       a = a.add(across.mul(z[at + top]));
       b = b.add(across.mul(z[at + top + 1]));
@@ -114,6 +114,11 @@ public final class SampleSums {
     for (int lane = 0; lane < count; lane++) {
       products[triangle(row) + left + lane] += lanes[lane];
     }
+  }
+
+  /** Lets go of the working memory, for sums that are kept long. */
+  public void trim() {
+    gathered = new double[0];
   }
 
   public int samples() {

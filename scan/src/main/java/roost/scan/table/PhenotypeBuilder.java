@@ -6,27 +6,33 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.stats.Basis;
+import roost.scan.stats.Design;
 import roost.scan.stats.LogisticFit;
 import roost.scan.stats.Model;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 
 /** Chooses one phenotype's test, rows and covariates. No other phenotype plays a part. */
 final class PhenotypeBuilder {
-  private static final int MAX_COVARIATES = 1000;
-
   private final TableText table;
   private final int tableRows;
   private final Column phenotype;
-  private final List<Column> covariates;
+  private final Covariates covariates;
+  private final Covariates.@Nullable Shared shared;
   private final List<String> notes = new ArrayList<>();
 
-  PhenotypeBuilder(TableText table, int tableRows, Column phenotype, List<Column> covariates) {
+  PhenotypeBuilder(
+      TableText table,
+      Column phenotype,
+      Covariates covariates,
+      Covariates.@Nullable Shared shared) {
     this.table = table;
-    this.tableRows = tableRows;
+    this.tableRows = covariates.tableRows();
     this.phenotype = phenotype;
     this.covariates = covariates;
+    this.shared = shared;
   }
 
   Phenotype build(ZeroOneTwo zeroOneTwo) throws BadInputException {
@@ -50,17 +56,15 @@ final class PhenotypeBuilder {
       double value = phenotype.value(row);
       present.set(row, !Double.isNaN(value) && !(zeroIsMissing && value == 0));
     }
-    int[] rows = present.stream().filter(this::hasEveryCovariate).toArray();
+    int[] rows = present.stream().filter(covariates::isComplete).toArray();
     double[] y = phenotype.values(rows);
     if (rows.length == 0) {
       throw error("has no row with a value and every covariate");
     }
-    if (isConstant(y)) {
+    if (Covariates.isConstant(y)) {
       throw error("has the same value in every usable row, so there is nothing to test");
     }
-    Basis basis = covariateBasis(rows);
-    Model model =
-        caseControl ? caseControlModel(rows, y, basis) : Model.linear(tableRows, rows, basis, y);
+    Model model = caseControl ? caseControlModel(rows, y) : linearModel(rows, y);
     return new Phenotype(phenotype.name(), model, present, List.copyOf(notes));
   }
 
@@ -75,61 +79,26 @@ final class PhenotypeBuilder {
     return values;
   }
 
-  private boolean hasEveryCovariate(int row) {
-    for (Column covariate : covariates) {
-      if (Double.isNaN(covariate.value(row))) {
-        return false;
+  /**
+   * The shared design won't do if a covariate is constant or collinear in these rows, or nearly.
+   */
+  private Model linearModel(int[] rows, double[] y) throws BadInputException {
+    if (shared != null) {
+      Model model = Model.linear(shared.design(), rows, y);
+      if (model.isWellConditioned()) {
+        notes.addAll(shared.notes());
+        return model;
       }
     }
-    return true;
+    return Model.linear(new Design(tableRows, rows, ownBasis(rows)), rows, y);
   }
 
-  private Basis covariateBasis(int[] rows) throws BadInputException {
-    Basis basis = Basis.ofIntercept(rows.length);
-    for (Column covariate : covariates) {
-      double[] values = covariate.values(rows);
-      if (isConstant(values)) {
-        notes.add("Warning: covariate %s is constant and was dropped".formatted(covariate.name()));
-      } else if (covariate.isText()) {
-        double[] levels = Arrays.stream(values).distinct().skip(1).toArray();
-        checkRoom(basis, levels.length, covariate);
-        notes.add(
-            "Covariate %s is text, with %d levels".formatted(covariate.name(), levels.length + 1));
-        for (double level : levels) {
-          add(
-              basis,
-              Arrays.stream(values).map(value -> value == level ? 1 : 0).toArray(),
-              covariate);
-        }
-      } else {
-        checkRoom(basis, 1, covariate);
-        add(basis, values, covariate);
-      }
-    }
-    return basis;
-  }
-
-  private void checkRoom(Basis basis, int columns, Column covariate) throws BadInputException {
-    if (basis.size() - 1 + columns > MAX_COVARIATES) {
-      throw table.error(
-          "%s brings the covariates and their levels to over %d. Leave it out, or merge levels"
-              .formatted(covariate.name(), MAX_COVARIATES));
-    }
-  }
-
-  private void add(Basis basis, double[] values, Column covariate) throws BadInputException {
-    if (!basis.add(Basis.centred(values))) {
-      throw table.error(
-          "covariate %s is collinear with the covariates before it, in the %d rows usable for %s. Leave one of them out"
-              .formatted(covariate.name(), values.length, phenotype.name()));
-    }
-  }
-
-  private Model caseControlModel(int[] rows, double[] y, Basis basis) throws BadInputException {
+  private Model caseControlModel(int[] rows, double[] y) throws BadInputException {
     double caseCode = Arrays.stream(y).max().orElseThrow();
     double[] isCase = Arrays.stream(y).map(value -> value == caseCode ? 1 : 0).toArray();
+    Basis basis = ownBasis(rows);
     if (basis.size() == 1) {
-      return Model.trend(tableRows, rows, basis, isCase);
+      return Model.trend(new Design(tableRows, rows, basis), rows, isCase);
     }
     LogisticFit fit =
         LogisticFit.of(basis, isCase)
@@ -137,16 +106,19 @@ final class PhenotypeBuilder {
                 () ->
                     error(
                         "is fully predicted by the covariates. Leave out those that tell cases from controls"));
-    return Model.score(tableRows, rows, fit, isCase);
-  }
-
-  private static boolean isConstant(double[] values) {
-    for (double value : values) {
-      if (value != values[0]) {
-        return false;
+    if (shared != null && shared.design().columns() == fit.weighted().size()) {
+      Model model = Model.score(shared.design(), rows, fit, isCase);
+      if (model.isWellConditioned()) {
+        return model;
       }
     }
-    return true;
+    return Model.score(new Design(tableRows, rows, fit.weighted()), rows, fit, isCase);
+  }
+
+  private Basis ownBasis(int[] rows) throws BadInputException {
+    Covariates.Coded coded = covariates.code(rows, phenotype.name());
+    notes.addAll(coded.notes());
+    return coded.basis();
   }
 
   private BadInputException error(String cause) {

@@ -34,11 +34,13 @@ public final class Table {
       }
       Table table = new Table();
       table.readRows(text, columns);
-      List<Column> covariates = columns.subList(options.phenotypes().size(), columns.size());
-      for (Column column : columns.subList(0, options.phenotypes().size())) {
+      int phenotypes = options.phenotypes().size();
+      Covariates covariates =
+          new Covariates(text, table.rows(), columns.subList(phenotypes, columns.size()));
+      Covariates.Shared shared = covariates.share().orElse(null);
+      for (Column column : columns.subList(0, phenotypes)) {
         table.phenotypes.add(
-            new PhenotypeBuilder(text, table.rows(), column, covariates)
-                .build(options.zeroOneTwo()));
+            new PhenotypeBuilder(text, column, covariates, shared).build(options.zeroOneTwo()));
       }
       return table;
     }

@@ -67,6 +67,9 @@ final class Dosages {
                     .formatted(Names.shown(text, start, end), range)));
       }
     }
+    for (int column = 0; column < header.samples(); column++) {
+      result.setCopies(column, values[column] > 0 ? 1 : 0);
+    }
     return result;
   }
 

@@ -51,7 +51,7 @@ public final class Genotypes {
     return missing;
   }
 
-  /** If not null, each column's copies (0 where missing), in place of the sets of carriers. */
+  /** If not null, each column's copies (0 where missing). The carriers are then those above 0. */
   public double @Nullable [] dosages() {
     return dosages;
   }

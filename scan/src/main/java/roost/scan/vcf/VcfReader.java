@@ -14,9 +14,6 @@ import roost.scan.text.Names;
  * @param <T> what the caller derives from a header
  */
 public final class VcfReader<T> implements AutoCloseable {
-  /** An error is not held up by reading more than this just to number its line. */
-  private static final long MAX_BYTES_TO_COUNT = 32 << 20;
-
   /** Takes a split's header: before any variant, and always if the split starts its file. */
   @FunctionalInterface
   public interface Listener<T> {
@@ -141,10 +138,8 @@ public final class VcfReader<T> implements AutoCloseable {
             Names.shown(text, contigEnd + 1, Fields.end(text, contigEnd + 1)));
   }
 
+  /** Reads all that comes before the split, which only a job that is failing pays for. */
   private String lineName(Split split, long lineInSplit) throws IOException {
-    if (split.start() > MAX_BYTES_TO_COUNT) {
-      return "about %d lines after byte %d".formatted(lineInSplit, split.start());
-    }
     long line = lineInSplit;
     chunks.open(split, 0, split.start());
     while (chunks.next()) {
