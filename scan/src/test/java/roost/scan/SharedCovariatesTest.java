@@ -38,7 +38,7 @@ class SharedCovariatesTest {
             Scans.options("--pheno-name ALL,SOME,CASES,WOMEN --covar-name AGE,SEX").table());
 
     assertThat(table.phenotypes())
-        .map(phenotype -> phenotype.model().sharesCovariatesWith(table.model(0)))
+        .map(phenotype -> phenotype.model().design().equals(table.model(0).design()))
         .isEqualTo(List.of(true, true, true, false));
     assertThat(table.phenotypes().getLast().notes())
         .singleElement()

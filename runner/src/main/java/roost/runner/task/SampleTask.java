@@ -30,6 +30,9 @@ final class SampleTask<R, K, V> implements UnpartitionedEmitter<K, V> {
 
   static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
     Set<String> accepted = new HashSet<>(attempt.context().inputs());
+    if (accepted.isEmpty()) {
+      attempt.create(pipeline.mapper()); // If that fails, it does so before any map has started.
+    }
     for (InputSplit window : attempt.launch().getSplitsList()) {
       List<ByteString> keys = List.of();
       if (accepted.contains(window.getFile().getPath())) {

@@ -26,6 +26,7 @@ public final class Model {
   private static final double WELL_CONDITIONED = 1e-3;
 
   private final Test test;
+  private final Design design;
   private final int width;
   private final int[] usableRows;
   private final byte[] status;
@@ -40,6 +41,7 @@ public final class Model {
 
   private Model(Test test, Design design, int[] rows, double[] outcome, double @Nullable [] roots) {
     this.test = test;
+    this.design = design;
     width = design.columns() + 1;
     usableRows = rows;
     x = design.values();
@@ -105,8 +107,8 @@ public final class Model {
     return this;
   }
 
-  public boolean sharesCovariatesWith(Model other) {
-    return x == other.x;
+  public Design design() {
+    return design;
   }
 
   public Test test() {

@@ -65,10 +65,11 @@ final class CallParser {
         return end + 1;
       }
     }
-    if (!fields.index(text, formatEnd, samples)) {
+    if (!fields.index(text, formatEnd, samples, gtKey)) {
       throw site.wrongColumnCount(header);
     }
-    decodeIndexed(text, onlyGt ? '\t' : ':', unterminated);
+    boolean gtIsLast = Fields.is(text, formatEnd - ":GT".length(), formatEnd, ":GT") || onlyGt;
+    decodeIndexed(text, gtIsLast ? '\t' : ':', unterminated);
     return fields.start(samples);
   }
 
@@ -86,15 +87,26 @@ final class CallParser {
 
   private void decodeIndexed(byte[] text, char afterGt, boolean unterminated) throws MalformedLine {
     for (int word = 0; word < firstAlt.words(); word++) {
-      long left = columnsIn(word, header.samples());
-      if (gtKey == 0 && dsKey == ABSENT) {
-        int at = word * CommonCalls.BYTES_PER_WORD;
-        left = CommonCalls.decode(fields.heads(), at, left, afterGt, firstAlt, word);
+      long columns = columnsIn(word, header.samples());
+      int at = word * CommonCalls.BYTES_PER_WORD;
+      long left = CommonCalls.decode(fields.heads(), at, columns, afterGt, firstAlt, word);
+      if (dsKey != ABSENT) {
+        locateDosages(text, word, columns & ~left);
       }
       for (; left != 0; left &= left - 1) {
         int column = word << 6 | Long.numberOfTrailingZeros(left);
         parseColumn(text, fields.start(column), fields.start(column + 1) - 1, column, unterminated);
       }
+    }
+  }
+
+  /** For columns whose calls were common ones, and so diploid. */
+  private void locateDosages(byte[] text, int word, long columns) {
+    for (long left = columns; left != 0; left &= left - 1) {
+      int column = word << 6 | Long.numberOfTrailingZeros(left);
+      int start = fields.start(column);
+      int end = Fields.withoutReturn(text, start, fields.start(column + 1) - 1);
+      dosages.locate(text, Fields.valueStart(text, start, end, dsKey), end, column, alts, false);
     }
   }
 
@@ -114,7 +126,7 @@ final class CallParser {
 
   private void parseField(byte[] text, int from, int end, int column, boolean mayBeCut)
       throws MalformedLine {
-    int gtStart = valueStart(text, from, end, gtKey);
+    int gtStart = Fields.valueStart(text, from, end, gtKey);
     int gtEnd = Fields.partEnd(text, gtStart, end, ':');
     call.parse(text, gtStart, gtEnd, alts);
     if (mayBeCut && gtEnd == end && notDiploid == 0 && (call.isHaploid() || call.isHalf())) {
@@ -124,7 +136,7 @@ final class CallParser {
     }
     boolean hasDosage = false;
     if (dsKey != ABSENT && !call.isPolyploid()) {
-      int start = valueStart(text, from, end, dsKey);
+      int start = Fields.valueStart(text, from, end, dsKey);
       hasDosage = dosages.locate(text, start, end, column, alts, call.isSingle());
     }
     if (call.isHaploid() || call.isPolyploid()) {
@@ -186,14 +198,5 @@ final class CallParser {
       at = keyEnd + 1;
     }
     return ABSENT;
-  }
-
-  /** Where a key's value starts, or the field's end if the sample has none. */
-  private static int valueStart(byte[] text, int from, int end, int key) {
-    int at = key == ABSENT ? end : from;
-    for (int i = 0; i < key && at < end; i++) {
-      at = Math.min(Fields.partEnd(text, at, end, ':') + 1, end);
-    }
-    return at;
   }
 }

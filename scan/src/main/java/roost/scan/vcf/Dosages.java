@@ -28,10 +28,10 @@ final class Dosages {
 
   /** Notes a column's DS, and returns whether it is of use: one value for each ALT. */
   boolean locate(byte[] text, int from, int fieldEnd, int column, int alts, boolean isHaploid) {
-    int end = from;
-    int count = 1;
-    for (; end < fieldEnd && text[end] != ':'; end++) {
-      count += text[end] == ',' ? 1 : 0;
+    int end = Fields.partEnd(text, from, fieldEnd, ':');
+    int count = 0;
+    for (int at = from; at <= end; at = Fields.partEnd(text, at, end, ',') + 1) {
+      count++;
     }
     if (count != alts || isAbsent(text, from, end)) {
       return false;

@@ -9,6 +9,9 @@ final class Fields {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long TOP_BITS = EACH_BYTE << 7;
+
   private Fields() {}
 
   /** The index of the next tab or newline. */
@@ -30,7 +33,7 @@ final class Fields {
 
   /** A word whose lowest set bit is in the first byte that is a newline or less. */
   private static long controlBytes(long word) {
-    return (word - 0x0B0B0B0B0B0B0B0BL) & ~word & 0x8080808080808080L;
+    return (word - ('\n' + 1) * EACH_BYTE) & ~word & TOP_BITS;
   }
 
   /** Moves a field's end back over the CR of a CRLF. */
@@ -38,11 +41,23 @@ final class Fields {
     return text[end] == '\n' && end > start && text[end - 1] == '\r' ? end - 1 : end;
   }
 
-  /** The index of a separator within a short field, or the field's end. */
+  /** The index of a separator within a field, or the field's end. */
   static int partEnd(byte[] text, int from, int end, char separator) {
-    int at = from;
-    while (at < end && text[at] != separator) {
-      at++;
+    for (int at = from; at < end; at += 8) {
+      long others = (long) WORDS.get(text, at) ^ (separator * EACH_BYTE);
+      long hits = (others - EACH_BYTE) & ~others & TOP_BITS;
+      if (hits != 0) {
+        return Math.min(end, at + (Long.numberOfTrailingZeros(hits) >>> 3));
+      }
+    }
+    return Math.max(from, end);
+  }
+
+  /** Where a sample's value for the key with this index starts, or the field's end. */
+  static int valueStart(byte[] text, int from, int end, int key) {
+    int at = key < 0 ? end : from;
+    for (int i = 0; i < key; i++) {
+      at = Math.min(partEnd(text, at, end, ':') + 1, end);
     }
     return at;
   }

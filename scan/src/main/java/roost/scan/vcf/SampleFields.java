@@ -8,7 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 
-/** Finds where a line's sample fields start, and lines up their first bytes for the fast path. */
+/** Finds where a line's sample fields start, and lines up their GT values for the fast path. */
 final class SampleFields {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -19,9 +19,10 @@ final class SampleFields {
   /**
    * Indexes the fields after a tab.
    *
+   * @param gtKey the index of GT in FORMAT
    * @return whether there are exactly this many
    */
-  boolean index(byte[] text, int tab, int samples) {
+  boolean index(byte[] text, int tab, int samples, int gtKey) {
     if (starts.length <= samples + Long.SIZE) {
       starts = new int[samples + Long.SIZE + 1];
       heads = new byte[BYTES_PER_CALL * starts.length];
@@ -30,7 +31,8 @@ final class SampleFields {
       return false;
     }
     for (int column = 0; column < samples; column++) {
-      INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, starts[column]));
+      int start = Fields.valueStart(text, starts[column], starts[column + 1] - 1, gtKey);
+      INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, start));
     }
     return true;
   }
@@ -58,7 +60,7 @@ final class SampleFields {
     return starts[column];
   }
 
-  /** The first four bytes of each field. */
+  /** Four bytes from each field's GT on, or from its end if it has none. */
   byte[] heads() {
     return heads;
   }

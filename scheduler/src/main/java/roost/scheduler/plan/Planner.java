@@ -59,7 +59,7 @@ public final class Planner {
 
   /** Whether the job's maps must wait for range boundaries. */
   public static boolean needsBoundaries(JobRecord job, int reduces) {
-    return job.getSpec().getRangePartitioned() && reduces > 1 && !job.hasBoundaries();
+    return job.getSpec().getRangePartitioned() && reduces > 0 && !job.hasBoundaries();
   }
 
   public Plan plan(JobRecord job, Input input) throws IOException {

@@ -20,7 +20,8 @@ final class Sampler {
   Sampler(boolean splittable, long inputBytes, int reduces) {
     this.splittable = splittable;
     int windows = Math.clamp((long) WINDOWS_PER_REDUCE * reduces, FEWEST_WINDOWS, MOST_WINDOWS);
-    this.stride = (double) Math.max(1, inputBytes) / windows;
+    // One reduce needs no boundary, but a job that can't start should still fail before its maps.
+    this.stride = (double) Math.max(1, inputBytes) / (reduces == 1 ? 1 : windows);
   }
 
   /** Gathers the windows that fall in a group's pieces, which follow {@code bytesBefore} others. */

@@ -47,8 +47,8 @@ class SampleTest {
   }
 
   @Test
-  void oneReduceNeedsNoSample() {
-    assertThat(plan(job(1, ranged(1)), FILES).sample().tasks()).isEmpty();
+  void oneReduceTriesTheMapperOnOneWindow() {
+    assertThat(plan(job(1, ranged(1)), FILES).sample().hits()).containsExactly(1);
   }
 
   @Test
