@@ -163,7 +163,8 @@ public final class BlockStore implements AutoCloseable {
         Heartbeat.newBuilder()
             .setWorker(site.self().getName())
             .setIncarnation(incarnation)
-            .setFreeBytes(freeBytes)
+            // A hung disk offers no room, so that new blocks go elsewhere.
+            .setFreeBytes(site.disk().isHung(System.nanoTime()) ? 0 : freeBytes)
             .addAllOpenBlocks(writes.openBlocks());
     reconciler.report(heartbeat);
     return heartbeat.build();

@@ -8,8 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 
@@ -22,6 +24,7 @@ import java.util.concurrent.ThreadPoolExecutor;
  */
 public class Disk {
   private static final int THREADS = 32;
+  private static final long HUNG_NANOS = 20_000_000_000L;
   private static final long JAMMED_NANOS = 2_000_000_000L;
 
   /** A blocking file operation with a result. */
@@ -43,6 +46,7 @@ public class Disk {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("disk-", 0).factory());
 
+  private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
   private volatile long lastFinished = System.nanoTime();
 
   public Disk() {
@@ -52,6 +56,11 @@ public class Disk {
   /** Whether every thread is stuck, so that even work that has not reached the disk won't end. */
   public final boolean isJammed() {
     return System.nanoTime() - lastFinished > JAMMED_NANOS && threads.getActiveCount() == THREADS;
+  }
+
+  /** Whether an operation has been on the disk for so long that writers have given it up. */
+  public final boolean isHung(long now) {
+    return busySince.values().stream().anyMatch(start -> now - start > HUNG_NANOS);
   }
 
   public final BlockFile open(Path path, OpenOption... options) throws IOException {
@@ -114,11 +123,13 @@ public class Disk {
   private <T> CompletableFuture<T> submit(Query<T> query) {
     return CompletableFuture.supplyAsync(
         () -> {
+          busySince.put(Thread.currentThread(), System.nanoTime());
           try {
             return query.run();
           } catch (IOException e) {
             throw new CompletionException(e);
           } finally {
+            busySince.remove(Thread.currentThread());
             lastFinished = System.nanoTime();
           }
         },

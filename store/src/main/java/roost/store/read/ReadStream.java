@@ -109,7 +109,7 @@ public final class ReadStream implements AutoCloseable {
       throws IOException, InterruptedException {
     while (position < until) {
       long next = Math.min(until, position + BufferPool.BUFFER_BYTES);
-      Throttle.awaitTime(Math.max(readyAt.applyAsLong(next), bookSend(next - position)));
+      Throttle.awaitTime(Math.max(bookDisk(readyAt, next), bookSend(next - position)));
       ByteBuffer buffer = buffers.take();
       try {
         reading = true;
@@ -143,6 +143,16 @@ public final class ReadStream implements AutoCloseable {
   public void relay(ByteBuffer frames, Origin origin) throws RoostException {
     Throttle.awaitTime(bookSend(frames.remaining()));
     send(frames, origin);
+  }
+
+  /** In silence, since the budget is a mapped file on the disk, and hangs when that does. */
+  private long bookDisk(LongUnaryOperator readyAt, long until) {
+    reading = true;
+    try {
+      return readyAt.applyAsLong(until);
+    } finally {
+      reading = false;
+    }
   }
 
   private long bookSend(long bytes) {

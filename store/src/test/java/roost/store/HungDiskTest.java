@@ -1,0 +1,64 @@
+package roost.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.store.disk.Disk;
+import roost.store.read.ReadService;
+import roost.store.read.ReadStream;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.ReadChunk;
+import roost.wire.proto.ReadRequest;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.RpcServer;
+
+/** A worker whose disk hangs must not look busy and well, or others wait for it without end. */
+class HungDiskTest {
+  private final CompletableFuture<Long> thawed = new CompletableFuture<>();
+
+  @Test
+  void aReadThatHangsInTheDisksBudgetShowsNoLife(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, "a1", "a2", "b1");
+        RpcServer server = new RpcServer("127.0.0.1:0", TestCluster.SECRET)) {
+      ReadService reads = new ReadService(cluster.node("a1").site(), (_, _) -> {});
+      server.stream(
+          StoreMethods.READ,
+          (request, exchange) -> {
+            try (ReadStream stream = reads.answer(request, exchange)) {
+              stream.sendFrom(
+                  (_, _) -> {}, stream.end(), _ -> thawed.join(), ReadStream.Origin.LOCAL);
+            }
+          });
+      server.start();
+      ReadRequest request = cluster.request("a2", cluster.write(100)).build();
+      Duration patience = Duration.ofSeconds(2);
+      try (Exchange exchange =
+          cluster.rpc.open(server.address(), StoreMethods.READ, request, patience)) {
+        assertThatThrownBy(() -> exchange.receive(ReadChunk.parser()))
+            .hasMessageContaining("no answer in time");
+      } finally {
+        thawed.complete(System.nanoTime());
+      }
+    }
+  }
+
+  @Test
+  void oneStuckOperationMakesADiskHungUntilItEnds() throws Exception {
+    Disk disk = new Disk();
+    long later = System.nanoTime() + Duration.ofHours(1).toNanos();
+    CompletableFuture<?> stuck = disk.start(thawed::join);
+    TestCluster.await("the operation runs", () -> disk.isHung(later));
+    assertThat(disk.isHung(later - Duration.ofHours(1).toNanos())).isFalse();
+    disk.run(() -> {});
+    assertThat(disk.isHung(later)).isTrue();
+
+    thawed.complete(0L);
+    stuck.join();
+    assertThat(disk.isHung(later)).isFalse();
+  }
+}
