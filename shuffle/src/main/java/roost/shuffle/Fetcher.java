@@ -222,7 +222,7 @@ final class Fetcher implements AutoCloseable {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      if (e.code() == ErrorCode.UNAVAILABLE) {
+      if (e.code() == ErrorCode.UNAVAILABLE || e.code() == ErrorCode.INVALID) {
         throw e;
       }
       LOG.warn("Job {}: cannot fetch map output from {}: {}", job, peer.getName(), e.getMessage());

@@ -13,6 +13,7 @@ import roost.wire.RoostException;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Piece;
 import roost.wire.proto.PieceBatch;
 import roost.wire.proto.PutMapOutput;
 import roost.wire.proto.ReadPartition;
@@ -69,7 +70,15 @@ public final class Shuffle {
 
   private void put(PutMapOutput request, Exchange runner) throws IOException, InterruptedException {
     runner.timeout(RUNNER_TIMEOUT);
-    job(request.getAttempt().getJob()).put(request.getAttempt().getTask(), runner);
+    try {
+      job(request.getAttempt().getJob()).put(request.getAttempt().getTask(), runner);
+    } catch (RoostException e) {
+      // Cut off while it sends, the runner would see only a lost connection, and try for ever.
+      while (e.code() == ErrorCode.INVALID && !runner.receive(Piece.parser()).getLast()) {
+        runner.readPayload();
+      }
+      throw e;
+    }
   }
 
   private void read(ReadPartition request, Exchange runner)

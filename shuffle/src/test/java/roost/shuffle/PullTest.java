@@ -211,6 +211,16 @@ class PullTest extends ShuffleFixture {
   }
 
   @Test
+  void aJobWithTooManyPiecesIsToldSoHoweverMuchItStillHasToSend() throws Exception {
+    TestWorker worker = worker("a", SCARCE);
+
+    assertThatExceptionOfType(RoostException.class)
+        .isThrownBy(() -> worker.put(0, 1, List.of(new byte[40_000_000])))
+        .matches(e -> e.code() == ErrorCode.INVALID)
+        .withMessageContaining("fewer maps or reduces");
+  }
+
+  @Test
   void theEndOfTheJobEndsAWaitingReader() throws Exception {
     TestWorker reducer = worker("a", PLENTY);
     MapOutputs outputs = outputs(new long[] {1}, reducer.info);

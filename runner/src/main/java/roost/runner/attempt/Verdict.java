@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
+import roost.wire.RoostException;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.ErrorCode;
 
 /** Decides who is to blame for a failed attempt, which decides whether it is tried again. */
 final class Verdict {
@@ -21,7 +23,9 @@ final class Verdict {
    */
   static AttemptFailure of(Throwable error, @Nullable IOException clusterFault, String place) {
     if (clusterFault != null) {
-      return failure(Blame.CLUSTER, describe(clusterFault));
+      // What the cluster calls invalid, it would refuse for ever.
+      boolean invalid = clusterFault instanceof RoostException e && e.code() == ErrorCode.INVALID;
+      return failure(invalid ? Blame.TASK : Blame.CLUSTER, describe(clusterFault));
     }
     BadInputException badInput = find(error, BadInputException.class);
     if (badInput != null) {

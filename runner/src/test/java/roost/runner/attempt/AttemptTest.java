@@ -18,10 +18,12 @@ import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Pipeline;
 import roost.throttle.Throttle;
+import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
@@ -56,6 +58,13 @@ class AttemptTest {
   void aSwallowedDiskErrorFailsTheAttemptWithoutBlame() {
     AttemptEnded ended = attempt().run((attempt, _) -> swallowDiskError(attempt));
     assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.CLUSTER);
+  }
+
+  @Test
+  void whatTheClusterWillAlwaysRefuseUsesUpATry() {
+    RoostException refusal = new RoostException(ErrorCode.INVALID, "too large");
+    AttemptEnded ended = attempt().run((attempt, _) -> attempt.faults().record(refusal));
+    assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.TASK);
   }
 
   @Test

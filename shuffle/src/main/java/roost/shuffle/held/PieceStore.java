@@ -77,7 +77,8 @@ public final class PieceStore {
     /**
      * Takes charge of a piece, once there is room for it.
      *
-     * @throws RoostException if memory is full and the disk takes no more, or the job has ended
+     * @throws RoostException UNAVAILABLE if there is no room for now, or the job has ended; INVALID
+     *     if the job is too large for this worker
      */
     public void hold(HeldPiece piece) throws RoostException, InterruptedException {
       synchronized (PieceStore.this) {
@@ -93,7 +94,10 @@ public final class PieceStore {
           throw refusal("The job has ended");
         }
         if (indexedPieces * INDEX_BYTES_PER_PIECE > budgetBytes / 2) {
-          throw refusal(
+          // Waiting can't help the job that has the most, and its end makes room for the others.
+          boolean toBlame = spaces.stream().noneMatch(other -> other.pieces > pieces);
+          throw new RoostException(
+              toBlame ? ErrorCode.INVALID : ErrorCode.UNAVAILABLE,
               "This worker's memory can index no more than %d pieces of map output. Use fewer maps or reduces, or give workers more memory"
                   .formatted(indexedPieces));
         }
