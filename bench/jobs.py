@@ -12,6 +12,7 @@ from floor import CohortSize, Floor
 from localcluster import Cluster
 
 SMALL_JOBS = 19
+SMALL_JOB_BYTES = 4 << 20
 
 
 class Scan:
@@ -21,7 +22,8 @@ class Scan:
         self.flags = cluster.run(*generate, options.seed, self.local, "--bytes", int(options.bytes or 4e9)).split()
         cluster.run(*generate, options.seed + 1, folder / "warm-up", "--bytes", "100m", "--files", 500)
         self.size = CohortSize.of(self.local)
-        files = random.Random(options.seed).sample(sorted(self.local.rglob("*.vcf*")), SMALL_JOBS)
+        small_files = sorted(file for file in self.local.rglob("*.vcf*") if file.stat().st_size <= SMALL_JOB_BYTES)
+        files = random.Random(options.seed).sample(small_files, SMALL_JOBS)
         self.records_by_file = {f"/cohort/{file.relative_to(self.local)}": count_records(file) for file in files}
         for cohort in self.local, folder / "warm-up":
             cluster.run("put", cohort, f"/{cohort.name}")

@@ -201,6 +201,19 @@ class ReadTest extends ClusterTestBase {
   }
 
   @Test
+  void theTopOfAFileIsLoadedOnceForAReaderThatComesBackToIt() throws IOException {
+    write(client, "/f", CONTENT);
+    FileData data = cluster.meta.data("/f");
+    FileReader reader = cluster.clientOn(0).reader(data, cluster.locations(data), meter, false);
+    byte[] got = new byte[100];
+    for (int position : new int[] {0, 10 * Frames.DATA_BYTES, 200}) {
+      reader.read(position, got, 0, got.length);
+      assertThat(got).isEqualTo(Arrays.copyOfRange(CONTENT, position, position + got.length));
+    }
+    assertThat(meter.total().getLocal()).isEqualTo(2L * Frames.FULL_BYTES);
+  }
+
+  @Test
   void anInterruptIsNotTakenForDamage() throws IOException {
     write(client, "/f", CONTENT);
     FileData data = cluster.meta.data("/f");

@@ -9,9 +9,12 @@ import static roost.scheduler.simulation.Timeline.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.Locality;
 import roost.wire.proto.NamedFile;
@@ -66,13 +69,7 @@ class BalanceTest {
 
   @Test
   void aLateDeathIsMadeGoodByTheWorkersPartners() {
-    Night night =
-        night(
-            "600 death",
-            20,
-            30,
-            world ->
-                world.time.after(95 * SECOND, () -> world.workers.getFirst().setRunning(false)));
+    Night night = night("600 death", 20, 30, world -> silenceOne(world, 95, 0));
 
     assertThat(night.report.getMapsRerun()).isBetween(15, 25);
     assertThat(night.localShare).isGreaterThan(0.99);
@@ -81,15 +78,7 @@ class BalanceTest {
 
   @Test
   void aDeathRerunsNoMapThatWasPushed() {
-    Night night =
-        night(
-            "12 pushed death",
-            4,
-            3,
-            world -> {
-              world.pushChance = 1;
-              world.time.after(95 * SECOND, () -> world.workers.getFirst().setRunning(false));
-            });
+    Night night = night("12 pushed death", 4, 3, world -> silenceOne(world, 95, 1));
 
     assertThat(night.report.getMapsRerun()).isZero();
   }
@@ -122,8 +111,35 @@ class BalanceTest {
     assertThat(nanos).isLessThan(SECOND);
   }
 
+  /** A measurement, for -DgroupsPerWorker=2,4,8,16. */
+  @Test
+  @EnabledIfSystemProperty(named = "groupsPerWorker", matches = ".+")
+  void readsStayLocalWithAnyNumberOfGroups() {
+    Map<String, Consumer<Simulation>> faults = new LinkedHashMap<>();
+    faults.put("clean", _ -> {});
+    faults.put("death at 95 s, pulled", world -> silenceOne(world, 95, 0));
+    faults.put("death at 95 s, pushed", world -> silenceOne(world, 95, 1));
+    faults.put("death at 10 s, pushed", world -> silenceOne(world, 10, 1));
+    for (String groups : System.getProperty("groupsPerWorker").split(",", -1)) {
+      faults.forEach(
+          (name, fault) -> {
+            Simulation world = new Simulation(1, 20, 30, Integer.parseInt(groups), 4, DISK);
+            assertThat(night(groups + " groups, " + name, world, fault).localShare)
+                .isGreaterThan(0.9);
+          });
+    }
+  }
+
+  private static void silenceOne(Simulation world, int atSeconds, double pushChance) {
+    world.pushChance = pushChance;
+    world.time.after(atSeconds * SECOND, () -> world.workers.getFirst().setRunning(false));
+  }
+
   private static Night night(String name, int racks, int perRack, Consumer<Simulation> faults) {
-    Simulation world = new Simulation(1, racks, perRack, 8, 4, DISK);
+    return night(name, new Simulation(1, racks, perRack, 8, 4, DISK), faults);
+  }
+
+  private static Night night(String name, Simulation world, Consumer<Simulation> faults) {
     long job = submitNight(world);
     faults.accept(world);
     double seconds = (double) world.runUntil(() -> world.ended(job), 1000 * SECOND) / SECOND;
