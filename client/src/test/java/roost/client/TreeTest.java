@@ -45,6 +45,18 @@ class TreeTest extends ClusterTestBase {
     client.get("/t", target.resolve("new/copy"));
     assertThat(contents(target.resolve("new/copy"))).isEqualTo(contents(source));
     assertThat(progress.filesSaved()).isEqualTo(1503);
+    // Worker 1 blames worker 2, which the client may then avoid before its first turn.
+    assertThat(cluster.workers)
+        .filteredOn(worker -> !worker.equals(worker(2)))
+        .allMatch(worker -> !worker.writes.isEmpty());
+  }
+
+  @Test
+  void aTreeReachesEveryWorkerWhenNoneFails() throws IOException {
+    for (int i = 0; i < 300; i++) {
+      file("d" + i % 7 + "/f" + i, 10_000);
+    }
+    client.put(source, "/t");
     assertThat(cluster.workers).allMatch(worker -> !worker.writes.isEmpty());
   }
 
