@@ -78,6 +78,15 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void aSmallFileIsWrittenAgainBeforeAStalledPipelineIsBlamed() throws IOException {
+    worker(0).failAfter(0, Fault.STALLS);
+    write(client, "/f", bytes(100));
+    assertThat(read(client, "/f")).isEqualTo(bytes(100));
+    // Had the first session been given up, its head would have been avoided.
+    assertThat(worker(0).writes).hasSizeGreaterThan(1);
+  }
+
+  @Test
   void picksAnotherHeadWhenItsOwnIsGone() throws IOException {
     worker(0).close();
     write(client, "/f", bytes(100));

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import roost.client.cluster.Patience;
 import roost.client.cluster.Suspects;
 import roost.throttle.Throttle;
 import roost.wire.methods.StoreMethods;
@@ -14,6 +15,7 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Locality;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
+import roost.wire.proto.Traffic;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Method;
 import roost.wire.rpc.Rpc;
@@ -36,6 +38,7 @@ public final class HolderReader {
   public record Source(
       WorkerInfo worker, Method<ReadRequest, ReadChunk> method, Duration hedgeAfter) {}
 
+  private final Patience patience = new Patience();
   private final Rpc rpc;
   private final Throttle throttle;
   private final Suspects suspects = new Suspects();
@@ -58,7 +61,11 @@ public final class HolderReader {
 
   /** Reads from these sources, in their order. */
   public void read(ReadRequest request, List<Source> sources, Sink sink) throws IOException {
+    long start = System.nanoTime();
     new HedgedRead(rpc, throttle, suspects, request, sources).run(sink);
+    if (isSmall(request)) {
+      patience.took(System.nanoTime() - start);
+    }
   }
 
   /** The holders by distance from the request's labels, with the doubtful ones last. */
@@ -69,9 +76,11 @@ public final class HolderReader {
     List<String> doubted = new ArrayList<>(suspects.names());
     doubted.addAll(location.getIncompleteList());
     holders.sort(Comparator.comparingInt(holder -> rank(holder, request, doubted)));
+    Duration hedgeAfter =
+        isSmall(request) ? Collections.min(List.of(patience.current(), HEDGE_AFTER)) : HEDGE_AFTER;
     List<Source> sources = new ArrayList<>();
     for (WorkerInfo holder : holders) {
-      sources.add(new Source(holder, StoreMethods.READ, HEDGE_AFTER));
+      sources.add(new Source(holder, StoreMethods.READ, hedgeAfter));
     }
     return sources;
   }
@@ -79,6 +88,11 @@ public final class HolderReader {
   /** Whether a worker is silent, or has lately failed this reader. */
   public boolean doubts(WorkerInfo worker) {
     return worker.getSilent() || suspects.names().contains(worker.getName());
+  }
+
+  private static boolean isSmall(ReadRequest request) {
+    return request.getTraffic() == Traffic.FOREGROUND
+        && request.getStoredLength() <= Patience.SMALL_BYTES;
   }
 
   private static int rank(WorkerInfo holder, ReadRequest reader, List<String> doubted) {

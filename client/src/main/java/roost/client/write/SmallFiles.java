@@ -28,6 +28,7 @@ final class SmallFiles {
   private record Closing(String path, ByteBuffer content, CompletableFuture<String> saved) {}
 
   private final BlockWriter writer;
+  private final HedgedWrite hedged = new HedgedWrite();
 
   /** Each entry has a thread waiting for it, which bounds the queue. */
   private final Deque<Closing> waiting = new ArrayDeque<>();
@@ -80,15 +81,8 @@ final class SmallFiles {
     return files;
   }
 
-  private static List<NamedFile> write(Batch batch, List<Closing> files) throws IOException {
-    List<Draft> drafts = new ArrayList<>();
-    try (Lane lane = batch.lane(null)) {
-      for (Closing file : files) {
-        lane.write(file.content());
-        drafts.add(lane.endFile());
-      }
-      lane.sync();
-    }
+  private List<NamedFile> write(Batch batch, List<Closing> files) throws IOException {
+    List<Draft> drafts = hedged.write(batch, files.stream().map(Closing::content).toList());
     List<NamedFile> synced = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
       synced.add(drafts.get(i).named(files.get(i).path()));
