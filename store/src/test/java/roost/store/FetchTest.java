@@ -103,6 +103,13 @@ class FetchTest {
   }
 
   @Test
+  void aHoldersOwnReadOfASharedRangeFillsItsRacksCache() throws IOException {
+    assertThat(fetch("b1", true).cameFrom().getRemote()).isZero();
+    removeEveryCopy();
+    fetch("b2", true);
+  }
+
+  @Test
   void aChunkThatTurnsHotIsCachedEvenBesideACopy() throws IOException {
     for (int i = 0; i < 3; i++) {
       fetch("b2", false);

@@ -66,7 +66,7 @@ public final class BlockReader {
 
   /** Returns whether the local disk had the pages. */
   boolean load(List<Page> pages, GroupLocation location, ReadScope scope) throws IOException {
-    if (local != null && local.load(pages, location, scope.meter())) {
+    if (local != null && !scope.prefersCache() && local.load(pages, location, scope.meter())) {
       return true;
     }
     ReadRequest.Builder request = ReadRequest.newBuilder().setBlock(pages.getFirst().block);

@@ -20,6 +20,7 @@ import roost.wire.proto.GroupLocation;
 
 /** Reads for one purpose, which share their knowledge of locations and a meter. Thread-safe. */
 public final class ReadScope {
+  private static final long SMALL_FILE_BYTES = 8 << 20;
   private static final int MOST_ROUNDS = 4;
   private static final long PAUSE_MILLIS = 300;
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -29,6 +30,7 @@ public final class ReadScope {
   private final ReadMeter meter;
   private final List<Extent> cacheable;
   private final boolean shared;
+  private final boolean prefersCache;
 
   /** For bytes that are read once. Groups that {@code known} lacks are looked up. */
   public ReadScope(BlockReader blocks, List<GroupLocation> known, ReadMeter meter) {
@@ -50,6 +52,7 @@ public final class ReadScope {
     this.meter = meter;
     this.cacheable = file.getExtentsList();
     this.shared = shared;
+    prefersCache = shared && file.getSize() > SMALL_FILE_BYTES;
     for (GroupLocation location : known) {
       locations.put(location.getGroup(), location);
     }
@@ -69,6 +72,11 @@ public final class ReadScope {
 
   boolean shared() {
     return shared;
+  }
+
+  /** Whether even a holder should read through its rack's cache, to spare its disk. */
+  boolean prefersCache() {
+    return prefersCache;
   }
 
   /** The extent that a cache should know this run by, or null if the run is not worth caching. */

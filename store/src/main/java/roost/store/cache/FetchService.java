@@ -76,11 +76,15 @@ public final class FetchService {
   private void fetch(ReadRequest request, Exchange exchange)
       throws IOException, InterruptedException {
     try (ReadStream stream = reads.answer(request, exchange)) {
-      if (site.holds(request.getLocation()) && sendsOwnCopy(stream)) {
+      // A holder's disk feeds its rack's cache anyway, and need not read a shared range twice.
+      boolean viaCache = request.getShared() && request.hasExtent();
+      if (!viaCache && site.holds(request.getLocation()) && sendsOwnCopy(stream)) {
         return;
       }
       ReadRequest elsewhere =
-          request.toBuilder().setLocation(site.withoutSelf(request.getLocation())).build();
+          viaCache
+              ? request
+              : request.toBuilder().setLocation(site.withoutSelf(request.getLocation())).build();
       fetches.acquire();
       try {
         if (request.hasExtent()) {
