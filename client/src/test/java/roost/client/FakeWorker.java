@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.wire.Frames;
@@ -52,6 +53,7 @@ final class FakeWorker implements AutoCloseable {
 
   private volatile Fault fault;
   volatile String refusal;
+  volatile boolean cutOff;
   private boolean stopped;
 
   private final FakeCluster cluster;
@@ -83,6 +85,9 @@ final class FakeWorker implements AutoCloseable {
         StoreMethods.FETCH,
         (request, exchange) -> {
           fetches.add(request);
+          while (cutOff && !closed.await(100, TimeUnit.MILLISECONDS)) {
+            exchange.send(ReadChunk.getDefaultInstance());
+          }
           FakeWorker holder = cluster.members(Frames.group(request.getBlock())).getLast();
           send(request, holder, ReadChunk.newBuilder(), exchange);
         });

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import roost.client.FakeWorker.Fault;
@@ -157,6 +158,15 @@ class ReadTest extends ClusterTestBase {
       assertThat(in.readAllBytes()).isEqualTo(CONTENT);
     }
     assertThat(meter.total().getRack()).isEqualTo(Frames.storedLength(CONTENT.length));
+  }
+
+  @Test
+  @Timeout(60)
+  void asksTheHoldersWhenTheOwnWorkerShowsLifeButCannotReachThem() throws IOException {
+    write(client, "/f", CONTENT);
+    worker(5).cutOff = true;
+    assertThat(read(cluster.client("w5"), "/f")).isEqualTo(CONTENT);
+    assertThat(worker(5).fetches).isNotEmpty();
   }
 
   @Test

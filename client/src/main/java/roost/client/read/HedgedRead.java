@@ -18,6 +18,7 @@ import roost.client.read.HolderReader.Source;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Locality;
 import roost.wire.proto.ReadChunk;
@@ -31,6 +32,9 @@ import roost.wire.rpc.Rpc;
  */
 final class HedgedRead {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A worker that fetches shows life even when it is cut off from every holder. */
+  private static final int WAITS_FOR_A_FETCH = 5;
 
   private sealed interface Event {
     Stream stream();
@@ -56,6 +60,7 @@ final class HedgedRead {
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   private long next;
+  private long waitingSince;
 
   HedgedRead(
       Rpc rpc, Throttle throttle, Suspects suspects, ReadRequest request, List<Source> sources) {
@@ -86,7 +91,7 @@ final class HedgedRead {
           switch (event) {
             case Chunk chunk -> deliver(chunk, sink);
             case Failed failed -> moveOn(failed);
-            case Alive alive -> alive.stream().consumed.release();
+            case Alive alive -> bearWith(alive.stream());
           }
         }
       }
@@ -97,7 +102,17 @@ final class HedgedRead {
     }
   }
 
+  private void bearWith(Stream stream) {
+    stream.consumed.release();
+    long patience = WAITS_FOR_A_FETCH * stream.source.hedgeAfter().toNanos();
+    if (stream.source.method().equals(StoreMethods.FETCH)
+        && System.nanoTime() - waitingSince > patience) {
+      askAnother();
+    }
+  }
+
   private boolean askAnother() {
+    waitingSince = System.nanoTime();
     Source source = waiting.pollFirst();
     if (source != null) {
       Stream stream = new Stream(source, next);
@@ -122,6 +137,7 @@ final class HedgedRead {
     long offset = next;
     next += chunk.frames().remaining();
     sink.accept(chunk.frames(), offset, chunk.cameFrom(), winner.source);
+    waitingSince = System.nanoTime();
     winner.consumed.release();
   }
 
