@@ -212,10 +212,14 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     AttemptId attempt = ended.getAttempt();
     HostedJob job = jobs.get(attempt.getJob());
     if (changedFile.isPresent() && job != null && supervisor.progressed(runner, attempt)) {
+      Staged staged = job.staged;
+      boolean rot = staged == null || staged.folder().looksUntouched();
+      String cause =
+          rot ? "This worker's disk damaged it" : "Tasks must not change references or attachments";
       supervisor.spoil(
           attempt,
-          "The staged file %s changed while the task ran. Tasks must not change references or attachments"
-              .formatted(changedFile.get()));
+          rot ? Blame.CLUSTER : Blame.TASK,
+          "The staged file %s changed while the task ran. %s".formatted(changedFile.get(), cause));
       job.unstage();
       prepare(job);
     } else {

@@ -107,11 +107,11 @@ public final class Supervisor {
    * Fails an attempt after which the job's staged files were found changed. Runners may have parsed
    * those, so they go, and the job's other attempts start again once it is admitted anew.
    */
-  public void spoil(AttemptId id, String message) {
+  public void spoil(AttemptId id, Blame blame, String message) {
     runnable.remove(id.getJob());
     Attempt attempt = attempts.get(id);
     if (attempt != null) {
-      end(attempt, failure(Blame.TASK, message), "");
+      end(attempt, failure(blame, message), "");
     }
     pool.knowing(id.getJob()).forEach(this::replace);
   }

@@ -91,7 +91,7 @@ final class LocalCopy {
     return !spoiled && looksUntouched(link) && hasItsBytes(link, false);
   }
 
-  private boolean looksUntouched(Path file) {
+  boolean looksUntouched(Path file) {
     try {
       var attributes = Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
       return attributes.size() == data.getSize() && attributes.lastModifiedTime().equals(UNTOUCHED);

@@ -35,6 +35,12 @@ public final class StagedFolder implements AutoCloseable {
         .findAny();
   }
 
+  /** Whether every file has its size and time. A change is then the disk's work, not a task's. */
+  public boolean looksUntouched() {
+    return links.entrySet().stream()
+        .allMatch(link -> link.getValue().looksUntouched(link.getKey()));
+  }
+
   public String sha256(String name) throws IOException {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");

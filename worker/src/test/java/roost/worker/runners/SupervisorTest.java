@@ -129,9 +129,10 @@ class SupervisorTest {
     admit(1, "");
     launch(map(0), map(1));
 
-    supervisor.spoil(map(0), "changed");
+    supervisor.spoil(map(0), Blame.CLUSTER, "changed");
     succeed(runner(0), map(1));
     assertThat(onlyFailure().getMessage()).isEqualTo("changed");
+    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.CLUSTER);
     assertThat(runners).hasSize(1).allMatch(runner -> runner.killed);
 
     admit(1, "");

@@ -66,6 +66,17 @@ class StagingCacheTest {
   }
 
   @Test
+  void rotCanBeToldFromATasksWrite() throws Exception {
+    StagedFolder staged = stage(1000);
+
+    rot(reference(staged));
+    assertThat(staged.looksUntouched()).isTrue();
+
+    flipBit(reference(staged));
+    assertThat(staged.looksUntouched()).isFalse();
+  }
+
+  @Test
   void aRottenCopyIsNotReused() throws Exception {
     StagedFolder first = stage(LARGE);
     rot(reference(first));
