@@ -60,6 +60,7 @@ final class RatisMachine extends BaseStateMachine {
     try {
       byte[] reply = replica.apply(at, entry);
       trimmer.count(entry.size());
+      trimmer.flushIfDue(System.nanoTime());
       updateLastAppliedTermIndex(at);
       return reply;
     } catch (IOException | RuntimeException e) {

@@ -14,11 +14,16 @@ final class Trimmer {
   /** Entries cost memory and replay time, however small they are. */
   private static final int ENTRY_OVERHEAD_BYTES = 512;
 
+  /** A restart replays what came after the last flush, and a stretch may hold 100,000 entries. */
+  private static final long FLUSH_EVERY_NANOS = 10_000_000_000L;
+
   private final Replica replica;
   private final long stretchBytes;
   private final AtomicInteger holds = new AtomicInteger();
   private volatile TermIndex floor;
   private CompletableFuture<TermIndex> flushed;
+  private CompletableFuture<?> latestFlush = CompletableFuture.completedFuture(true);
+  private long flushedAt = System.nanoTime();
   private long bytes;
 
   Trimmer(Replica replica, long stretchBytes) {
@@ -45,12 +50,23 @@ final class Trimmer {
     floor = flushed.join();
     bytes = 0;
     TermIndex applied = replica.applied();
-    RocksStore store = replica.store();
-    flushed =
-        CompletableFuture.runAsync(
-                store::flush, Thread.ofPlatform().daemon().name("state-flush")::start)
-            .thenApply(_ -> applied);
+    flushed = startFlush().thenApply(_ -> applied);
     return true;
+  }
+
+  /** Keeps the replay after a crash short, and trims nothing. Throws if a flush has failed. */
+  void flushIfDue(long now) {
+    if (now - flushedAt > FLUSH_EVERY_NANOS && latestFlush.isDone()) {
+      flushedAt = now;
+      latestFlush.join();
+      latestFlush = startFlush();
+    }
+  }
+
+  private CompletableFuture<?> startFlush() {
+    RocksStore store = replica.store();
+    return CompletableFuture.runAsync(
+        store::flush, Thread.ofPlatform().daemon().name("state-flush")::start);
   }
 
   /** Keeps the log while a snapshot is on its way, since its receiver needs what follows it. */
@@ -64,6 +80,6 @@ final class Trimmer {
 
   /** Lets a flush end, so that the database can close at once. */
   void awaitFlush() {
-    flushed.exceptionally(_ -> floor).join();
+    CompletableFuture.allOf(flushed, latestFlush).handle((_, _) -> true).join();
   }
 }
