@@ -89,7 +89,8 @@ public final class History implements AutoCloseable {
     file.close();
   }
 
-  private static Result attempt(Action action) {
+  /** Runs an action without a record. */
+  public static Result attempt(Action action) {
     try {
       return action.run();
     } catch (IOException e) {

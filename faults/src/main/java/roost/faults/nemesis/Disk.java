@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Random;
 
@@ -86,16 +87,19 @@ final class Disk {
     return Shell.run(script, folder().resolve(subfolder)).lines().map(Path::of).toList();
   }
 
-  /** Flips one bit of a file, and returns whether the file was still there. */
+  /** Flips one bit, as rot does: without a trace in the file's time. False if the file is gone. */
   static boolean flipBit(Path file, Random random) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      FileTime modified = Files.getLastModifiedTime(file);
       long position = (long) (random.nextDouble() * channel.size());
       ByteBuffer one = ByteBuffer.allocate(1);
       if (channel.read(one, position) != 1) {
         return false;
       }
       one.put(0, (byte) (one.get(0) ^ (1 << random.nextInt(8))));
-      return channel.write(one.flip(), position) == 1;
+      channel.write(one.flip(), position);
+      Files.setLastModifiedTime(file, modified);
+      return true;
     } catch (NoSuchFileException e) {
       return false;
     }

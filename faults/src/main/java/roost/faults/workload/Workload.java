@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import roost.client.ClientConfig;
 import roost.client.RoostClient;
@@ -81,17 +82,14 @@ public final class Workload implements AutoCloseable {
   public Result readAllThrough(String worker) throws IOException {
     try (RoostClient client = RoostClient.connect(ClientConfig.load(cli.conf()), worker)) {
       Session session = new Session(client, cli, history, base);
-      for (String file : session.files(base)) {
-        try {
-          session.bytes(file);
-        } catch (IOException e) {
-          if (Result.of(e).outcome() != Outcome.NOT_FOUND) {
-            throw e;
-          }
-        }
-      }
+      return session.files(base).stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  32, file -> History.attempt(() -> Result.ok(Content.of(session.bytes(file))))))
+          .filter(read -> !read.succeeded() && read.outcome() != Outcome.NOT_FOUND)
+          .findFirst()
+          .orElse(Result.OK);
     }
-    return Result.OK;
   }
 
   /** Lets the clients finish their calls, then reads everything back. */
