@@ -93,7 +93,10 @@ class ImportTest {
       Files.createDirectories(file.resolveSibling(""));
       Files.writeString(file, "x".repeat(40_000) + "\n");
     }
-    cluster.ok("import", source, "/spread");
+    JsonObject report = cluster.ok("import", source, "/spread", "--json").json();
+    assertThat(report.get("metadata_calls").getAsLong()).isBetween(1L, 50L);
+    assertThat(report.getAsJsonObject("cross_rack_bytes").get("output").getAsLong())
+        .isBetween(8_000_000L, 16_000_000L);
 
     try (RoostClient client = cluster.client()) {
       Map<String, Integer> filesByHead = new TreeMap<>();

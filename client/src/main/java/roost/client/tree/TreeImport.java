@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import roost.client.Progress;
 import roost.client.cluster.Namespace;
@@ -22,6 +23,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -54,6 +56,8 @@ public final class TreeImport {
   private final String path;
   private final Progress progress;
   private final Skips skips;
+  private final AtomicLong metadataCalls = new AtomicLong();
+  private long crossRackBytes;
 
   public TreeImport(
       Namespace namespace,
@@ -96,7 +100,16 @@ public final class TreeImport {
       new Intake(
               Spread.ofWholeFiles(1), new Loader(List.of(own), committer, skips, progress), LANES)
           .load(() -> nextWave(share), all);
+      crossRackBytes += all.crossRackBytes();
     }
+  }
+
+  /** Counts look-ups and commits as calls, and only those copies that ran to their end. */
+  public Usage usage() {
+    return Usage.newBuilder()
+        .setMetadataCalls(metadataCalls.get())
+        .setCrossRackOutput(crossRackBytes)
+        .build();
   }
 
   private List<LocalFile> nextWave(Iterator<ImportEntry> share) throws IOException {
@@ -124,6 +137,7 @@ public final class TreeImport {
     List<String> folders = empty;
     for (int clashes = 0; !files.isEmpty() || !folders.isEmpty(); clashes++) {
       try {
+        metadataCalls.incrementAndGet();
         Committer.nameAll(batch, files, folders);
         return;
       } catch (RoostException e) {
@@ -142,6 +156,7 @@ public final class TreeImport {
     for (int from = 0; from < all.size(); from += PATHS_PER_LOOK_UP) {
       List<T> some = all.subList(from, Math.min(all.size(), from + PATHS_PER_LOOK_UP));
       List<ImportEntry> entries = some.stream().map(describe).toList();
+      metadataCalls.incrementAndGet();
       Map<Integer, Entry> stored =
           namespace.occupants(entries.stream().map(ImportEntry::target).toList());
       for (int i = 0; i < some.size(); i++) {

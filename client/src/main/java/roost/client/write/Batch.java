@@ -109,6 +109,9 @@ public final class Batch implements AutoCloseable {
 
   void countCrossRack(long bytes) {
     crossRackBytes.addAndGet(bytes);
+    if (whole != null) {
+      whole.countCrossRack(bytes);
+    }
   }
 
   private List<NamedFile> rewrite(List<NamedFile> files, Set<Long> refused) throws IOException {

@@ -92,8 +92,8 @@ public final class Attempt {
     usage
         .setInput(inputBytes.total())
         .setCrossRackReference(context.openedBytes.total().getRemote())
-        .setCrossRackOutput(outputFiles.crossRackBytes())
-        .setMetadataCalls(context.opens.get());
+        .setCrossRackOutput(usage.getCrossRackOutput() + outputFiles.crossRackBytes())
+        .setMetadataCalls(usage.getMetadataCalls() + context.opens.get());
     return ended.setUsage(usage).setLog(log.text()).build();
   }
 

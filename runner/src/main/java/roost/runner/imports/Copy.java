@@ -37,7 +37,7 @@ final class Copy implements Reducer<Bytes, Finding> {
                   }
                 })
             .iterator();
-    progress.run(() -> order.start(attempt, progress).copy(share));
+    progress.run(order, importer -> importer.copy(share));
   }
 
   @Override

@@ -16,8 +16,6 @@ import roost.api.Finisher;
 import roost.api.InputFormat;
 import roost.api.Job;
 import roost.api.Pipeline;
-import roost.client.Progress;
-import roost.client.tree.TreeImport;
 import roost.runner.attempt.Attempt;
 
 /**
@@ -50,13 +48,8 @@ public final class ImportJob implements Job {
       return SHARES_PER_WORKER * workers;
     }
 
-    TreeImport start(Attempt attempt, Progress progress) throws IOException {
-      checkMounted();
-      return attempt.machine().client().importer(source, path, progress);
-    }
-
     /** An empty mount point would pass for a source with nothing new. */
-    private void checkMounted() throws IOException {
+    void checkMounted() throws IOException {
       if (Files.isDirectory(source)) {
         try (DirectoryStream<Path> names = Files.newDirectoryStream(source)) {
           if (names.iterator().hasNext()) {

@@ -32,10 +32,8 @@ final class Survey implements Mapper<Bytes, Bytes, Finding> {
     TaskContext context = attempt.context();
     TaskProgress progress = new TaskProgress(attempt, problem -> pass(problem, out));
     progress.run(
-        () ->
-            order
-                .start(attempt, progress)
-                .survey(order.reduces(), (share, entry) -> deal(share, entry, out)));
+        order,
+        importer -> importer.survey(order.reduces(), (share, entry) -> deal(share, entry, out)));
     context.count(ImportJob.FILES_FOUND, progress.filesFound());
     context.count(ImportJob.FILES_NEW, newFiles);
     context.count(ImportJob.BYTES_NEW, newBytes);

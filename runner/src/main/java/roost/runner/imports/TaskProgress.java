@@ -3,13 +3,14 @@ package roost.runner.imports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import roost.client.Progress;
+import roost.client.tree.TreeImport;
 import roost.runner.attempt.Attempt;
 import roost.wire.RoostException;
 
 /** Joins a half of an import to its attempt: signs of life, problems, and who is to blame. */
 final class TaskProgress extends Progress {
   interface Step {
-    void run() throws IOException;
+    void run(TreeImport importer) throws IOException;
   }
 
   /** Called on any thread. */
@@ -26,11 +27,15 @@ final class TaskProgress extends Progress {
   }
 
   /** The cluster's failures don't count against the task. The source's do. */
-  void run(Step step) throws IOException {
+  void run(ImportJob.Order order, Step step) throws IOException {
+    order.checkMounted();
+    TreeImport importer = attempt.machine().client().importer(order.source(), order.path(), this);
     try {
-      step.run();
+      step.run(importer);
     } catch (RoostException e) {
       throw attempt.faults().record(e);
+    } finally {
+      attempt.usage().mergeFrom(importer.usage());
     }
   }
 
