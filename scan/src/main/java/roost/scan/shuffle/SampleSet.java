@@ -115,7 +115,13 @@ public final class SampleSet {
   }
 
   private int[] rowsOf(long[] columns) {
-    return BitSet.valueOf(columns).stream().map(column -> rows[column]).toArray();
+    BitSet chosen = BitSet.valueOf(columns);
+    int[] chosenRows = new int[chosen.cardinality()];
+    for (int i = 0, column = -1; i < chosenRows.length; i++) {
+      column = chosen.nextSetBit(column + 1);
+      chosenRows[i] = rows[column];
+    }
+    return chosenRows;
   }
 
   /**

@@ -1,0 +1,49 @@
+# Starting JVMs faster
+
+**Problem.** At the baseline, half a second of a 1.25 s scan was the client's JVM, and every test paid it for each command. The
+figures on this page are from a busy machine (load 12 to 40 on 32 cores), so only their ratios mean much.
+[docs/performance.md](../docs/performance.md) has the quiet ones.
+
+## The cache
+
+JDK 25 can keep loaded and linked classes, and the compiler's profiles, from a training run. `bin/train` runs everyday commands on
+a small cluster and makes one cache for each role. One cache for all was not tried: linked classes are all loaded at start, and
+a client has no use for Ratis's.
+
+| `roost ls /`, ten runs each | Fastest | Median |
+|---|---|---|
+| No cache | 0.444 s | 0.530 s |
+| A cache of classes that are parsed but not linked | 0.385 s | 0.460 s |
+| Linked | 0.322 s | 0.389 s |
+| Linked, and picocli rewritten as Java 8 class files | 0.214 s | 0.292 s |
+| The same, without replaying the compiler's profiles | 0.191 s | 0.249 s |
+
+- The guess was that the cache alone would do. The class-loading log showed nearly 200 classes still loaded from elsewhere, mostly picocli's: it is published
+  in Java 5's format, which a linked cache leaves out. `ClassFileUpgrade` rewrites the build's copy.
+- With one record file for each role, the nodes' records came out empty. It seems that a recording JVM makes the file anew when it
+  starts, so all but the last write to a file that is gone. Each now has its own.
+- The runner's cache has no linked classes. The Vector API is an incubator module, and the JVM links nothing in advance with one.
+- G1, huge pages, two compiler threads and skipping verification gave the client nothing above the noise. Huge pages were slower.
+
+## What was left
+
+A profile of `roost scan` with the cache, as shares of its main thread:
+
+| Share | Where | Change |
+|---|---|---|
+| 15% | picocli looks for Groovy's `Closure` class, which opens all 39 jars | Switched off |
+| 27% | The JDK generates a class for each kind of annotation | Partly on another thread |
+| 17% | The first `SecureRandom` and `Mac` | On another thread |
+| 10% | protobuf's first message, which starts `java.util.logging` | On another thread |
+| 3% | The first socket | On another thread |
+
+`HeadStart` holds those threads. A resident process that runs commands for a thin client would remove nearly all the rest. It was
+not built: it would be one more thing to start, upgrade and secure, for a tenth of a second.
+
+## Costs
+
+- A build takes about 20 s longer on the busy machine, and 140 MB more disk. `ROOST_TRAIN=no` skips the training.
+- Memory fell a little, since the caches are mapped at their own address and so are shared. Private dirty memory of idle nodes, as
+  medians in a cluster of 12 workers: worker 55 to 48 MB, runner 34 to 29 MB, metadata node 190 to 159 MB.
+- A cache is tied to its jars' paths and times. In a copied build it is skipped without a word, and `bin/train` makes it again.
+- The JVM refuses the cache with a heap of 32 GB or more, as in a runner of 32 slots. That runner only starts more slowly.
