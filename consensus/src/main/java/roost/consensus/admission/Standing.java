@@ -35,6 +35,18 @@ public final class Standing {
     voter = true;
   }
 
+  /**
+   * Whether this member may consider a request for its vote. A ballot must open a new term: Raft
+   * would repeat a vote for the same name, and a candidate that has forgotten winning a term would
+   * then win it again, and log other entries in the places of its first ones.
+   *
+   * @param inOwnTerm false for an earlier term too, which Raft refuses and so tells of the later
+   *     one
+   */
+  public boolean mayVote(boolean unanimous, boolean inOwnTerm) {
+    return unanimous ? !inOwnTerm : voter;
+  }
+
   /** From now on, this member's elections need all these votes. None means ordinary elections. */
   public synchronized void standBefore(Map<String, Long> newElectorate) {
     if (!electorate.equals(newElectorate)) {

@@ -36,12 +36,14 @@ final class Gate {
 
   RaftAnswer vote(RaftCall call) throws IOException {
     RaftAnswer.Builder answer = begin(call);
-    if (!answer.getVoter() && !call.getUnanimous()) {
-      throw new RoostException(
-          ErrorCode.UNAVAILABLE, peers.self() + " does not vote until it has caught up");
-    }
     RequestVoteRequestProto request =
         RequestVoteRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
+    boolean inOwnTerm = !request.getPreVote() && request.getCandidateTerm() == engine.role().term();
+    if (!standing.mayVote(call.getUnanimous(), inOwnTerm)) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          peers.self() + " votes only once it has caught up, or in a ballot for a new term");
+    }
     return answer.setBody(Transport.wrap(engine.with(ratis -> ratis.vote(request)))).build();
   }
 

@@ -104,6 +104,18 @@ class AdmissionTest {
   }
 
   @Test
+  void noMemberVotesInABallotForTheTermThatItIsIn() {
+    Standing member = new Standing("b", 2);
+    assertThat(member.mayVote(true, false)).isTrue();
+    assertThat(member.mayVote(true, true)).isFalse();
+    assertThat(member.mayVote(false, false)).isFalse();
+
+    member.admit();
+    assertThat(member.mayVote(true, true)).isFalse();
+    assertThat(member.mayVote(false, true)).isTrue();
+  }
+
+  @Test
   void aNewIncarnationCountsOnlyInTheTermThatItVotedFor() {
     Standing leader = new Standing("a", 1);
     RaftAnswer answer = RaftAnswer.newBuilder().setIncarnation(2).build();

@@ -157,7 +157,7 @@ final class Peer {
 
   /** Null if this member may not answer. */
   Answer vote(String candidate, long term, LogPosition last, boolean unanimous) {
-    if (!standing.voter() && !unanimous) {
+    if (!standing.mayVote(unanimous, term == folder.term)) {
       return null;
     }
     observe(term);
