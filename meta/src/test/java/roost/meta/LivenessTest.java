@@ -141,6 +141,23 @@ class LivenessTest {
     assertThat(block()).matches(block -> block.getSealed() && !block.getCollectable());
   }
 
+  @Test
+  void aHeadIsToldOfABlockWhoseLeaseRanOutWhileItWasAway() throws IOException {
+    Heartbeat beat =
+        Heartbeat.newBuilder()
+            .setWorker("r1w1")
+            .setIncarnation(cluster.log.incarnation("r1w1"))
+            .addOpenBlocks(cluster.log.block)
+            .build();
+    assertThat(cluster.leader.heartbeat(beat).getSealedBlocksList()).isEmpty();
+
+    cluster.stop("r1w1");
+    cluster.run(12);
+
+    assertThat(cluster.leader.heartbeat(beat).getSealedBlocksList())
+        .containsExactly(cluster.log.block);
+  }
+
   private BlockState block() throws IOException {
     return cluster.log.manifest(1).getBlocks(0);
   }

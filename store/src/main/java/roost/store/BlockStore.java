@@ -69,7 +69,7 @@ public final class BlockStore implements AutoCloseable {
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
         new Reconciler(site, registration.getClusterId(), meta, holders, heartbeats::hurry);
-    writes = new WriteService(site, meta, incarnation);
+    writes = new WriteService(site, meta, incarnation, reconciler::written);
     reads = new ReadService(site, reconciler::suspect);
     fetches = new FetchService(site, meta, reads, holders);
     heartbeatThread = Thread.ofPlatform().daemon().name("heartbeat").unstarted(heartbeats::run);
@@ -171,7 +171,8 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void obey(HeartbeatReply reply) {
-    reconciler.assign(reply.getAssignmentsList(), writes::groupChanged);
+    reconciler.assign(reply.getAssignmentsList());
+    writes.retireSealed(reply.getSealedBlocksList());
   }
 
   private void repeat(Duration first, Duration pause, Chore chore) {

@@ -15,6 +15,7 @@ import roost.meta.liveness.Roster.Status;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Repair;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.GroupLocation;
@@ -75,7 +76,15 @@ public final class Controller {
               .setRevision(group.getRevision())
               .setUrgent(copies.isUrgent(group)));
     }
+    beat.getOpenBlocksList().stream()
+        .filter(block -> !isOpen(block))
+        .forEach(reply::addSealedBlocks);
     return reply.build();
+  }
+
+  private boolean isOpen(long block) {
+    GroupRecord group = topology.findGroup(Frames.group(block));
+    return group != null && group.getOpenList().contains(block);
   }
 
   public void keep(List<Long> blocks) {

@@ -27,8 +27,8 @@ final class Pipelines {
   /** A session wrote an extent, or {@code culprit} failed it. */
   record Outcome(Extent extent, String culprit) {}
 
+  final OpenBlocks openBlocks = new OpenBlocks();
   private final Store store;
-  private final OpenBlocks openBlocks = new OpenBlocks();
 
   /** Where each copy ends that this process began, and whose sessions all ended cleanly. */
   private final Map<Long, Long> resting = new HashMap<>();
@@ -40,10 +40,6 @@ final class Pipelines {
   List<Long> openBlocks() {
     openBlocks.retireIdle(now());
     return openBlocks.ids();
-  }
-
-  void groupChanged(int group) {
-    openBlocks.retireGroup(group);
   }
 
   /** Writes as many of the frames as fit one block. */
@@ -112,6 +108,7 @@ final class Pipelines {
       return;
     }
     frames.forEach(store.disk::write);
+    store.written(block);
     Consumer<String> sync =
         culprit ->
             store.node.after(

@@ -116,16 +116,13 @@ final class Store {
       byGroup.put(assignment.getGroup(), assignment);
       keeper(assignment.getGroup());
     }
-    keepers.forEach(
-        (group, keeper) -> {
-          Assignment before = keeper.state.assignment();
-          Assignment latest = byGroup.get(group);
-          if (before != null && (latest == null || latest.getEpoch() != before.getEpoch())) {
-            pipelines.groupChanged(group);
-          }
-          keeper.state.assign(latest);
-          keeper.wake();
-        });
+    keepers.forEach((group, keeper) -> keeper.state.assign(byGroup.get(group)));
+    keepers.values().forEach(Keeper::wake);
+    pipelines.openBlocks.retireSealed(reply.getSealedBlocksList());
+  }
+
+  void written(long block) {
+    keeper(Frames.group(block)).state.written(node.world.now());
   }
 
   private Keeper keeper(int group) {

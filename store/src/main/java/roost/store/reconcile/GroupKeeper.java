@@ -48,6 +48,12 @@ final class GroupKeeper {
     wakeIfDue();
   }
 
+  synchronized void written() {
+    if (state.written(System.nanoTime())) {
+      notifyAll();
+    }
+  }
+
   void report(Heartbeat.Builder heartbeat) {
     state.report(heartbeat);
   }

@@ -28,6 +28,7 @@ import roost.wire.proto.Manifest;
 public final class GroupState {
   private static final long FIRST_RETRY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long LONGEST_RETRY_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long AFTER_WRITE_NANOS = Duration.ofMinutes(2).toNanos();
   private static final int MOST_SUSPECTS_PER_BLOCK = 16;
   private static final int MOST_SUSPECT_BLOCKS = 1024;
 
@@ -45,6 +46,7 @@ public final class GroupState {
   private boolean changed = true;
   private boolean news;
   private long lookAgainAt;
+  private long afterWriteAt = Long.MAX_VALUE;
   private long retryNanos = FIRST_RETRY_NANOS;
 
   public GroupState(int group, String self, String clusterId) {
@@ -66,6 +68,17 @@ public final class GroupState {
     changed |= remember(block, offset) && !damaged.contains(block);
   }
 
+  /**
+   * A late write can land in a block that is garbage already, of which no news will come again.
+   *
+   * @return whether {@link #lookAgainAt} may have come nearer
+   */
+  public synchronized boolean written(long now) {
+    boolean first = afterWriteAt == Long.MAX_VALUE;
+    afterWriteAt = Math.min(afterWriteAt, now + AFTER_WRITE_NANOS);
+    return first;
+  }
+
   public synchronized void report(Heartbeat.Builder heartbeat) {
     if (complete != null) {
       heartbeat.addComplete(complete).addAllDamagedBlocks(damaged);
@@ -79,16 +92,17 @@ public final class GroupState {
 
   /** Whether a round should begin. */
   public synchronized boolean isDue(long now) {
-    return changed || now >= lookAgainAt;
+    return changed || now >= lookAgainAt();
   }
 
   public synchronized long lookAgainAt() {
-    return lookAgainAt;
+    return Math.min(lookAgainAt, afterWriteAt);
   }
 
   /** Comes before the manifest is asked for, so that any later change brings another round. */
   public synchronized void begin() {
     changed = false;
+    afterWriteAt = Long.MAX_VALUE;
     unsettled = suspects;
     suspects = new HashMap<>();
   }

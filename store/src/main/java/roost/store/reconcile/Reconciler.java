@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntConsumer;
 import roost.client.read.HolderReader;
 import roost.store.disk.Site;
 import roost.wire.Frames;
@@ -43,22 +42,23 @@ public final class Reconciler implements AutoCloseable {
     GroupFolder.groups(shop.site()).forEach(this::ensureKeeper);
   }
 
-  /** Takes a heartbeat's answer, and names the groups whose machines have changed. */
-  public synchronized void assign(List<Assignment> assignments, IntConsumer onNewEpoch) {
+  /** Takes a heartbeat's answer. */
+  public synchronized void assign(List<Assignment> assignments) {
     Map<Integer, Assignment> byGroup = new HashMap<>();
     for (Assignment assignment : assignments) {
       byGroup.put(assignment.getGroup(), assignment);
       ensureKeeper(assignment.getGroup());
     }
-    keepers.forEach(
-        (group, keeper) -> {
-          Assignment before = keeper.assignment();
-          Assignment latest = byGroup.get(group);
-          if (before != null && (latest == null || latest.getEpoch() != before.getEpoch())) {
-            onNewEpoch.accept(group);
-          }
-          keeper.assign(latest);
-        });
+    keepers.forEach((group, keeper) -> keeper.assign(byGroup.get(group)));
+  }
+
+  /** A write session has added to a block. */
+  public synchronized void written(long block) {
+    ensureKeeper(Frames.group(block));
+    GroupKeeper keeper = keepers.get(Frames.group(block));
+    if (keeper != null) {
+      keeper.written();
+    }
   }
 
   /** Has a frame checked now, and repaired if it is live and bad. */

@@ -70,7 +70,7 @@ public final class OpenBlocks {
 
   /** Lends a block, or returns null if the session should {@link #add} a new one. */
   public synchronized @Nullable WriteGrant lend(WriteRequest request) {
-    retire(block -> request.getSealedBlocksList().contains(block.opened.getBlock()));
+    retireSealed(request.getSealedBlocksList());
     int preferred = request.getPreferGroup();
     Block best =
         blocks.values().stream()
@@ -123,8 +123,8 @@ public final class OpenBlocks {
     retire(block -> block.includesAny(culprits));
   }
 
-  public synchronized void retireGroup(int group) {
-    retire(block -> block.group() == group);
+  public synchronized void retireSealed(List<Long> sealed) {
+    retire(block -> sealed.contains(block.opened.getBlock()));
   }
 
   public synchronized void retireIdle(long now) {

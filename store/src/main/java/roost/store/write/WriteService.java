@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ public final class WriteService {
   private final Site site;
   private final MetaClient meta;
   private final long incarnation;
+  private final LongConsumer onWritten;
   private final OpenBlocks openBlocks = new OpenBlocks();
   private final Replicas replicas;
 
@@ -43,7 +45,9 @@ public final class WriteService {
   private final List<BufferPool> buffersByHop =
       Stream.generate(() -> new BufferPool(BUFFERS_PER_HOP)).limit(HOPS).toList();
 
-  public WriteService(Site site, MetaClient meta, long incarnation) {
+  /** {@code onWritten} gets the block of each session that ends here, well or badly. */
+  public WriteService(Site site, MetaClient meta, long incarnation, LongConsumer onWritten) {
+    this.onWritten = onWritten;
     this.site = site;
     this.meta = meta;
     this.incarnation = incarnation;
@@ -63,9 +67,9 @@ public final class WriteService {
     return openBlocks.ids();
   }
 
-  /** A change of a group's machines has sealed its blocks. */
-  public void groupChanged(int group) {
-    openBlocks.retireGroup(group);
+  /** Tasks don't commit their own output, so no writer need ever tell the head of a seal. */
+  public void retireSealed(List<Long> blocks) {
+    openBlocks.retireSealed(blocks);
   }
 
   private void head(WriteRequest request, Exchange exchange) throws IOException {
@@ -145,6 +149,8 @@ public final class WriteService {
           Frames.blockName(place.getBlock()),
           upstream.cause());
       return OptionalLong.empty();
+    } finally {
+      onWritten.accept(place.getBlock());
     }
   }
 

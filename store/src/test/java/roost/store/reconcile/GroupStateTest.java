@@ -27,6 +27,19 @@ class GroupStateTest {
     assertThat(state.isDue(2 * MINUTE)).isFalse();
   }
 
+  @Test
+  void aWriteBringsOneMoreRoundWithinMinutes() throws RoostException {
+    state.assign(Assignment.newBuilder().setGroup(1).setEpoch(1).build());
+    reconcileAsHolder(0);
+    state.written(MINUTE);
+    state.written(2 * MINUTE);
+    assertThat(state.isDue(2 * MINUTE)).isFalse();
+    assertThat(state.isDue(3 * MINUTE)).isTrue();
+
+    reconcileAsHolder(3 * MINUTE);
+    assertThat(state.isDue(10 * MINUTE)).isFalse();
+  }
+
   private void reconcileAsHolder(long now) throws RoostException {
     Manifest manifest =
         Manifest.newBuilder()

@@ -86,9 +86,9 @@ class OpenBlocksTest {
   }
 
   @Test
-  void aBlockWhoseGroupChangesWhileLentIsRetiredOnReturn() {
+  void aBlockThatIsSealedWhileLentIsRetiredOnReturn() {
     WriteGrant grant = borrow(ANY);
-    blocks.retireGroup(1);
+    blocks.retireSealed(List.of(grant.getBlock()));
     blocks.giveBack(grant, 10, now);
     assertThat(blocks.ids()).isEmpty();
   }
