@@ -4,6 +4,7 @@ import static roost.simulation.world.World.MILLI;
 import static roost.simulation.world.World.SECOND;
 
 import java.util.List;
+import java.util.function.Supplier;
 import roost.scheduler.core.Event;
 import roost.simulation.world.Node;
 import roost.simulation.world.Pipe;
@@ -95,8 +96,9 @@ public final class SchedulerLink {
       down = new Pipe(service.network, leader.node, node);
     }
 
-    void order(SchedulerOrder order) {
-      down.send(() -> receive(order));
+    /** The order is built as it arrives, since thousands of launches don't fit in memory. */
+    void order(Supplier<SchedulerOrder> order) {
+      down.send(() -> receive(order.get()));
     }
 
     void closedByScheduler() {

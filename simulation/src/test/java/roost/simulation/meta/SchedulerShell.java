@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import roost.meta.jobs.JobRecords;
 import roost.scheduler.core.Action;
 import roost.scheduler.core.Event;
@@ -56,7 +57,7 @@ final class SchedulerShell {
 
   long open(SchedulerLink.Session session, Attach attach) {
     sessions.put(++lastSession, session);
-    session.order(inEpoch().build());
+    session.order(inEpoch()::build);
     post(new Event.Attached(lastSession, attach));
     return lastSession;
   }
@@ -80,7 +81,7 @@ final class SchedulerShell {
 
   private void showLife() {
     SchedulerOrder signOfLife = inEpoch().build();
-    sessions.values().forEach(session -> session.order(signOfLife));
+    sessions.values().forEach(session -> session.order(() -> signOfLife));
     leader.after(SIGN_OF_LIFE_INTERVAL, this::showLife);
   }
 
@@ -93,11 +94,11 @@ final class SchedulerShell {
 
   private void carryOut(Action action) {
     switch (action) {
-      case Action.Send send -> send(send.session(), send.order());
+      case Action.Send send -> send(send.session(), send::order);
       case Action.Start start ->
           send(
               start.session(),
-              parts.meter().time(Meter.Work.BUILDING_LAUNCHES, () -> launch(start)));
+              () -> parts.meter().time(Meter.Work.BUILDING_LAUNCHES, () -> launch(start)));
       case Action.Drop drop -> close(drop.session());
       case Action.PlanJob(JobRecord job) ->
           leader.after(world.between(MILLI, 2 * SECOND), () -> plan(job));
@@ -109,7 +110,7 @@ final class SchedulerShell {
     }
   }
 
-  private void send(long id, SchedulerOrder order) {
+  private void send(long id, Supplier<SchedulerOrder> order) {
     if (sessions.containsKey(id)) {
       sessions.get(id).order(order);
     }

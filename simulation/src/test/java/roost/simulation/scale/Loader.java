@@ -20,7 +20,9 @@ import roost.wire.proto.Reply;
 
 /** Names files in groups that the production placement chose. Each group gets one endless block. */
 final class Loader {
-  static final long MEAN_FILE_BYTES = 13_000_000;
+  /** Far below a real night's, so that the leader has the same tasks to handle in less time. */
+  static final long MEAN_FILE_BYTES = 2_000_000;
+
   private static final int FILES_PER_FOLDER = 2000;
   private static final int FILES_PER_TURN = 50;
 
