@@ -64,7 +64,9 @@ final class Spillover {
         lengths > (reduce ? WAIT_FOR_REDUCE : WAIT_FOR_RACK)
             ? idle.inRacksOf(holders, task, lane)
             : null;
-    return inRack == null && lengths > (reduce ? WAIT_FOR_REDUCE : WAIT_FOR_REMOTE)
+    // After a death the uplinks are full of repair, and of slices on their way to new homes.
+    boolean mayCross = reduce || !task.wasDone || holders.isEmpty();
+    return inRack == null && mayCross && lengths > (reduce ? WAIT_FOR_REDUCE : WAIT_FOR_REMOTE)
         ? idle.anywhere(task, lane)
         : inRack;
   }

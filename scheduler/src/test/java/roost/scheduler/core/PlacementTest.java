@@ -45,6 +45,24 @@ class PlacementTest {
   }
 
   @Test
+  void lostMapsNeverCrossRacks() {
+    Script alone = new Script("a1");
+    alone.submit(spec().setMaps(40).setReduces(1));
+    alone.pass(Duration.ofSeconds(3));
+    while (!alone.running(MAP).isEmpty()) {
+      alone.pass(Duration.ofSeconds(1));
+      alone.finish(alone.running(MAP).getFirst());
+    }
+    alone.attach(Script.hello("b1"));
+    alone.attach(Script.hello("c1"));
+
+    alone.kill("a1");
+    alone.pass(Duration.ofSeconds(1));
+
+    assertThat(alone.running(MAP)).extracting(Run::worker).containsOnly("b1");
+  }
+
+  @Test
   void dataWithNoLiveHolderWaitsSaysSoAndFollowsItsGroup() {
     script.groups.put(1, List.of("x1", "x2", "y1"));
     script.submit(spec().setMaps(1));
