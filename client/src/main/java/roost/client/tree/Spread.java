@@ -111,7 +111,8 @@ final class Spread {
       while (end < files.size() && bytes < runBytes && end - first < MOST_FILES_IN_RUN) {
         bytes += files.get(end++).size();
       }
-      loads.add(new Run(assign(bytes), files.subList(first, end)));
+      // Empty files are work too.
+      loads.add(new Run(assign(Math.max(bytes, end - first)), files.subList(first, end)));
       first = end;
     }
   }

@@ -66,6 +66,14 @@ class SpreadTest {
     assertEven(fill(List.of(cut), "/"), 1.01);
   }
 
+  @Test
+  void emptyFilesAreSpreadToo() {
+    List<LocalFile> files = IntStream.range(0, 10_000).mapToObj(i -> file("/" + i, 0)).toList();
+    assertThat(Spread.ofWholeFiles(4).plan(files))
+        .extracting(load -> ((Spread.Run) load).worker())
+        .contains(0, 1, 2, 3);
+  }
+
   private static LocalFile file(String target, long size) {
     return new LocalFile(
         new Source.OnDisk(Path.of(target), size, FileTime.fromMillis(0)), target, false, size);
