@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import jdk.net.ExtendedSocketOptions;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -17,6 +18,8 @@ import roost.wire.proto.ErrorCode;
  * have stalled. One thread may read while another writes.
  */
 final class Link implements AutoCloseable {
+  private static final int PROBE_SECONDS = 2;
+  private static final int MOST_PROBES = 127;
   private static final long TICK_NANOS = 100_000_000;
   private static final long NEVER = Long.MAX_VALUE;
   private static final int BUFFER_BYTES = 8 << 10;
@@ -49,12 +52,25 @@ final class Link implements AutoCloseable {
     link.writeDeadline = ticks + link.timeoutTicks;
     try {
       link.socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      link.probeWhileQuiet();
       link.socket.connect(Addresses.resolve(address));
     } catch (IOException | IllegalArgumentException e) {
       throw link.broken(e);
     }
     link.writeDeadline = NEVER;
     return link;
+  }
+
+  /**
+   * A machine that loses power closes nothing, so a caller that only waits would sit out its whole
+   * timeout. Once the machine is back, a probe draws a reset from it. Unanswered probes are allowed
+   * for as long as Linux permits, since each call has its own limit for silence.
+   */
+  private void probeWhileQuiet() throws IOException {
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, PROBE_SECONDS);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, PROBE_SECONDS);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, MOST_PROBES);
+    socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
   }
 
   String peer() {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -76,6 +79,26 @@ class RpcTest {
   void aRefusalKeepsItsCodeAndLaterCallsWork() throws IOException {
     assertThat(codeOf(() -> call(rpc, REFUSE))).isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(call(rpc, INCREMENT).getValue()).isEqualTo(2);
+  }
+
+  /** Loopback can't lose power, so this asks the kernel when it will next probe the peer. */
+  @Test
+  void aQuietConnectionIsProbedWithinSeconds() throws IOException {
+    call(rpc, INCREMENT);
+    String port = ":%04X".formatted(Addresses.resolve(server.address()).getPort());
+    Path sixes = Path.of("/proc/net/tcp6");
+    List<String> timers =
+        Files.readAllLines(Files.exists(sixes) ? sixes : Path.of("/proc/net/tcp")).stream()
+            .map(line -> line.strip().split(" +", -1))
+            .filter(socket -> socket[2].endsWith("0100007F" + port) && socket[3].equals("01"))
+            .map(socket -> socket[5])
+            .distinct()
+            .toList();
+
+    assertThat(timers)
+        .as("the keep-alive timer, at under 2.56 s")
+        .isNotEmpty()
+        .allMatch(timer -> timer.startsWith("02:000000"));
   }
 
   @Test
