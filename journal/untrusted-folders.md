@@ -49,7 +49,8 @@ The price: a current folder is distrusted too. With one member down, restarting 
 - A throwaway driver ran five JVMs through random `kill -9` of one to five members, pauses, wipes and restores of up to two, and kills
   during a rejoin, with a tiny log to force snapshots. Writers and readers checked a counter and a running hash for staleness and
   divergence. Two runs of 200 s: 64 rounds, 26,776 writes, 54,583 reads, 39 snapshot installs, no violation, and no round stuck.
-- The safety argument above is by hand. It has not been model-checked.
+- The safety argument above is by hand, and had a hole: a rolled-back candidate could win one term twice. A seeded model found it, and a
+  ballot is now held only for a new term. See [the simulation's journal](simulation.md). The protocol has not been checked exhaustively.
 
 ## Wrong guesses
 

@@ -46,7 +46,6 @@ final class FakeWorker {
   private boolean running = true;
   private long session = -1;
   private long epoch;
-  private long incarnation = 1;
   private long settledAt;
   private long alarm;
   private long beats;
@@ -73,24 +72,13 @@ final class FakeWorker {
     change(() -> bytesPerSecond /= factor);
   }
 
-  void restart() {
-    change(() -> List.copyOf(setups.keySet()).forEach(this::forget));
-    incarnation++;
-    world.disconnect(session);
-    setRunning(true);
-  }
-
-  void breakSession() {
-    world.disconnect(session);
-  }
-
   private void attach() {
     Attach.Builder attach =
         Attach.newBuilder()
             .setWorker(info)
             .setSlots(slots)
             .setEpoch(epoch)
-            .setIncarnation(incarnation)
+            .setIncarnation(1)
             .addAllJobs(setups.keySet())
             .addAllHeldMaps(held.values())
             .addAllRunning(attempts.keySet());
@@ -245,12 +233,8 @@ final class FakeWorker {
   }
 
   private void finish(FakeAttempt attempt) {
-    if (world.mishap()) {
-      fail(attempt, AttemptFailure.Blame.CLUSTER);
-      return;
-    }
     attempts.remove(attempt.id);
-    TaskResult result = attempt.result(world.digestOf(attempt.id));
+    TaskResult result = attempt.result(attempt.id.getTask());
     AttemptEnded ended =
         AttemptEnded.newBuilder()
             .setAttempt(attempt.id)
@@ -261,9 +245,6 @@ final class FakeWorker {
       hold(result);
     } else {
       toRepeat.add(ended);
-      if (world.mishap()) {
-        world.log.sealedBlocks.add(result.getFiles(0).getData().getExtents(0).getBlock());
-      }
     }
     send(WorkerEvent.newBuilder().setEnded(ended));
   }

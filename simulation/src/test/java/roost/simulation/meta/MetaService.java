@@ -154,7 +154,7 @@ public final class MetaService {
     member.node.run(
         () -> {
           catchUp(member, upTo);
-          proposal.done.accept(reply);
+          proposal.done.accept(world.chance(slowCommits / 4) ? unknownOutcome() : reply);
         });
   }
 
