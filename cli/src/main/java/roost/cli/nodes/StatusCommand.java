@@ -76,9 +76,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (info.getSilent()) {
       return new Row(info.getName(), info.getRack(), info.getAddress(), SILENT, "");
     }
-    String space =
-        "%,d MiB used, %,d MiB free"
-            .formatted(worker.getUsedBytes() >> 20, worker.getFreeBytes() >> 20);
+    String space = "%,d MiB free".formatted(worker.getFreeBytes() >> 20);
     String state = worker.getCaughtUp() ? READY : CATCHING_UP;
     return new Row(info.getName(), info.getRack(), info.getAddress(), state, space);
   }

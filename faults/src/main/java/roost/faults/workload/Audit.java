@@ -54,6 +54,8 @@ final class Audit {
   }
 
   private Result readBack() throws IOException {
+    // Fails at once if the service is gone for good. Each read below would wait half a minute.
+    session.client().health();
     long start = history.now();
     Set<String> areas =
         history.ops().stream()
