@@ -86,6 +86,10 @@ final class Budget {
     return get(WANTED_UNTIL) > now;
   }
 
+  long foregroundBytes() {
+    return get(FOREGROUND_TOTALS);
+  }
+
   private long book(Traffic traffic, long bytes, long seekNanos, long now) {
     double nanosPerByte = Double.longBitsToDouble(get(NANOS_PER_BYTE));
     long cost = seekNanos + (long) (bytes * nanosPerByte);

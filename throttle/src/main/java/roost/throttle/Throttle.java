@@ -110,6 +110,11 @@ public final class Throttle {
     return disk != null && disk.isWanted(System.nanoTime());
   }
 
+  /** A running total of what foreground work has read and written. */
+  public long foregroundDiskBytes() {
+    return disk == null ? 0 : disk.foregroundBytes();
+  }
+
   /** Waits until {@link System#nanoTime} reaches the end of a booking. */
   public static void awaitTime(long end) {
     for (long left = end - System.nanoTime();

@@ -37,6 +37,7 @@ final class Scrubber {
   private final Verifier verifier;
   private final DamageListener damage;
   private final Path cursorFile;
+  private final DiskDemand demand;
 
   Scrubber(Workshop shop, Verifier verifier, DamageListener damage) {
     this.shop = shop;
@@ -44,6 +45,7 @@ final class Scrubber {
     this.damage = damage;
     site = shop.site();
     cursorFile = site.folder().scrubCursor();
+    demand = new DiskDemand(site.throttle(), STRIDE_BYTES);
   }
 
   /** Goes on from where the last run stopped, to the last block. */
@@ -104,7 +106,7 @@ final class Scrubber {
   }
 
   private boolean isDiskNeeded() {
-    return site.throttle().diskIsWanted() || !shop.slots().isIdle();
+    return demand.isPresent() || !shop.slots().isIdle();
   }
 
   /** The cursor is a hint, never synced: losing it only starts the pass again. */

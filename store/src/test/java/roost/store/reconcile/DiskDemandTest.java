@@ -1,0 +1,31 @@
+package roost.store.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.throttle.Throttle;
+import roost.wire.proto.Traffic;
+
+class DiskDemandTest {
+  private static final long MIB = 1 << 20;
+
+  @Test
+  void slowReadingOfADiskWithoutALimitIsDemand(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    Throttle throttle = Throttle.create(folder.resolve("budget"), null, Throttle.Limits.OFF);
+    DiskDemand demand = new DiskDemand(throttle, MIB);
+    throttle.disk(Traffic.REPAIR, 1, 0, 4 * MIB);
+    assertThat(demand.isPresent()).isFalse();
+
+    throttle.disk(Traffic.FOREGROUND, 2, 0, 4 * MIB);
+    while (throttle.diskIsWanted()) {
+      Thread.sleep(10);
+    }
+
+    assertThat(demand.isPresent()).isTrue();
+    assertThat(demand.isPresent()).as("once the reading has stopped").isFalse();
+  }
+}
