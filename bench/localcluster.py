@@ -15,6 +15,7 @@ THROTTLES = ("disk-mib-s", "disk-seek-ms", "uplink-mib-s")
 
 def add_cluster_options(parser: argparse.ArgumentParser, throttles: bool = True) -> None:
     parser.add_argument("--roost", default=CHECKOUT / "bin/roost", help="the launcher of the version to measure")
+    parser.add_argument("--reuse", action="store_true", help="let scans keep and reuse their decoded input, as they do by default")
     parser.add_argument("--racks", type=int, default=4)
     parser.add_argument("--workers-per-rack", type=int, default=3)
     for throttle in THROTTLES if throttles else ():
@@ -36,6 +37,10 @@ class Cluster:
         self.folder = folder
         self.flags = [f"--racks={options.racks}", f"--workers-per-rack={options.workers_per_rack}", *flags]
         self.env = dict(os.environ, ROOST_CONF=str(folder / "client.conf"))
+        # Every scan is a first night, unless asked otherwise. Early versions know no other kind.
+        self.scan_flags: list[str] = []
+        if not options.reuse and "--no-reuse" in self.run("scan", "--help"):
+            self.scan_flags = ["--no-reuse"]
 
     def __enter__(self) -> "Cluster":
         try:
@@ -60,6 +65,8 @@ class Cluster:
 
     def run(self, *args: object) -> str:
         """Returns the command's output, or exits with its messages."""
+        if args[0] == "scan":
+            args += tuple(self.scan_flags)
         done = subprocess.run([self.launcher, *map(str, args)], env=self.env, capture_output=True, text=True)
         if done.returncode:
             sys.exit(f"roost {' '.join(map(str, args))} exited with {done.returncode}:\n{done.stderr}")

@@ -38,3 +38,11 @@ A table of 37,591 rows with 10 covariates had the same MD5 with `-XX:UseAVX` at 
 - Taking tab positions eight at a time, to save mispredictions, gave 1.41 and 1.56 times inflating against 1.65 and 1.53. That is noise,
   and I took it out.
 - Records with DS in use, or with GT not first, go through the general parser.
+
+## GT not first, and dosages
+Both went through the general parser, at 0.24 and 0.17 GB/s. Now the four bytes that the vector decoder gets are copied from wherever GT
+is, and separators are found eight bytes a step. DS values are still parsed one by one. The figures are in docs/performance-kernel.md.
+
+The kernel's benchmark became `bench/kernel`. For bgzip GT I did nothing more, after this arithmetic. Inflating costs about 1.2 ns a
+call, so 1.3 times leaves 0.36 ns. Plain text, which needs the same decoding and sums, costs 1.5 to 2.5 ns a call with 10 covariates.
+Moving the sums to the reducers would meet the figure and gain nothing.

@@ -27,3 +27,19 @@ number of levels of each text covariate. Semicolons and title rows are refused w
 
 A table of 500,000 rows and 20 covariates, with four records of 500,000 samples, ran in a 700 MB heap: 5 s for a linear phenotype and
 10 s for case/control, in a new JVM on a busy machine.
+
+## One copy of the covariates
+Each phenotype had its own orthogonal basis over its own rows: 88 MB at 500,000 samples and 20 covariates, so 4.2 GB for 48 phenotypes.
+But results must not depend on the job's other phenotypes, so a shared basis can't be made from their rows. It is made from all rows that
+have every covariate, and a phenotype adds only its outcome, and its √w for the score test.
+
+That basis is no longer orthogonal in a phenotype's own rows. It is singular if a covariate is constant there (sex, for a trait of women),
+and nearly so under the weights of a site with no cases. Transforming each sum back was the other option, but it would not restore the
+lost digits of Σzzᵀ. So each phenotype tests the shared basis on its own rows, and takes a copy if a pivot falls below 1e-3.
+
+## A second check of the rules
+Made by someone who had not written the scan: 24 random cohorts through a real cluster, against bcftools and plink2, 10,064 rows in all.
+They mixed contig aliases, sample orders, 1 to 200 samples a batch, up to three ALTs, half, haploid and triploid calls, leading phase
+marks, GT and DS at any place in FORMAT, dropped keys, CRLF, all three compressions and joins of them, three table separators, five ways
+to write missing, 0 to 18 covariates, and phenotypes of one sex or of a narrow range of ages. No row differed. That was after the four
+known gaps were closed. Case/control with covariates was in those jobs, but has no oracle there.

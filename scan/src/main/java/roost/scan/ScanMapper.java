@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Mapper;
@@ -15,42 +17,50 @@ import roost.scan.shuffle.SampleSet;
 import roost.scan.shuffle.VariantKey;
 import roost.scan.shuffle.VariantValue;
 import roost.scan.text.ByteWriter;
-import roost.scan.vcf.Genotypes;
-import roost.scan.vcf.MalformedLine;
-import roost.scan.vcf.Site;
-import roost.scan.vcf.VcfReader;
+import roost.scan.vcf.Variant;
+import roost.scan.vcf.VcfEvent;
 
 /** Emits a value for each ALT of each record, and tells each partition what those refer to. */
-final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
+final class ScanMapper implements Mapper<VcfEvent, Bytes, Bytes> {
   /** Forgetting a batch only means sending its set again. */
   private static final int MAX_REMEMBERED_SAMPLES = 2_000_000;
 
   private static final int SAMPLES_WORTH_OF_OVERHEAD = 50;
 
   private final TaskContext context;
-  private final VcfReader<Batch> reader;
+  private final Study study;
   private final VariantValue values;
   private final ByteWriter key = new ByteWriter();
   private final ByteWriter path = new ByteWriter();
   private final Census census = new Census();
   private final Map<Batch, BitSet> partitionsByBatch = new HashMap<>();
   private final BitSet partitionsOfFile = new BitSet();
+  private @Nullable FileMapper file;
   private long rememberedSamples;
 
-  private ScanMapper(TaskContext context, Study study, boolean useDosages) {
+  private ScanMapper(TaskContext context, Study study) {
     this.context = context;
-    reader = new VcfReader<>(study.headers(), useDosages);
+    this.study = study;
     values = new VariantValue(study.table());
   }
 
-  static Mapper<Split, Bytes, Bytes> create(TaskContext context, ScanOptions options)
+  static Mapper<VcfEvent, Bytes, Bytes> create(TaskContext context, ScanOptions options)
       throws IOException {
-    return new ScanMapper(context, Study.of(context, options), options.useDosages());
+    return new ScanMapper(context, Study.of(context, options));
   }
 
   @Override
-  public void map(Split split, Emitter<Bytes, Bytes> out) throws IOException {
-    reader.read(split, batch -> new FileMapper(split, batch, out));
+  public void map(VcfEvent event, Emitter<Bytes, Bytes> out) throws IOException {
+    switch (event) {
+      case Variant variant -> Objects.requireNonNull(file).map(variant);
+      case VcfEvent.Start start ->
+          file = new FileMapper(start.split(), study.batchOf(start.header()), out);
+      case VcfEvent.End end -> {
+        context.count(Counters.RECORDS, end.records());
+        context.count(Counters.HALF_CALLS, end.halfCalls());
+        context.count(Counters.POLYPLOID_CALLS, end.polyploidCalls());
+      }
+    }
   }
 
   /** The partitions that have been sent a batch's set. */
@@ -72,17 +82,9 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   @Override
   public void finish(Emitter<Bytes, Bytes> out) throws IOException {
     out.emitTo(0, KeyKind.CENSUS.key(), census.encode());
-    context.count(Counters.RECORDS, reader.records());
-    context.count(Counters.HALF_CALLS, reader.halfCalls());
-    context.count(Counters.POLYPLOID_CALLS, reader.polyploidCalls());
   }
 
-  @Override
-  public void close() {
-    reader.close();
-  }
-
-  private final class FileMapper implements VcfReader.Variants {
+  private final class FileMapper {
     private final Split split;
     private final SampleSet set;
     private final BitSet partitionsOfSet;
@@ -96,18 +98,13 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
       partitionsOfFile.clear();
     }
 
-    @Override
-    public void accept(Site site, Genotypes genotypes) throws IOException {
-      if (site.isReferenceBlock()) {
-        throw new MalformedLine(
-            "this is a gVCF reference block, whose samples would count as missing; joint-call the gVCFs first");
-      }
-      Bytes variant = VariantKey.encode(site, key);
-      int partition = out.partitionOf(variant);
+    void map(Variant variant) throws IOException {
+      Bytes encoded = VariantKey.encode(variant, key);
+      int partition = out.partitionOf(encoded);
       if (!partitionsOfFile.get(partition)) {
         introduceTo(partition);
       }
-      out.emit(variant, values.encode(split.fileIndex(), site.id(), set, genotypes));
+      out.emit(encoded, values.encode(split.fileIndex(), variant.id(), set, variant.genotypes()));
     }
 
     private void introduceTo(int partition) throws IOException {

@@ -20,27 +20,34 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import roost.api.Bytes;
+import roost.api.Codec;
 import roost.api.Emitter;
 import roost.api.Finisher;
 import roost.api.Mapper;
 import roost.api.Pipeline;
 import roost.api.Reducer;
+import roost.api.ReusableFormat;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.vcf.VcfEvent;
 
-/** Runs a scan in memory as the engine would, with splits dealt to maps in a seeded order. */
+/**
+ * Runs a scan in memory as the engine would, with splits dealt to maps in a seeded order. Every
+ * other map gets its records by way of their kept form.
+ */
 final class MemoryJob implements Finisher.Results {
   record Plan(int splitBytes, int maps, int reduces) {
     static final Plan SIMPLE = new Plan(Integer.MAX_VALUE, 1, 1);
   }
 
-  private final Pipeline<Split, Bytes, Bytes> pipeline;
+  private final Pipeline<VcfEvent, Bytes, Bytes> pipeline;
   private final Path table;
   private final Map<Class<?>, Object> shared = new HashMap<>();
   private final Map<String, Long> counters = new HashMap<>();
   private final List<byte[]> notes = new ArrayList<>();
   private final SortedMap<String, ByteArrayOutputStream> output = new TreeMap<>();
   private String summary = "";
+  private boolean replaying;
 
   private MemoryJob(ScanOptions options, Path table) {
     this.pipeline = new ScanJob().define(options.toArgs());
@@ -56,6 +63,7 @@ final class MemoryJob implements Finisher.Results {
     Shuffle shuffle = new Shuffle(boundaries, plan.reduces());
     for (int map = 0; map < plan.maps(); map++) {
       int size = splits.size();
+      job.replaying = map % 2 == 1;
       job.map(
           splits.subList(size * map / plan.maps(), size * (map + 1) / plan.maps()), shuffle, true);
     }
@@ -115,14 +123,30 @@ final class MemoryJob implements Finisher.Results {
 
   private void map(List<Split> splits, Shuffle shuffle, boolean counted) throws IOException {
     Map<String, Long> before = Map.copyOf(counters);
-    Mapper<Split, Bytes, Bytes> mapper = pipeline.mapper().create(new Context(0));
+    Mapper<VcfEvent, Bytes, Bytes> mapper = pipeline.mapper().create(new Context(0));
     for (Split split : splits) {
-      pipeline.input().read(split, record -> mapper.map(record, shuffle));
+      if (replaying) {
+        replay(split, mapper, shuffle);
+      } else {
+        pipeline.input().read(split, record -> mapper.map(record, shuffle));
+      }
     }
     mapper.finish(shuffle);
     if (!counted) {
       counters.clear();
       counters.putAll(before);
+    }
+  }
+
+  private void replay(Split split, Mapper<VcfEvent, Bytes, Bytes> mapper, Shuffle shuffle)
+      throws IOException {
+    ReusableFormat<VcfEvent> format = (ReusableFormat<VcfEvent>) pipeline.input();
+    Codec<VcfEvent> encoder = format.codec(split);
+    List<Bytes> kept = new ArrayList<>();
+    format.read(split, record -> kept.add(offCentre(encoder.encode(record))));
+    Codec<VcfEvent> decoder = format.codec(split);
+    for (Bytes record : kept) {
+      mapper.map(decoder.decode(record), shuffle);
     }
   }
 

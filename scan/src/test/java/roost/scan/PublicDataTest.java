@@ -1,5 +1,6 @@
 package roost.scan;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -14,9 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scan.MemoryJob.Plan;
-import roost.scan.vcf.HeaderCache;
-import roost.scan.vcf.VcfHeader;
-import roost.scan.vcf.VcfReader;
+import roost.scan.vcf.VcfEvent;
+import roost.scan.vcf.VcfFormat;
 
 /** Real files that belong to others. They are read from beside the checkout, if they are there. */
 class PublicDataTest {
@@ -68,19 +68,14 @@ class PublicDataTest {
     assertThat(files).isNotEmpty();
     for (List<String> expected : files) {
       String name = expected.getFirst();
-      List<Integer> samples = new ArrayList<>();
-      List<String> alts = new ArrayList<>();
-      try (VcfReader<Integer> reader =
-          new VcfReader<>(new HeaderCache<>(VcfHeader::samples), true)) {
-        reader.read(
-            MemorySplit.whole(name, Files.readAllBytes(suite.resolve(name))),
-            count -> {
-              samples.add(count);
-              return (site, _) -> alts.add(site.alt().toString());
-            });
-        assertThat(List.of(name, "" + samples.getFirst(), "" + reader.records(), "" + alts.size()))
-            .isEqualTo(expected);
-      }
+      // The suite has gVCF reference blocks, which the scan refuses by design.
+      String text = Files.readString(suite.resolve(name), ISO_8859_1).replace("END=", "STOP=");
+      List<VcfEvent> events = new ArrayList<>();
+      new VcfFormat(true).read(MemorySplit.whole(name, text.getBytes(ISO_8859_1)), events::add);
+      int samples = ((VcfEvent.Start) events.getFirst()).header().samples();
+      long records = ((VcfEvent.End) events.getLast()).records();
+      assertThat(List.of(name, "" + samples, "" + records, "" + (events.size() - 2)))
+          .isEqualTo(expected);
     }
   }
 }

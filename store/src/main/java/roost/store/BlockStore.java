@@ -15,6 +15,7 @@ import roost.client.read.HolderReader;
 import roost.store.cache.FetchService;
 import roost.store.disk.Disk;
 import roost.store.disk.Site;
+import roost.store.kept.KeptService;
 import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
 import roost.store.write.WriteService;
@@ -39,6 +40,7 @@ import roost.wire.rpc.RpcServer;
 public final class BlockStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_COUNTS = Duration.ofMinutes(1);
   private static final Duration FIRST_SCRUB = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SCRUBS = Duration.ofMinutes(10);
 
@@ -54,6 +56,7 @@ public final class BlockStore implements AutoCloseable {
   private final WriteService writes;
   private final ReadService reads;
   private final FetchService fetches;
+  private final KeptService kept;
   private final ExecutorService chores = Executors.newVirtualThreadPerTaskExecutor();
 
   /** A platform thread, so that busy connections can't make this worker look dead. */
@@ -72,6 +75,7 @@ public final class BlockStore implements AutoCloseable {
     writes = new WriteService(site, meta, incarnation, reconciler::written);
     reads = new ReadService(site, reconciler::suspect);
     fetches = new FetchService(site, meta, reads, holders);
+    kept = new KeptService(site, meta.rpc(), reconciler::recheck);
     heartbeatThread = Thread.ofPlatform().daemon().name("heartbeat").unstarted(heartbeats::run);
   }
 
@@ -94,6 +98,11 @@ public final class BlockStore implements AutoCloseable {
   /** Counts this worker's starts. */
   public long incarnation() {
     return incarnation;
+  }
+
+  /** Lets work that can wait have the disk, or stops it. */
+  public void setIdle(boolean idle) {
+    kept.setIdle(idle);
   }
 
   /** Completes if another process takes this worker's name. The node must then stop. */
@@ -139,6 +148,7 @@ public final class BlockStore implements AutoCloseable {
     writes.serveOn(server);
     reads.serveOn(server);
     fetches.serveOn(server);
+    kept.serveOn(server);
     server.handle(
         StoreMethods.REPORT_DAMAGE,
         report -> {
@@ -151,11 +161,17 @@ public final class BlockStore implements AutoCloseable {
     heartbeatThread.start();
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
+    repeat(Duration.ZERO, BETWEEN_COUNTS, kept::count);
+    repeat(CHORE_INTERVAL, CHORE_INTERVAL, kept::write);
+    repeat(CHORE_INTERVAL, CHORE_INTERVAL, kept::spread);
     repeat(FIRST_SCRUB, BETWEEN_SCRUBS, this::scrub);
   }
 
   private void measureFreeSpace() throws IOException {
-    freeBytes = site.disk().call(volume::getUsableSpace);
+    long usable = site.disk().call(volume::getUsableSpace);
+    // Kept files give way to blocks, so they never count against a write.
+    freeBytes = usable + kept.bytes();
+    kept.fitTo(report().getUsedBytes(), usable, site.disk().call(volume::getTotalSpace));
   }
 
   private Heartbeat report() {

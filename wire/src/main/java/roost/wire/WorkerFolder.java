@@ -17,6 +17,15 @@ public record WorkerFolder(Path root) {
     return group(Frames.group(block)).resolve(Frames.blockName(block));
   }
 
+  /** What jobs have decoded from the blocks. It may be removed at any time. */
+  public Path kept() {
+    return root.resolve("kept");
+  }
+
+  public Path kept(int group) {
+    return kept().resolve(Integer.toString(group));
+  }
+
   public Path diskBudget() {
     return root.resolve("disk.budget");
   }

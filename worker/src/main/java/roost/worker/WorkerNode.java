@@ -41,6 +41,7 @@ import roost.worker.staging.StagingCache;
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
   private static final double SHUFFLE_SHARE_OF_HEAP = 0.4;
+  private static final int IDLE_SECONDS_BEFORE_KEEPING = 2;
   private static final int IDLE_SECONDS_BEFORE_SHRINKING = 60;
   private static final Duration TICK = Duration.ofSeconds(1);
 
@@ -120,7 +121,7 @@ public final class WorkerNode implements AutoCloseable {
     eachSecond("remove ended jobs' folders", agent::removeFolders);
     eachSecond("evict staged files", cache::tick);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
-    eachSecond("give memory back", () -> shrinkHeapWhenIdle(agent.hasJobs()));
+    eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs(), store));
     var _ = store.fenced().thenAcceptAsync(this::stopFenced, Thread::startVirtualThread);
   }
 
@@ -151,9 +152,10 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  /** An idle JVM never collects, and would keep the memory of its last shuffle for good. */
-  private void shrinkHeapWhenIdle(boolean busy) {
+  private void countIdleSecond(boolean busy, BlockStore store) {
     idleSeconds = busy ? 0 : idleSeconds + 1;
+    store.setIdle(idleSeconds >= IDLE_SECONDS_BEFORE_KEEPING);
+    // An idle JVM never collects, and would keep the memory of its last shuffle for good.
     if (idleSeconds == IDLE_SECONDS_BEFORE_SHRINKING) {
       System.gc();
     }

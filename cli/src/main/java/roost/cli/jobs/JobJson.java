@@ -34,6 +34,7 @@ final class JobJson {
     input.addProperty("rack", usage.getInput().getRack());
     input.addProperty("remote", usage.getInput().getRemote());
     json.add("input_bytes", input);
+    json.addProperty("reused_input_bytes", usage.getReusedInput());
 
     JsonObject crossRack = new JsonObject();
     crossRack.addProperty("input", usage.getInput().getRemote());

@@ -46,6 +46,11 @@ public final class JobOptions {
       description = "Fail an attempt that makes no progress for this long. Default: 600.")
   int taskTimeoutSeconds;
 
+  @Option(
+      names = "--no-reuse",
+      description = "Read the source files, whatever earlier jobs have kept, and keep nothing.")
+  boolean noReuse;
+
   @Mixin Submission submission = new Submission();
 
   /** The job's output path. */
@@ -99,6 +104,7 @@ public final class JobOptions {
         JobSpec.newBuilder()
             .setInput(input)
             .setOutput(output)
+            .setNoReuse(noReuse)
             .setSplittable(pipeline.input().splittable())
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
             .setHasFinisher(pipeline.finisher() != null)

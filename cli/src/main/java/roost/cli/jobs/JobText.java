@@ -60,6 +60,10 @@ final class JobText {
               + tenths(100.0 * input.getRemote() / total)
               + "% remote.");
     }
+    long reused = report.getUsage().getReusedInput();
+    if (reused > 0) {
+      lines.add("Reused what earlier jobs decoded from " + tenths(reused / 1e6) + " MB.");
+    }
     report.getWaitingList().forEach(reason -> lines.add("Waiting: " + reason));
     report.getStatusesList().forEach(status -> lines.add("Running: " + status));
     if (!report.getError().isEmpty()) {

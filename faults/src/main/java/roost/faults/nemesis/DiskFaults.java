@@ -15,6 +15,7 @@ import roost.faults.workload.JobKind;
 /** Faults of disks. None takes more than two copies of anything. */
 final class DiskFaults {
   static final String BLOCKS = "blocks";
+  static final String KEPT = "kept";
   static final String SHUFFLE = "scratch/shuffle";
   private static final String CACHE = "scratch/cache";
   private static final String REFERENCES = "scratch/staged";
@@ -138,15 +139,19 @@ final class DiskFaults {
     each(workers, machine -> machine.disk.unfill());
   }
 
-  /** Damages every block on two workers, and every cached chunk and reference anywhere. */
+  /**
+   * Damages every block on two workers, and every cached chunk, reference and kept file anywhere.
+   */
   static void flipBlocks(Stage stage) throws IOException, InterruptedException {
     List<Machine> victims = stage.pick(stage.cluster().workers(), 2);
     stage.awaitMoment();
     int blocks = flip(stage, victims, BLOCKS, new HashSet<>());
     int chunks = flip(stage, stage.cluster().workers(), CACHE, new HashSet<>());
     int references = flip(stage, stage.cluster().workers(), REFERENCES, new HashSet<>());
+    int kept = flip(stage, stage.cluster().workers(), KEPT, new HashSet<>());
     stage.tolerate(
-        "%s: %d blocks, %d chunks, %d references".formatted(victims, blocks, chunks, references));
+        "%s: %d blocks, %d chunks, %d references, %d kept files"
+            .formatted(victims, blocks, chunks, references, kept));
     // Damage that nobody has met would count as a third failure in a later fault.
     for (Machine victim : victims) {
       for (int pass = 0; pass < 2; pass++) {

@@ -113,7 +113,7 @@ public final class Nemesis {
   public void finishIdle() throws InterruptedException {
     DiskFaults.wipe(List.of(cluster.metas().get(random.nextInt(cluster.metas().size()))));
     heal("emptying a member of an idle cluster");
-    List<String> subfolders = List.of(DiskFaults.BLOCKS, DiskFaults.SHUFFLE);
+    List<String> subfolders = List.of(DiskFaults.BLOCKS, DiskFaults.KEPT, DiskFaults.SHUFFLE);
     history.require("all space is returned", Stage.HEALING, () -> cluster.freeOf(subfolders));
   }
 

@@ -2,6 +2,7 @@ package roost.runner.task;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
@@ -14,6 +15,7 @@ import roost.client.FileReader;
 import roost.client.RangeScan;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Progress;
+import roost.runner.input.TaskInput;
 import roost.runner.sort.ExternalSorter;
 import roost.runner.sort.SortBuffer;
 import roost.wire.proto.InputSplit;
@@ -69,12 +71,14 @@ final class MapTask {
 
   private static <R, K, V> void map(Attempt attempt, Pipeline<R, K, V> pipeline, Emitter<K, V> out)
       throws IOException {
-    List<InputSplit> splits = attempt.splits();
-    List<FileRange> ranges =
-        splits.stream()
-            .map(
-                split -> new FileRange(split.getFile().getData(), split.getStart(), split.getEnd()))
-            .toList();
+    TaskInput<R> input = TaskInput.of(attempt, pipeline.input());
+    List<InputSplit> splits = input.splits();
+    List<FileRange> ranges = new ArrayList<>();
+    for (int i = 0; i < splits.size(); i++) {
+      InputSplit split = splits.get(i);
+      long end = input.needsBytes(i) ? split.getEnd() : split.getStart();
+      ranges.add(new FileRange(split.getFile().getData(), split.getStart(), end));
+    }
     double total = Math.max(1, splits.stream().mapToLong(MapTask::length).sum());
     Progress progress = attempt.progress();
     // Opened first, so that reading ahead overlaps the mapper's set-up.
@@ -101,8 +105,9 @@ final class MapTask {
             };
         attempt.reading(split.getFile().getPath());
         FileReader reader = scan.reader(i);
-        pipeline.input().read(new StoredSplit(split, reader, attempt.faults(), listener), records);
+        input.read(i, new StoredSplit(split, reader, attempt.faults(), listener), records);
         done += length(split);
+        progress.reached(done / total);
       }
       attempt.reading("");
       mapper.finish(out);

@@ -3,7 +3,7 @@ package roost.scan.shuffle;
 import roost.api.Bytes;
 import roost.formats.ByteSearch;
 import roost.scan.text.ByteWriter;
-import roost.scan.vcf.Site;
+import roost.scan.vcf.Variant;
 
 /**
  * A variant as bytes that sort in output order: the contig's code (then its name and a tab, if it
@@ -18,16 +18,16 @@ public final class VariantKey {
   private int contig;
   private long position;
 
-  public static Bytes encode(Site site, ByteWriter out) {
-    int contig = Contigs.code(site.contig());
+  public static Bytes encode(Variant variant, ByteWriter out) {
+    int contig = Contigs.code(variant.contig());
     out.clear().put(contig);
     if (contig == Contigs.OTHER) {
-      out.put(site.contig()).put('\t');
+      out.put(variant.contig()).put('\t');
     }
     for (int i = POSITION_BYTES - 1; i >= 0; i--) {
-      out.put((int) (site.position() >>> (8 * i)));
+      out.put((int) (variant.position() >>> (8 * i)));
     }
-    return out.put(site.ref()).put('\t').put(site.alt()).view();
+    return out.put(variant.ref()).put('\t').put(variant.alt()).view();
   }
 
   /** Becomes a view of a key. */

@@ -51,7 +51,7 @@ public final class Genotypes {
     return missing;
   }
 
-  /** If not null, each column's copies (0 where missing). The carriers are then those above 0. */
+  /** If not null, the copies of each column among the carriers, who are those with more than 0. */
   public double @Nullable [] dosages() {
     return dosages;
   }

@@ -1,42 +1,66 @@
 package roost.scan.vcf;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.zip.CRC32C;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.api.Split;
 
 /**
- * Parsed headers, with what the caller derives from each. A batch repeats one header in thousands
- * of files, and looking up its ids would cost more than a small file's records. Thread-safe.
+ * One job's parsed headers. A batch repeats one header in thousands of files, and looking up its
+ * ids would cost more than a small file's records. Thread-safe.
  */
-public final class HeaderCache<T> {
+final class HeaderCache {
   private static final long MAX_BYTES = 32 << 20;
   private static final int BYTES_PER_ENTRY = 512;
 
-  record Entry<T>(VcfHeader header, T derived) {}
-
-  private final Function<VcfHeader, T> derive;
-  private final Map<Long, Entry<T>> byChecksum = new ConcurrentHashMap<>();
+  private final Map<Long, VcfHeader> byChecksum = new ConcurrentHashMap<>();
+  private final Map<String, VcfHeader> byPath = new ConcurrentHashMap<>();
   private final AtomicLong bytes = new AtomicLong();
 
-  public HeaderCache(Function<VcfHeader, T> derive) {
-    this.derive = derive;
-  }
-
-  Entry<T> get(byte[] text, int from, int to) throws MalformedLine {
+  VcfHeader get(byte[] text, int from, int to) throws MalformedLine {
     CRC32C checksum = new CRC32C();
     checksum.update(text, from, to - from);
-    Entry<T> entry = byChecksum.get(checksum.getValue());
-    if (entry == null || !entry.header().hasText(text, from, to)) {
-      VcfHeader header = VcfHeader.parse(text, from, to);
-      entry = new Entry<>(header, derive.apply(header));
-      if (bytes.addAndGet(header.bytes() + BYTES_PER_ENTRY) > MAX_BYTES) {
-        bytes.set(header.bytes());
-        byChecksum.clear();
-      }
-      byChecksum.put(checksum.getValue(), entry);
+    VcfHeader header = byChecksum.get(checksum.getValue());
+    if (header == null || !header.hasText(text, from, to)) {
+      header = VcfHeader.parse(text, from, to);
+      makeRoom(header.bytes());
+      byChecksum.put(checksum.getValue(), header);
     }
-    return entry;
+    return header;
+  }
+
+  /** Takes what {@link VcfHeader#deflated} gave. */
+  VcfHeader getDeflated(Bytes deflated) throws IOException {
+    var stored = new ByteArrayInputStream(deflated.array(), deflated.offset(), deflated.length());
+    try (InputStream in = new InflaterInputStream(stored)) {
+      byte[] text = in.readAllBytes();
+      return get(text, 0, text.length);
+    }
+  }
+
+  /** Spares the file's other splits a read at its top. */
+  void remember(Split split, VcfHeader header) {
+    if (split.end() < split.fileSize() && byPath.put(split.path(), header) == null) {
+      makeRoom(0);
+    }
+  }
+
+  @Nullable VcfHeader recall(Split split) {
+    return split.start() == 0 ? null : byPath.get(split.path());
+  }
+
+  private void makeRoom(int needed) {
+    if (bytes.addAndGet(needed + BYTES_PER_ENTRY) > MAX_BYTES) {
+      bytes.set(needed);
+      byChecksum.clear();
+      byPath.clear();
+    }
   }
 }

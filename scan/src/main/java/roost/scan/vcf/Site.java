@@ -5,8 +5,8 @@ import roost.formats.ByteSearch;
 import roost.scan.text.Names;
 
 /** A record's first eight columns, and one of its ALT alleles. A view of the reader's text. */
-public final class Site {
-  public static final long MAX_POSITION = (1L << 40) - 1;
+final class Site {
+  private static final long MAX_POSITION = (1L << 40) - 1;
 
   private static final int CHROM = 0;
   private static final int POS = 1;
@@ -17,13 +17,9 @@ public final class Site {
   private static final int INFO = 7;
 
   private final int[] ends = new int[INFO + 1];
-  private final Bytes contig = new Bytes();
-  private final Bytes id = new Bytes();
-  private final Bytes ref = new Bytes();
-  private final Bytes alt = new Bytes();
+  private final Variant variant = new Variant();
   private byte[] text = {};
   private int start;
-  private long position;
   private int alts;
 
   void parse(byte[] text, int start, VcfHeader header) throws MalformedLine {
@@ -36,28 +32,28 @@ public final class Site {
       }
       at = ends[column] + 1;
     }
-    contig.set(text, start, ends[CHROM] - start);
-    column(ID, id);
-    column(REF, ref);
-    if (contig.length() == 0 || ref.length() == 0) {
+    variant.contig().set(text, start, ends[CHROM] - start);
+    column(ID, variant.id());
+    column(REF, variant.ref());
+    if (variant.contig().length() == 0 || variant.ref().length() == 0) {
       throw new MalformedLine("CHROM or REF is empty");
     }
-    parsePosition();
+    variant.position = parsePosition();
     alts = 1;
     for (int at = ends[REF] + 1; at < ends[ALT]; at++) {
       alts += text[at] == ',' ? 1 : 0;
     }
-    alt.set(text, ends[REF], 0);
+    variant.alt().set(text, ends[REF], 0);
   }
 
   private void column(int column, Bytes into) {
     into.set(text, ends[column - 1] + 1, ends[column] - ends[column - 1] - 1);
   }
 
-  private void parsePosition() throws MalformedLine {
+  private long parsePosition() throws MalformedLine {
     int from = ends[CHROM] + 1;
     int at = from;
-    position = 0;
+    long position = 0;
     for (; text[at] >= '0' && text[at] <= '9' && position <= MAX_POSITION; at++) {
       position = 10 * position + text[at] - '0';
     }
@@ -66,38 +62,21 @@ public final class Site {
           "POS '%s' is not a whole number from 0 to %d"
               .formatted(Names.shown(text, from, ends[POS]), MAX_POSITION));
     }
+    return position;
   }
 
-  void nextAlt() throws MalformedLine {
+  Variant nextAlt() throws MalformedLine {
+    Bytes alt = variant.alt();
     int from = alt.offset() + alt.length() + 1;
     alt.set(text, from, Fields.partEnd(text, from, ends[ALT], ',') - from);
     if (alt.length() == 0) {
       throw new MalformedLine("ALT has an empty allele");
     }
-  }
-
-  public Bytes contig() {
-    return contig;
-  }
-
-  public long position() {
-    return position;
-  }
-
-  public Bytes id() {
-    return id;
-  }
-
-  public Bytes ref() {
-    return ref;
-  }
-
-  public Bytes alt() {
-    return alt;
+    return variant;
   }
 
   /** Whether this is a gVCF record that stands for a stretch of reference calls. */
-  public boolean isReferenceBlock() {
+  boolean isReferenceBlock() {
     int from = ends[REF] + 1;
     if (text[from] != '<'
         || !(Fields.is(text, from, ends[ALT], "<NON_REF>")

@@ -1,9 +1,16 @@
 package roost.scan.vcf;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.DeflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
 import roost.scan.text.Names;
 
 /** A #CHROM line. Immutable. */
@@ -16,6 +23,7 @@ public final class VcfHeader {
   private final byte[] line;
   private final int columns;
   private final int samples;
+  private volatile @Nullable Bytes deflated;
 
   private VcfHeader(byte[] line, int columns) {
     this.line = line;
@@ -56,6 +64,20 @@ public final class VcfHeader {
   /** The ids in column order, as {@link Names raw} strings. Made afresh by each call. */
   public List<String> sampleIds() {
     return split(line).subList(columns - samples, columns);
+  }
+
+  /** Each file's kept form repeats its header, which can outweigh a small file's genotypes. */
+  Bytes deflated() {
+    Bytes known = deflated;
+    if (known == null) {
+      try (InputStream in = new DeflaterInputStream(new ByteArrayInputStream(line))) {
+        known = Bytes.of(in.readAllBytes());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      deflated = known;
+    }
+    return known;
   }
 
   int columns() {

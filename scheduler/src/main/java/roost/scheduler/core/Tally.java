@@ -120,6 +120,7 @@ final class Tally {
         .setCrossRackShuffle(with.applyAsLong(a.getCrossRackShuffle(), b.getCrossRackShuffle()))
         .setCrossRackOutput(with.applyAsLong(a.getCrossRackOutput(), b.getCrossRackOutput()))
         .setMetadataCalls(with.applyAsLong(a.getMetadataCalls(), b.getMetadataCalls()))
+        .setReusedInput(with.applyAsLong(a.getReusedInput(), b.getReusedInput()))
         .setShuffleBytes(with.applyAsLong(a.getShuffleBytes(), b.getShuffleBytes()))
         .build();
   }

@@ -18,7 +18,7 @@ import roost.store.reconcile.GroupPlanner.Copy;
 import roost.wire.Frames;
 
 /** One group's files. Names that the store doesn't make are never touched. */
-final class GroupFolder {
+public final class GroupFolder {
   private static final String UNFINISHED = ".unfinished";
   private static final Pattern GROUP_NAME = Pattern.compile("[1-9][0-9]{0,8}");
 
@@ -35,8 +35,8 @@ final class GroupFolder {
   }
 
   /** The groups that have a folder, in rising order. */
-  static List<Integer> groups(Site site) throws IOException {
-    return site.disk().call(() -> names(site.folder().blocks())).stream()
+  public static List<Integer> groupsIn(Site site, Path parent) throws IOException {
+    return site.disk().call(() -> names(parent)).stream()
         .filter(GROUP_NAME.asMatchPredicate())
         .map(Integer::valueOf)
         .sorted()
@@ -88,8 +88,12 @@ final class GroupFolder {
   }
 
   void removeIfEmpty() throws IOException {
+    removeIfEmpty(site, path);
+  }
+
+  static void removeIfEmpty(Site site, Path folder) throws IOException {
     try {
-      site.disk().run(() -> Files.deleteIfExists(path));
+      site.disk().run(() -> Files.deleteIfExists(folder));
     } catch (DirectoryNotEmptyException ignored) {
       // What is left isn't ours.
     }

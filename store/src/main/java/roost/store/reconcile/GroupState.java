@@ -63,6 +63,10 @@ public final class GroupState {
     assignment = latest;
   }
 
+  public synchronized void recheck() {
+    changed = true;
+  }
+
   /** A read failed at this offset. */
   public synchronized void suspect(long block, long offset) {
     changed |= remember(block, offset) && !damaged.contains(block);

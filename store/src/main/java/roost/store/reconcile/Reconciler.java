@@ -8,10 +8,12 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import roost.client.read.HolderReader;
 import roost.store.disk.Site;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
+import roost.wire.WorkerFolder;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.Heartbeat;
 
@@ -39,7 +41,9 @@ public final class Reconciler implements AutoCloseable {
 
   /** Looks after the folders on disk too, which may be of groups that this worker has left. */
   public void adoptFolders() throws IOException {
-    GroupFolder.groups(shop.site()).forEach(this::ensureKeeper);
+    WorkerFolder folder = shop.site().folder();
+    GroupFolder.groupsIn(shop.site(), folder.blocks()).forEach(this::ensureKeeper);
+    GroupFolder.groupsIn(shop.site(), folder.kept()).forEach(this::ensureKeeper);
   }
 
   /** Takes a heartbeat's answer. */
@@ -54,11 +58,7 @@ public final class Reconciler implements AutoCloseable {
 
   /** A write session has added to a block. */
   public synchronized void written(long block) {
-    ensureKeeper(Frames.group(block));
-    GroupKeeper keeper = keepers.get(Frames.group(block));
-    if (keeper != null) {
-      keeper.written();
-    }
+    tell(Frames.group(block), GroupKeeper::written);
   }
 
   /** Has a frame checked now, and repaired if it is live and bad. */
@@ -66,6 +66,19 @@ public final class Reconciler implements AutoCloseable {
     GroupKeeper keeper = keepers.get(Frames.group(block));
     if (keeper != null) {
       keeper.suspect(block, offset);
+    }
+  }
+
+  /** Brings on a round for a group whose folders have something new. */
+  public synchronized void recheck(int group) {
+    tell(group, GroupKeeper::recheck);
+  }
+
+  private void tell(int group, Consumer<GroupKeeper> news) {
+    ensureKeeper(group);
+    GroupKeeper keeper = keepers.get(group);
+    if (keeper != null) {
+      news.accept(keeper);
     }
   }
 

@@ -51,7 +51,7 @@ final class Scrubber {
   /** Goes on from where the last run stopped, to the last block. */
   void finishPass() throws IOException, InterruptedException {
     long cursor = loadCursor();
-    for (int group : GroupFolder.groups(site)) {
+    for (int group : GroupFolder.groupsIn(site, site.folder().blocks())) {
       if (group >= Frames.group(cursor)) {
         scrubGroup(group, cursor);
       }

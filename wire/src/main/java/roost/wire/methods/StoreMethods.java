@@ -2,6 +2,7 @@ package roost.wire.methods;
 
 import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
+import roost.wire.proto.KeptPack;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.ReplicateRequest;
@@ -43,6 +44,10 @@ public final class StoreMethods {
   /** Starts loading the chunk at the request's offset, without waiting for it. */
   public static final Method<ReadRequest, Empty> WARM_CACHE =
       new Method<>(57, ReadRequest::parser, Empty::parser);
+
+  /** Answers before the pack is written. UNAVAILABLE to another worker while this one is busy. */
+  public static final Method<KeptPack, Empty> KEEP =
+      new Method<>(58, KeptPack::parser, Empty::parser);
 
   private StoreMethods() {}
 }

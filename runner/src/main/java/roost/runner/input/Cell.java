@@ -1,0 +1,64 @@
+package roost.runner.input;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import roost.wire.Frames;
+import roost.wire.proto.Extent;
+import roost.wire.proto.InputSplit;
+
+/**
+ * The unit of reuse. Each job's plan cuts files in other places, but cells lie on a grid within
+ * each extent, so all jobs have the same ones.
+ *
+ * @param block the block in which it starts
+ * @param offset the frame at which it does
+ */
+record Cell(InputSplit split, long block, long offset) {
+  /** The block of an empty file. */
+  static final long NO_BLOCK = 0;
+
+  /** Large enough to hide what a format spends on finding its first record. */
+  static final long BYTES = 4 << 20;
+
+  /** Gives each cell to the one split that holds its middle. */
+  static List<Cell> of(InputSplit split, boolean splittable) {
+    List<Extent> extents = split.getFile().getData().getExtentsList();
+    if (split.getFile().getData().getSize() == 0) {
+      return List.of(new Cell(split, NO_BLOCK, 0));
+    }
+    if (!splittable) {
+      return List.of(
+          new Cell(split, extents.getFirst().getBlock(), extents.getFirst().getOffset()));
+    }
+    List<Cell> cells = new ArrayList<>();
+    long extentStart = 0;
+    for (Extent extent : extents) {
+      long from = Math.max(0, split.getStart() - extentStart) / BYTES * BYTES;
+      for (; from < Math.min(extent.getLength(), split.getEnd() - extentStart); from += BYTES) {
+        long start = extentStart + from;
+        long end = extentStart + Math.min(from + BYTES, extent.getLength());
+        long middle = (start + end) / 2;
+        if (split.getStart() <= middle && middle < split.getEnd()) {
+          InputSplit range = split.toBuilder().setStart(start).setEnd(end).build();
+          cells.add(new Cell(range, extent.getBlock(), Frames.frameOffset(extent, from)));
+        }
+      }
+      extentStart += extent.getLength();
+    }
+    return cells;
+  }
+
+  long bytes() {
+    return split.getEnd() - split.getStart();
+  }
+
+  /** A place in a block is never given to two files, so this only guards against a mistake. */
+  long source() {
+    CRC32C crc = new CRC32C();
+    crc.update(split.getFile().getData().toByteArray());
+    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(split.getStart()).flip());
+    return bytes() << Integer.SIZE | crc.getValue();
+  }
+}

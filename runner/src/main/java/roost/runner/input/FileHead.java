@@ -1,0 +1,56 @@
+package roost.runner.input;
+
+import java.io.IOException;
+import java.util.Arrays;
+import roost.api.Split;
+
+/** Remembers how a file starts, so that a format that looks there for each cell costs one seek. */
+final class FileHead {
+  private static final int MOST_BYTES = 512;
+
+  private long file = -1;
+  private byte[] head = {};
+
+  Split around(Split split) {
+    return new Remembering(split, this);
+  }
+
+  private int read(Split split, byte[] into, int offset, int length) throws IOException {
+    if (file == split.fileIndex() && length <= head.length) {
+      System.arraycopy(head, 0, into, offset, length);
+      return length;
+    }
+    int read = split.read(0, into, offset, length);
+    head = Arrays.copyOfRange(into, offset, offset + Math.min(read, MOST_BYTES));
+    file = split.fileIndex();
+    return read;
+  }
+
+  private record Remembering(
+      String path,
+      long fileIndex,
+      long fileSize,
+      long start,
+      long end,
+      Split split,
+      FileHead memory)
+      implements Split {
+    Remembering(Split split, FileHead memory) {
+      this(
+          split.path(),
+          split.fileIndex(),
+          split.fileSize(),
+          split.start(),
+          split.end(),
+          split,
+          memory);
+    }
+
+    @Override
+    public int read(long position, byte[] into, int offset, int length) throws IOException {
+      return position == 0
+          ? memory.read(split, into, offset, length)
+          : split.read(position, into, offset, length);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package roost.runner.input;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import roost.api.Bytes;
+import roost.api.Codec;
+import roost.api.InputFormat.Sink;
+import roost.api.ReusableFormat;
+import roost.api.Split;
+import roost.runner.attempt.Attempt;
+import roost.wire.proto.InputSplit;
+
+/**
+ * Replays the cells that are kept, and decodes and keeps the others. The mapper gets the same cells
+ * in the same order either way, also when the job has turned reuse off.
+ */
+final class ReusingInput<R> implements TaskInput<R> {
+  private static final int MOST_CELL_BYTES = 16 << 20;
+
+  /** A cell may outgrow its source by this much, since any file that is left out costs a seek. */
+  private static final int SLACK_BYTES = 4 << 10;
+
+  /** A task that takes less gains little from reuse, and would feel the cost of keeping it all. */
+  private static final double BRIEF_NANOS = 1e9;
+
+  /** What even a brief task keeps, so that small inputs are covered at once and others in time. */
+  private static final long ALWAYS_KEPT_BYTES = 4 << 20;
+
+  private final Attempt attempt;
+  private final ReusableFormat<R> format;
+  private final boolean enabled;
+  private final List<Cell> cells;
+  private final KeptCells kept;
+  private final PackSender sender;
+  private final FileHead head = new FileHead();
+  private final long startedAt = System.nanoTime();
+  private final long bytesToDecode;
+  private long bytesDecoded;
+
+  ReusingInput(Attempt attempt, ReusableFormat<R> format) {
+    this.attempt = attempt;
+    this.format = format;
+    enabled = !attempt.job().setup().getJob().getSpec().getNoReuse();
+    cells =
+        attempt.splits().stream()
+            .flatMap(split -> Cell.of(split, format.splittable()).stream())
+            .toList();
+    String form = format.getClass().getName() + " " + format.version();
+    sender = new PackSender(attempt, form);
+    kept = new KeptCells(attempt);
+    if (enabled) {
+      kept.find(form, cells);
+    }
+    bytesToDecode =
+        IntStream.range(0, cells.size())
+            .filter(this::needsBytes)
+            .mapToLong(i -> cells.get(i).bytes())
+            .sum();
+  }
+
+  @Override
+  public List<InputSplit> splits() {
+    return cells.stream().map(Cell::split).toList();
+  }
+
+  @Override
+  public boolean needsBytes(int index) {
+    return !kept.has(index);
+  }
+
+  @Override
+  public void read(int index, Split stored, Sink<R> records) throws IOException {
+    Split split = head.around(stored);
+    Cell cell = cells.get(index);
+    Bytes content = kept.read(index);
+    if (content != null) {
+      replay(content, format.codec(split), records);
+      attempt.usage().setReusedInput(attempt.usage().getReusedInput() + cell.bytes());
+    } else {
+      if (enabled && sender.wants(cell) && !isBrief()) {
+        decodeAndKeep(cell, split, records);
+      } else {
+        format.read(split, records);
+      }
+      bytesDecoded += cell.bytes();
+    }
+    if (index == cells.size() - 1) {
+      sender.flush();
+    }
+  }
+
+  private boolean isBrief() {
+    double elapsed = (double) (System.nanoTime() - startedAt);
+    return bytesDecoded >= ALWAYS_KEPT_BYTES
+        && elapsed * bytesToDecode / bytesDecoded < BRIEF_NANOS;
+  }
+
+  private void replay(Bytes content, Codec<R> codec, Sink<R> records) throws IOException {
+    var in = CodedInputStream.newInstance(content.array(), content.offset(), content.length());
+    Bytes record = new Bytes();
+    while (!in.isAtEnd()) {
+      int length = in.readRawVarint32();
+      record.set(content.array(), content.offset() + in.getTotalBytesRead(), length);
+      in.skipRawBytes(length);
+      records.accept(codec.decode(record));
+    }
+  }
+
+  private void decodeAndKeep(Cell cell, Split split, Sink<R> records) throws IOException {
+    long limit = Math.min(cell.bytes() + SLACK_BYTES, MOST_CELL_BYTES);
+    Codec<R> codec = format.codec(split);
+    ByteString.Output content = ByteString.newOutput();
+    CodedOutputStream out = CodedOutputStream.newInstance(content);
+    format.read(
+        split,
+        record -> {
+          if (out.getTotalBytesWritten() <= limit) {
+            Bytes encoded = codec.encode(record);
+            out.writeUInt32NoTag(encoded.length());
+            out.writeRawBytes(encoded.array(), encoded.offset(), encoded.length());
+          }
+          records.accept(record);
+        });
+    // The format may have caught a failed read, or the order to stop.
+    attempt.faults().check();
+    attempt.progress().step();
+    out.flush();
+    if (content.size() <= limit) {
+      sender.add(cell, content.toByteString());
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package roost.store.kept;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.store.disk.Disk;
+import roost.store.disk.Site;
+import roost.throttle.Throttle;
+import roost.wire.Frames;
+import roost.wire.KeptFile;
+import roost.wire.WorkerFolder;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.KeptCell;
+import roost.wire.proto.KeptPack;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
+
+class KeptServiceTest {
+  private static final int MIB = 1 << 20;
+  private static final long LARGE = 1L << 40;
+  private static final ByteString CONTENT = ByteString.copyFrom(new byte[MIB]);
+
+  private final Rpc rpc = new Rpc("test");
+  private WorkerFolder folder;
+  private RpcServer server;
+  private KeptService kept;
+
+  @BeforeEach
+  void start(@TempDir Path root) throws IOException {
+    folder = new WorkerFolder(root);
+    server = new RpcServer("127.0.0.1:0", "test");
+    Site site = new Site(WorkerInfo.getDefaultInstance(), folder, new Disk(), Throttle.NONE);
+    kept = new KeptService(site, rpc, _ -> {});
+    kept.serveOn(server);
+    server.start();
+    kept.fitTo(LARGE, LARGE, LARGE);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    server.close();
+    rpc.close();
+  }
+
+  /** Offers packs of a MiB, each decoded from five. */
+  private void offer(String form, int packs) throws IOException {
+    for (int offset = 0; offset < packs; offset++) {
+      KeptCell.Builder cell = KeptCell.newBuilder().setOffset(offset).setLength(MIB);
+      KeptPack.Builder pack = KeptPack.newBuilder().addContents(CONTENT).setSourceBytes(5 * MIB);
+      pack.getIndexBuilder().setForm(form).setBlock(Frames.blockId(1, 0)).addCells(cell);
+      rpc.call(server.address(), StoreMethods.KEEP, pack.build(), Duration.ofMinutes(1));
+      kept.write();
+    }
+  }
+
+  private List<KeptFile> files() {
+    return KeptFile.list(folder, 1);
+  }
+
+  @Test
+  void aBusyWorkerWritesOnlyItsShareOfWhatWasReadAndHoldsABoundedRest() throws IOException {
+    offer("a", 40);
+    assertThat(files()).isEmpty();
+    kept.setIdle(true);
+    kept.write();
+    assertThat(files()).hasSize(40);
+
+    kept.setIdle(false);
+    offer("b", 300);
+    int whileBusy = files().size() - 40;
+    assertThat(whileBusy).isBetween(100, 300 * 5 * 8 / 100);
+    kept.setIdle(true);
+    kept.write();
+    assertThat(files().size() - 40 - whileBusy).isBetween(48, 64);
+  }
+
+  @Test
+  void aWorkerThatIsNeverIdleWritesInTheEnd() {
+    PackBacklog backlog = new PackBacklog();
+    backlog.offer(KeptPack.getDefaultInstance(), 0);
+    assertThat(backlog.take(false, PackBacklog.LONGEST_WAIT.toNanos() - 1)).isNull();
+    assertThat(backlog.take(false, PackBacklog.LONGEST_WAIT.toNanos())).isNotNull();
+  }
+
+  @Test
+  void cellsAreKeptOnce() throws IOException {
+    kept.setIdle(true);
+    offer("a", 2);
+    long bytes = kept.bytes();
+    offer("a", 2);
+    assertThat(kept.bytes()).isEqualTo(bytes);
+  }
+
+  @Test
+  void atTheLimitOnlyOtherFormsGiveWay() throws IOException {
+    kept.setIdle(true);
+    kept.fitTo(130 * MIB, LARGE, LARGE);
+    offer("old", 10);
+    offer("new", 30);
+    assertThat(files())
+        .hasSize(19)
+        .allMatch(file -> file.form() == "new".hashCode() && file.last() < 19);
+  }
+
+  @Test
+  void aDiskThatFillsUpGetsItsSpaceBack() throws IOException {
+    kept.setIdle(true);
+    offer("a", 5);
+    kept.fitTo(LARGE, 1L << 30, LARGE);
+    offer("a", 5);
+    assertThat(files()).isEmpty();
+  }
+}

@@ -1,0 +1,219 @@
+package roost.system;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What earlier jobs kept of an input changes no answer, and goes with that input. */
+class ReuseTest {
+  private static final int COPIES = 3;
+  private static final String SMALL_TABLE = "IID PHENO1\nA 1.5\nB 2.25\nC 4\nD 3\n";
+
+  private record Answer(String text, long reused) {}
+
+  @TempDir static Path scratch;
+  private static TestCluster cluster;
+  private static int jobs;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2");
+    cluster.ok("put", Files.writeString(scratch.resolve("table"), SMALL_TABLE), "/table");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theAnswerIsTheSameWithAllSomeOrDamagedCopies() throws Exception {
+    Path cohort = scratch.resolve("cohort");
+    cluster.ok("generate", cohort, "--bytes=40m", "--files=30", "--samples=2000");
+    cluster.ok("put", cohort, "/cohort");
+    long size = filesBelow(cohort.resolve("vcf").toFile()).mapToLong(File::length).sum();
+    String input = "--input=/cohort/vcf --pheno=/cohort/pheno.tsv --covar-name=COV1,COV2";
+    String expected = scan(input + " --no-reuse").text();
+
+    assertThat(scan(input + " --maps=7")).isEqualTo(new Answer(expected, 0));
+    await(() -> reusedBy(input + " --maps=23", expected) >= size);
+    assertThat(scan(input + " --no-reuse")).isEqualTo(new Answer(expected, 0));
+
+    cluster.stopNodes();
+    List<Path> kept = keptFiles();
+    for (int i = 0; i < kept.size(); i++) {
+      damage(kept.get(i), i);
+    }
+    cluster.startNodes();
+    assertThat(reusedBy(input, expected)).isLessThan(size);
+    await(() -> reusedBy(input, expected) >= size);
+  }
+
+  private static void damage(Path file, int how) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    switch (how % 4) {
+      case 0 -> bytes[bytes.length - 1] ^= 1;
+      case 1 -> bytes[20] ^= 1;
+      case 2 -> bytes = Arrays.copyOf(bytes, bytes.length / 2);
+      default -> {
+        Files.delete(file);
+        return;
+      }
+    }
+    Files.write(file, bytes);
+  }
+
+  @Test
+  void followsFilesThatAreMovedReplacedAndWithdrawn() throws Exception {
+    Path batch = Files.createDirectory(scratch.resolve("batch"));
+    for (int position = 1; position <= 9; position++) {
+      Files.writeString(batch.resolve(position + ".vcf"), vcf(position, "first" + position, "0/1"));
+    }
+    cluster.ok("put", batch, "/batch");
+    String input = "--input=/batch --pheno=/table";
+    String before = scan(input).text();
+    await(() -> copiesOf("first5") == COPIES && copiesOf("first6") == COPIES);
+
+    cluster.ok("mv", "/batch/6.vcf", "/batch/moved.vcf");
+    cluster.ok("rm", "/batch/5.vcf");
+    await(() -> copiesOf("first5") == 0);
+    put(vcf(5, "second", "1/1"), "/batch/5.vcf");
+    Answer after = scan(input);
+    assertThat(after.text()).isNotEqualTo(before).isEqualTo(scan(input + " --no-reuse").text());
+    assertThat(after.reused()).isPositive();
+
+    put(vcf(6, "twice", "0/1"), "/batch/again.vcf");
+    assertThat(scan(input).text())
+        .contains("both /batch/again.vcf and /batch/moved.vcf")
+        .isEqualTo(scan(input + " --no-reuse").text());
+
+    cluster.ok("rm", "-r", "/batch");
+    await(() -> copiesOf("first") + copiesOf("second") + copiesOf("twice") == 0);
+  }
+
+  @Test
+  void aFileThatIsRefusedIsRefusedEveryNight() throws Exception {
+    put(vcf(1, "sound", "0/1") + "1\t2\t.\tA\tC\t.\t.\t.\tGT\t0/0\n", "/bad.vcf");
+    put(vcf(1, "witness", "0/1"), "/good.vcf");
+    Answer first = scan("--input=/bad.vcf --pheno=/table");
+    scan("--input=/good.vcf --pheno=/table");
+    await(() -> copiesOf("witness") == COPIES);
+
+    assertThat(first.text()).contains("/bad.vcf, line 3");
+    assertThat(scan("--input=/bad.vcf --pheno=/table")).isEqualTo(first);
+    assertThat(copiesOf("sound")).isZero();
+  }
+
+  @Test
+  void aUsersFormatIsReusedUntilItsVersionChanges() throws Exception {
+    String classes = scratch.resolve("classes").toString();
+    String jar = scratch.resolve("jobs.jar").toString();
+    String path = System.getProperty("java.class.path");
+    tool("javac", "-cp", path, "-d", classes, "src/test/resources/user-jobs/Lengths.java");
+    tool("jar", "-c", "-f", jar, "-e", "Lengths", "-C", classes, ".");
+    put("a\nbbb\n", "/lines");
+    String command = "run " + jar + " --input=/lines";
+
+    assertThat(run(command, "1")).isEqualTo(new Answer("1\n3\n", 0));
+    await(() -> run(command, "1").equals(new Answer("1\n3\n", 6)));
+    assertThat(run(command, "2")).isEqualTo(new Answer("2\n6\n", 0));
+  }
+
+  private static void tool(String name, String... args) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, args))
+        .isZero();
+  }
+
+  private static String vcf(int position, String id, String firstCall) {
+    return "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT A B C D\n1 %d %s A C . . . GT %s 0/0 ./1 1/1\n"
+        .formatted(position, id, firstCall)
+        .replace(' ', '\t');
+  }
+
+  private static void put(String text, String path) throws IOException {
+    cluster.ok("put", Files.writeString(scratch.resolve("upload"), text), path);
+  }
+
+  private static long reusedBy(String flags, String expected) throws IOException {
+    Answer answer = scan(flags);
+    assertThat(answer.text().equals(expected)).as("the output is the same").isTrue();
+    return answer.reused();
+  }
+
+  private static Answer scan(String flags) throws IOException {
+    return run("scan --pheno-name=PHENO1 " + flags);
+  }
+
+  /** The job's error, or else all its files joined, the summary included. */
+  private static Answer run(String command, String... jobArgs) throws IOException {
+    String output = "out" + jobs++;
+    List<String> args = new ArrayList<>(List.of(command.split(" ")));
+    args.addAll(List.of("--json", "--output=/" + output, "--"));
+    args.addAll(List.of(jobArgs));
+    JsonObject report = cluster.roost(args.toArray()).json();
+    StringBuilder text = new StringBuilder(report.get("error").getAsString());
+    if (text.isEmpty()) {
+      cluster.ok("get", "/" + output, scratch.resolve(output));
+      for (File file : filesBelow(scratch.resolve(output).toFile()).sorted().toList()) {
+        text.append(Files.readString(file.toPath()));
+      }
+    }
+    return new Answer(text.toString(), report.get("reused_input_bytes").getAsLong());
+  }
+
+  private static int copiesOf(String variantId) throws IOException {
+    int copies = 0;
+    for (Path file : keptFiles()) {
+      try {
+        copies += Files.readString(file, ISO_8859_1).contains(variantId) ? 1 : 0;
+      } catch (NoSuchFileException ignored) {
+        // Its worker has just removed it.
+      }
+    }
+    return copies;
+  }
+
+  private static List<Path> keptFiles() {
+    return filesBelow(cluster.dir().toFile())
+        .map(File::toPath)
+        .filter(path -> path.toString().contains("/kept/"))
+        .sorted()
+        .toList();
+  }
+
+  /** Unlike {@link Files#walk}, it bears with files that vanish meanwhile. */
+  private static Stream<File> filesBelow(File file) {
+    return file.isFile()
+        ? Stream.of(file)
+        : Stream.of(Objects.requireNonNullElse(file.listFiles(), new File[0]))
+            .flatMap(ReuseTest::filesBelow);
+  }
+
+  /** Pauses for long enough that workers count as idle. */
+  private static void await(Callable<Boolean> condition) throws Exception {
+    Instant deadline = Instant.now().plus(Duration.ofMinutes(3));
+    do {
+      assertThat(Instant.now()).isBefore(deadline);
+      Thread.sleep(Duration.ofSeconds(4));
+    } while (!condition.call());
+  }
+}
