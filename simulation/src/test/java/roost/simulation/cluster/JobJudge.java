@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import roost.simulation.jobs.Sums;
 import roost.simulation.store.Frame;
 import roost.simulation.store.Place;
@@ -23,6 +24,8 @@ import roost.wire.proto.TaskResult;
 
 /** Judges one job by the input that it was submitted on. */
 final class JobJudge {
+  record Output(long content, long size) {}
+
   /** The frames that the job must be able to read until it ends. */
   final Set<Place> pinned;
 
@@ -58,12 +61,12 @@ final class JobJudge {
     world.reach(lostPath ? RarePath.JOB_LOST_ITS_OUTPUT_PATH : RarePath.JOB_FAILED);
   }
 
-  /** {@code output} holds the content of each file, in name order. */
-  void succeeded(JobReport report, Map<String, Long> output) {
+  /** {@code output} is in name order. */
+  void succeeded(JobReport report, Map<String, Output> output) {
     int count = spec.getReduces() > 0 ? spec.getReduces() : report.getMaps();
     List<String> names =
         new ArrayList<>(IntStream.range(0, count).mapToObj(Sums::partName).toList());
-    List<Long> parts = new ArrayList<>(names.stream().map(output::get).toList());
+    List<Long> parts = output.values().stream().limit(count).map(Output::content).toList();
     if (spec.getHasFinisher()) {
       names.add(Sums.SUMMARY);
     }
@@ -82,9 +85,13 @@ final class JobJudge {
     }
     long counted = report.getCountersList().stream().mapToLong(Counter::getValue).sum();
     require(counted == records.size(), "Counters count each task once", counted, records.size());
-    parts.add(counted);
+    List<Long> notes =
+        Stream.concat(
+                output.values().stream().limit(count).map(part -> part.content + part.size),
+                Stream.of(counted))
+            .toList();
     require(
-        !spec.getHasFinisher() || output.get(Sums.SUMMARY) == Sums.hash(parts),
+        !spec.getHasFinisher() || output.get(Sums.SUMMARY).content == Sums.hash(notes),
         "The finisher saw these very parts",
         spec);
     world.reach(RarePath.JOB_SUCCEEDED);

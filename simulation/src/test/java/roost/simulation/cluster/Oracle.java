@@ -166,13 +166,15 @@ final class Oracle implements MetaService.Witness {
       judge.failed(job.getReport(), names.isFree(output));
     } else {
       require(names.create(output, Names.Item.FOLDER), "Output overwrites nothing", output);
-      SortedMap<String, Long> contents = new TreeMap<>();
+      Map<String, JobJudge.Output> contents = new TreeMap<>();
       files
           .subMap(output + "/", output + "0")
           .forEach(
               (path, data) -> {
                 long content = durability.framesOf(data).getFirst().content();
-                contents.put(path.substring(output.length() + 1), content);
+                contents.put(
+                    path.substring(output.length() + 1),
+                    new JobJudge.Output(content, data.getSize()));
                 names.create(path, new Names.Item(false, Frame.of(content, data.getSize())));
               });
       judge.succeeded(job.getReport(), contents);

@@ -142,9 +142,11 @@ final class Run {
     sum.ifPresentOrElse(this::writePart, () -> fail(Blame.CLUSTER, "The map outputs changed"));
   }
 
+  /** Each attempt's part has another size, so that its note tells the attempts apart. */
   private void writePart(long sum) {
-    result.setNote(ByteString.copyFromUtf8(Long.toString(sum)));
-    write(Sums.partName(id.getTask()), sum);
+    long size = world.random.nextLong(1, 90_000);
+    result.setNote(ByteString.copyFromUtf8(Long.toString(sum + size)));
+    write(Sums.partName(id.getTask()), sum, size);
   }
 
   /** The summary tells exactly which parts and totals the finisher was given. */
@@ -152,13 +154,11 @@ final class Run {
     List<Long> given = new ArrayList<>();
     launch.getNotesList().forEach(note -> given.add(Long.parseLong(note.toStringUtf8())));
     given.add(launch.getCountersList().stream().mapToLong(Counter::getValue).sum());
-    write(Sums.SUMMARY, Sums.hash(given));
+    write(Sums.SUMMARY, Sums.hash(given), 1);
   }
 
-  private void write(String name, long content) {
-    Writer writer =
-        new Writer(
-            agent.machines, agent.meta, Frame.of(content, 1 + Math.floorMod(content, 90_000)));
+  private void write(String name, long content, long size) {
+    Writer writer = new Writer(agent.machines, agent.meta, Frame.of(content, size));
     writer.write(
         List.of(),
         data -> {
