@@ -3,6 +3,7 @@ package roost.store.reconcile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,9 @@ public final class GroupPlanner {
   /** A block's garbage only grows, so its size tells whether there is any that is new. */
   private final Map<Long, Long> punchedBytes = new HashMap<>();
 
+  /** The blocks that have been mended in this epoch. */
+  private final Set<Long> verified = new HashSet<>();
+
   private long epoch;
 
   GroupPlanner(String self, String clusterId) {
@@ -74,6 +78,7 @@ public final class GroupPlanner {
     if (manifest.getEpoch() != epoch) {
       epoch = manifest.getEpoch();
       sightings.clear();
+      verified.clear();
     }
     sightings.keySet().retainAll(copies.keySet());
     punchedBytes.keySet().retainAll(copies.keySet());
@@ -105,6 +110,10 @@ public final class GroupPlanner {
 
   void punched(Punch punch) {
     punchedBytes.put(punch.block(), Range.bytes(punch.holes()));
+  }
+
+  void mended(long block) {
+    verified.add(block);
   }
 
   long bytesPunched() {
@@ -148,17 +157,20 @@ public final class GroupPlanner {
     return both;
   }
 
-  private static List<Mend> mends(
+  private List<Mend> mends(
       Manifest manifest, Map<Long, Copy> copies, Map<Long, Set<Long>> suspects) {
     List<Mend> mends = new ArrayList<>();
     for (BlockState state : manifest.getBlocksList()) {
       Copy copy = copies.getOrDefault(state.getBlock(), new Copy(0, false));
       Set<Long> offsets = suspects.getOrDefault(state.getBlock(), Set.of());
+      // A holder will leave on a joiner's word, and a copy left from earlier may have gone bad.
+      boolean unproven = manifest.getJoining().equals(self) && !verified.contains(state.getBlock());
       List<Range> doubtful =
           Range.live(state).stream()
               .filter(
                   range ->
-                      copy.unfinished()
+                      unproven
+                          || copy.unfinished()
                           || range.end() > copy.length()
                           || offsets.stream().anyMatch(range::contains))
               .toList();

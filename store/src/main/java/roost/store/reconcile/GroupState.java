@@ -155,6 +155,7 @@ public final class GroupState {
 
   /** Every range of the block's {@link Mend} is good and durable. */
   public synchronized void mended(long block) {
+    planner.mended(block);
     unsettled.remove(block);
     news |= damaged.remove(block);
   }

@@ -53,6 +53,18 @@ class GroupPlannerTest {
   }
 
   @Test
+  void aJoinerVerifiesALeftoverCopyOnceInEachEpoch() throws RoostException {
+    manifest.setLocation(heldBy("other")).setJoining("me");
+    manifest.addBlocks(
+        BlockState.newBuilder().setBlock(BLOCK).setSealed(true).addLive(0).addLive(1000));
+    assertThat(plan(0).mends()).hasSize(1);
+    planner.mended(BLOCK);
+    assertThat(plan(1).mends()).isEmpty();
+    manifest.setEpoch(2);
+    assertThat(plan(2).mends()).hasSize(1);
+  }
+
+  @Test
   void anotherClustersManifestIsRefused() {
     manifest.setClusterId("theirs");
     assertThatThrownBy(() -> plan(0)).hasMessageContaining("cluster theirs");
@@ -95,7 +107,7 @@ class GroupPlannerTest {
     Plan plan = plan(DELAY);
     assertThat(plan.member()).isTrue();
     assertThat(plan.deletes()).isEmpty();
-    assertThat(plan.mends()).isEmpty();
+    assertThat(plan.mends()).as("to verify").hasSize(1);
   }
 
   @Test

@@ -1,0 +1,66 @@
+# The seeded simulation
+
+[docs/simulation.md](../docs/simulation.md) says what it runs and checks. Everything here is from simulation, not from real processes.
+
+## Choices
+
+- **Raft is a model.** Ratis owns its threads and clock. The cluster scenario gets one committed log with deposed leaders, and admission
+  gets a small Raft of its own.
+- **Decisions were lifted, not copied.** What a worker reports of a group lay in `GroupKeeper`'s thread. It is now `GroupState`.
+- **Seeds leave fault kinds out**, so that the rest meet more often, and some faults strike just after a commit.
+
+## Bugs found
+
+Seeds are those of the commit that found each. Any change to a core gives a seed another course, so each bug has a unit test.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Cluster, 1 seed in 6,000 | **Data loss.** A former holder's leftover copy had a flipped bit. It joined the group again, and reported it complete by the files' lengths. Two other copies had just been lost, and the swap removed the last good one | A joiner verifies every live frame, once in each epoch |
+| Admission, 21 in 10,000 | **One term, two leaders.** A leader was rolled back before it replicated anything. Raft repeats a vote for the same name, so it won that term again by ballot. With that check off, 2 seeds in 30,000 went on to change a committed entry | No member votes in a ballot for the term that it is in |
+| Cluster, 1 in 2,000 | A head kept lending a block whose lease had run out. Tasks don't commit their own output, so nobody told it, and a reduce ran into the same sealed block again and again. Real blocks could keep that up for 10 minutes | A heartbeat's answer names sealed blocks |
+| The same seed | Bytes written to a block that was garbage already stayed for 30 minutes | A write brings another round within 2 minutes |
+| Cluster, 15 in 1,000 | A worker that left a group before any heartbeat's answer had named it kept its copy for 30 minutes | It looks again soon while it is a member without an assignment |
+
+Two mistakes of mine:
+
+- The model's scrubber saw only flipped bits, while its old folders had holes at full length. Four seeds in 1,000 never healed. The real
+  scrubber finds both, so such holes are now junk that it can see.
+- My first fix of the ballot refused all terms up to the voter's own, without naming the later term. In 264 of 10,000 seeds the group
+  never recovered. Earlier terms now go to Raft, whose refusal names it.
+
+## What I conclude of admission
+
+The argument for forgotten entries and votes held. It missed that a *candidate* forgets too. With the fix, 50,000 seeds lost no committed
+entry, with up to two members at a time on an old or empty folder. That is evidence and no proof: two planted defects below showed in only
+1 seed of 3,000, so a hole as narrow may remain. Snapshots, `roost meta recover`, `roost meta replace` and Ratis itself are not modelled.
+
+## Planted defects
+
+| Defect | Seeds that caught it | Defect | Seeds that caught it |
+|---|---|---|---|
+| Skip a sync | 149 of 150 | Delete without the delay | 76 of 150 |
+| Acknowledge at two copies | 149 of 150 | Trust half-copied blocks | 12 of 150 |
+| Forget replies | 110 of 150 | Accept two attempts of a map | 33 of 150 |
+| Commit into sealed blocks | 28 of 150 | Lost maps wait for slots | 2 of 150 |
+| No seal before a move | 18 of 150 | Vote at once | 2,132 of 3,000 |
+| No seal at a restart | 5 of 1,000 | Count every acknowledgement | 1 of 3,000 |
+| Swap before the copy | 49 of 150 | Ballot by majority | 1 of 3,000 |
+| Reap pinned input | 103 of 150 | Ballot repeats a term | 4 of 3,000 |
+
+One more was **missed** in 150 seeds, and is not in the set: keeping a finisher's result after a part is taken back. The runs were
+identical with and without it, so those seeds never take a part back that late. Stale reads can't be planted, since reads are modelled.
+
+## Totals
+
+| Scenario | Seeds | Events | Result |
+|---|---|---|---|
+| Admission, after its fix | 50,000 | 843 million | Clean |
+| Cluster, before the joiner's fix | 6,000 | 209 million, with 38,126 jobs that succeeded | The data loss above |
+| Cluster, after it | 1,500 | 53 million | Clean |
+
+## Scale
+
+The figures are in the manual. The controller's time is half `Repair.plan`, which looks at all 8,000 groups four times a second, and half
+heartbeats, mostly `Copies.isUrgent`. Nothing was tuned. A first run with 100 million files named them all and planned a job over 30
+million. Then the harness ran out of memory, holding 8,000 launches of 2,000 splits. It now builds each as it arrives. The second run had
+too little CPU to finish.
