@@ -56,7 +56,7 @@ identical with and without it, so those seeds never take a part back that late. 
 |---|---|---|---|
 | Admission, after its fix | 50,000 | 843 million | Clean |
 | Cluster, before the joiner's fix | 6,000 | 209 million, with 38,126 jobs that succeeded | The data loss above |
-| Cluster, after it | 1,500 | 53 million | Clean |
+| Cluster, after it | 5,000 | 176 million | Clean |
 
 ## Scale
 
