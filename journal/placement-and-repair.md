@@ -17,6 +17,34 @@ A partner is the worker that shares the fewest of the head's groups, then the on
 A group that is formed while few workers are up would stay lopsided for good. So it records how many workers it was chosen among,
 and loses its turn when 5% more take data. It is not closed: in the next outage it fits again, so flapping does not pile up groups.
 
+## How many groups
+
+Eight for each head began as a guess. The map phase of 600 workers, with the real scheduler in simulation, one seed and an ideal of 100 s
+(`mvn -pl scheduler -am test -Dtest=BalanceTest -DgroupsPerWorker=2,4,8,16`):
+
+| Groups headed | Clean | Death at 95 s: nothing pushed | All pushed | Repair of 2 TB, idle | Three deaths at once lose data |
+|---|---|---|---|---|---|
+| 2 | 103.9 s | 120.1 s | 106.6 s | 28 min | 1 in 30,000 |
+| 4 | 102.6 s | 109.9 s | 106.9 s | 14 min | 1 in 15,000 |
+| **8** | 102.1 s | 109.0 s | 102.9 s | 7 min | 1 in 7,500 |
+| 16 | 102.5 s | 105.0 s | 103.4 s | 3.5 min | 1 in 3,700 |
+
+The last two columns are arithmetic. A dead worker's 3g groups are copied side by side, each at one disk's 200 MB/s, and 600g of the
+35.8 million trios are groups. Beside a job, repair takes up to seven times as long.
+
+Eight is the fewest with which a pushed death costs under 1%. Sixteen gains only when the push has failed, and doubles the risk from
+deaths at once, so eight stays.
+
+Twelve real workers can't tell the choices apart, as each has few partners to gain (`ROOST_GROUPS` at tag `experiment-2`; 1.2 GB of
+`small` on 10 MiB/s disks; one run each at a load of 170 to 470, so the times are only indicative):
+
+| Groups headed | Maps | Clean | The disks' busy time | A late death | Idle repair, with 3 s of delay |
+|---|---|---|---|---|---|
+| 2 | 96 | 13.2 s | 9.6 to 11.2 s | 17.9 s | 17.3 s |
+| 4 | 144 | 12.9 s | 9.7 to 10.8 s | 19.3 s | 15.9 s |
+| 8 | 288 | 15.8 s | 10.1 to 10.6 s | struck too late | 18.1 s |
+| 16 | 429 | 15.1 s | 10.3 to 11.4 s | 19.3 s | 16.1 s |
+
 ## Moves
 
 Repair keeps no state of its own. Each round reads the groups and the last heartbeats, and each step names the epoch that it saw.

@@ -20,6 +20,20 @@ first try kept them, and was stopped at 70 s without a result.
 
 Twenty seconds is one holder reading the file twice: for its own reader, and for its rack's cache.
 
+## The holders read through it too
+
+`bench/reference` runs a real job, whose workers also write the reference to their disks. On 6 racks of 3, with 10 MiB/s disks, 6 MiB/s
+uplinks and 100 MiB, at a load of 130 to 310:
+
+| | Time, of which 2 to 3 s is the job's own | Copies through the holders' disks | Copies into a rack without one |
+|---|---|---|---|
+| No cache (`ROOST_NO_CACHE=1` at tag `experiment-2`) | 203 s | 4.0, 2.0, 15.0 | 3.0 |
+| Holders read their own copy | 33.5 s | 3.0, 2.8, 2.3 | 1.0 |
+| **Holders read through the cache** | 26.9 s, 27.9 s | 2.1, 1.3, 2.0 and 2.1, 1.5, 2.5 | 1.0 |
+
+The runs above had left out that write, which is a third pass of a holder's disk. Files of up to 8 MiB are still read from the own copy,
+so that a small job waits for no other worker.
+
 ## Noticing heat
 
 A reader's worker can't see a crowd: it asks for each chunk once. Only holders can. A report from holders to the metadata service

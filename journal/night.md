@@ -1,0 +1,61 @@
+# Closing in on the disks' floor
+
+Unless it says otherwise, a figure here is one run of `bench/night` on a 32-core machine that other work kept at a **load of 100 to
+450**. Bytes, seeks and the devices' busy time are exact there. Wall times are only indicative. The cohort was `night`, seed 1: 5.19 GB
+on 4 racks of 3, with a floor of 41.6 s.
+
+## Where the time went
+
+Guessing from wall times was hopeless at that load, so each throttle now keeps running totals. The first run took 54.9 s:
+
+| | Seconds |
+|---|---|
+| The input once, and three copies of the output | 41.6 |
+| 128 MB read twice, and the table's copy on each worker | 1.5 |
+| 2,150 seeks, where sweeps of 8 MiB need 620 | 1.4 |
+| Before the disks were busy, and after the first went idle | about 3 |
+| The last maps' shuffle, and the reduces, short of cores | about 7 |
+
+Of the bytes read twice, the sample is the larger part. On two batches scanned with one reduce and with 22, a window cost 300 KB of
+a mostly plain batch and 600 KB of a mostly bgzip one, and 4 to 5 seeks. The rest is the header and tail of each split in mid-file. Both
+grow with tasks and not with bytes: they are 2.5% of tasks of 20 MB, and would be nothing in tasks of 27 GB.
+
+Keeping a file's first frame took the sample from 927 to 447 seeks on one batch, and from 1,072 to 802 on the other. I expected it to
+show in the whole night, and it hardly did: 2,154 seeks became 2,096, in a run that also had the change below.
+
+I expected compression to unbalance the tasks. It can't here: the cores' floor is about a hundredth of the disks'. Cost stays bytes.
+
+## One sweep at a time
+
+Every disk had 1.5 to 2.3 s of reads queued, as each of three tasks had asked for 8 MiB at once. The big job didn't mind. But a small
+job needs the disks several times in turn, and waited that long each time: three rounds of 19 one-file scans did not fit into the
+job's 52 s.
+
+Now a runner's long sweeps take turns, and ask for their pages one ahead. The queue is 0.2 s, and a round took about 7 s beside the
+scan and 4 s alone, most of which was 19 client JVMs starting on a busy machine. On a real disk, turns should also keep three
+tasks' 1 MiB reads from interleaving, which the throttle had never charged for. That was not measured.
+
+Serving the oldest task first would make a worker's tasks end one by one, and leave less shuffle for the end. It was not built: the
+younger tasks would stand still for minutes, and both the task timeout and the backups would take that for a fault.
+
+## Tapered tasks
+
+Equal tasks end in waves, and the last wave's output crosses the uplinks after the disks have stopped. Tag `experiment-3` cuts each
+group's tasks from 1.5 down to 0.5 times the mean, with `ROOST_TAPER=1`.
+
+One run took 51.3 s at a load of 321, against 50.9 and 54.6 s without. At 44.8 s, 273 MB had crossed racks, against 243 MB. So it does
+what was meant, but any gain is within the noise, and it would slow a job whose maps all start at once by up to a half. It is not in the product.
+
+## Two deaths
+
+Two workers that went silent at 90% of the maps made the night 138 s. Push did not help: a slice from one to a partition on the other
+lies on just those two, so all 38 of their maps ran again. One surviving disk then had 36 s of reruns, at half speed, since last copies get the
+other half. The likely cause is a group that holds most of a worker's share. `put` cuts a file only where it would lift a worker above its
+share, and here a share is 430 MB and the largest file 689 MB.
+
+The scheduler made it worse by sending 3.5% of the input across racks, to idle workers, from that same disk. Lost maps now stay in
+their holders' racks: 111 s, with nothing read across racks.
+
+Cutting files at an eighth of a share would spread such reruns. But it would also cut every file of a tree with one file for each
+worker, which costs plain gzip and whole-file tools their locality. With files of up to 2 GB and shares of 667 GB neither case arises, so
+it stayed as it is.
