@@ -63,8 +63,8 @@ The first rested on a wrong guess, that stepping is several times cheaper than r
 thread. With the second, the caller spends 0.05 to 0.17 µs of CPU on a file, and plans while others read. An earlier run of it,
 at a load average of 95, gave 0.9 to 1.4 and 0.6 to 0.9 M/s, against 0.8 to 1.1 for one thread: it needs idle cores.
 
-Still slow: one huge folder is read by one thread at a time, and folders of 10 files by the caller alone, at about 0.55 M/s.
-Split points stored with a large folder would fix the first.
+That left one huge folder to one thread at a time, and folders of 10 files to the caller alone, at about 0.55 M/s. Both were replaced by
+[spans of names](planning.md).
 
 ## Replies
 

@@ -23,8 +23,22 @@ The guess was that reopening the file was the second pass's cost. The noise is t
 encoding. Planning 20,000 files took 11 to 20 ms once warm. On a real cluster, 10,000 files took 100 to 125 ms the first time and 30 to
 50 ms the second, with the walk.
 
-**Left open.** This is about a million files a second, so 30 million miss the goal of 10 s. The first pass follows one walk on one thread.
-It needs the walk cut into ranges of names, and files handed over still packed.
+**That was a million files a second.** On a real cluster under load it planned 1 million files in 1.2 s and 5 million in 5.0 s. On an idle
+32-core VM, 30 million took 19.5 s, and a bystander's `ls` had a p99 of 1.1 s during that scan. Two changes brought the plan to 4.6 and 5.4 s.
+They came together with 16 cores in place of 4 for a local cluster's metadata nodes, and the three were not measured apart.
+
+*Spans of names.* A reader walks 4,096 links of a span, and cuts the rest of it where a prefix of the names changes, at one seek for each
+part. The prefix is one byte longer than what the names just read had in common. This needs no stored split points, and treats a huge folder
+and a deep tree alike. The first version also cut levels that the reader had only just entered. Their names share long prefixes, so the
+parts held ten files, and seeks took as many profile samples as stepping. Now a level is cut only if half the stretch was spent in it.
+
+*Runs of files.* Files that follow each other both by name and in a block travel as one piece, with a length and the changed end of the
+path for each. So the ordered first pass and the sort handle thousands of pieces where they handled millions. A run is taken apart wherever
+a task's end, a bucket's end or a sample's window falls inside it, so the plan is what single files would give, however the walk was cut.
+`PlannerTest` checks that. Files that were written in another order than their names' get no gain from this, and were not timed.
+
+Considered and not built: a plan that holds only ranges of names, and reads the files again at each launch. It would need no scratch file,
+but it would put 30 million more reads into the map phase, and a task's cost would still need the first pass.
 
 **Floors on the defaults.** Three maps for each group and a reduce for every four would give one 2 GB file three maps and one reduce. So
 the defaults are at least 96 and 12, where the input is large enough. These numbers are a judgement, not measured.
