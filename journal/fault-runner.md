@@ -1,0 +1,63 @@
+# The fault runner
+
+**Problem.** Each module had tests against fakes written by its author. Nothing checked the promises end to end, under load, from
+outside. The list of promises was drawn up from the requirements and the manual before any product source was read, and the checker
+knows nothing of blocks, groups or digests.
+
+## Decisions
+
+| Question | Chosen | Instead of, and why |
+|---|---|---|
+| Partitions | A network namespace for each node, and nftables | TCP relays would need no root, but workers advertise one address to all peers, and a relay acknowledges what it drops. Neither was built as a trial |
+| Disks | ext4 on a loop device for each node | It gives a full disk, a hung one (`fsfreeze`) and a power cut (the shutdown ioctl) by one mechanism. The images are in memory, so that other users of the host's disk can't fail a check of progress |
+| Slow links | Packet loss, and stopping processes in a duty cycle | This kernel has no netem |
+| Linearizability | A sweep that keeps every world that explains the past | It names the first call that can't be explained. Calls of unknown outcome never end and multiply the worlds, so clients move to new areas every 15 s |
+| A job's output | One "file" in the same model, whose content is a summary | All-or-nothing, one winner and "exit 5 left nothing" then need no code of their own |
+| Progress | A tolerable fault is held until service is seen, for at most 60 s more | A fixed length would be too short on a busy host and wasteful on an idle one |
+
+## Bugs found
+
+No run lost, doubled or changed data, or gave a stale answer. All that was found concerns progress.
+
+| Seed, fault | What was seen | Cause | Fix and test |
+|---|---|---|---|
+| 4, `stall-disk` | Reads waited 67 s, until the disk thawed, though two other holders were well | A read books its time in the disk's budget, a mapped file on that disk. The store showed life while booking, so no reader hedged. This was inferred from the code and the logs, not from a thread dump | Booking is silent, like the read itself. `HungDiskTest` |
+| 4, `stall-disk` | Write after write took 20 s | The worker still reported free space, so it kept getting blocks | A disk with an operation stuck for 20 s reports none. `HungDiskTest` |
+| 4, `partition-rack` | A read took 66 s and failed, though its client could reach all three holders at the start | The client's own worker was cut off, and showed life while it timed out on one source after another. By then the file had been removed | After 5 s without bytes the client also asks the holders. `ReadTest` |
+| 2 and 3, `flip-blocks` | Two scans failed: "Tasks must not change references" | Damage to a staged reference was blamed on the task, and used up its four tries | If size and time are unchanged, the disk is blamed. `StagingCacheTest`, `SupervisorTest` |
+| 3, `power-cut` | No service for 86 s, with 44 s between the election and the first answer | The state was flushed only when the log was trimmed, so the leader replayed all 12,000 entries, on a host with a load of about 300. Up to 100,000 were possible. It broke no check | The state is flushed every 10 s. `TrimmerTest` |
+
+**One fault was wrong too.** The flip changed the file's modification time, which rot does not, and which Roost can't tell from a
+task's write. It now restores the time. That is harder to notice, since only the checksum shows it, and no check changed. The old code
+blamed the task either way.
+
+## Runs
+
+All ran on a shared 32-core host at a load of 100 to 590, on which a metadata node took up to 30 s to start. Every run is listed.
+**No run of all the faults has yet ended in `PASSED`.** The nearest is seed 5.
+
+| Seed | Code | Faults | Minutes | Calls | Jobs that succeeded | Result |
+|---|---|---|---|---|---|---|
+| 1 | First runner | 3 | 2 | 2,310 | 8 | Passed |
+| 2 | Before the fixes | All 31 | 24 | 103,628 | 295 | Failed: the damaged reference; the host's stall |
+| 3 | Before the fixes | All 31 | 23 | 96,455 | 293 | Failed: the damaged reference; the host's stall |
+| 4 | Before the fixes | All 31 | 22 | 76,898 | 243 | Failed: `stall-disk`, `partition-rack`; the host's stall |
+| 4 | With the fixes | The four that found bugs, twice | 4 | 9,247 | 28 | Passed |
+| 5 | 80f4764 | All 35 | 21 | 65,002 | 177 | Failed one check: a paused node was ended from outside |
+| 6 | 80f4764, nine workers | 12 of 35 | 13 | 16,765 | 62 | Stopped for lack of time, so without its audit. No other violation |
+| 1 | 829dd21 | CI's ten | 3 | 13,655 | 54 | Passed |
+
+**The host's stall.** Other work, and these three runs' spills, exhausted the host's memory. All three records have the same gap of 108 s,
+during `flip-shuffle`, which they drew first by chance. That fault passed in seed 5.
+
+**The node that exited.** In seed 5 the paused leader woke 7 s early and ended without a word, at the instant when the shell that had
+started the run in the background exited. A ninth run repeated that on purpose: as its shell exited, exactly the two paused nodes
+vanished. So it is not Roost's doing, and the check is unchanged. Keep the shell open.
+
+## Planted defects
+
+| Defect | Caught by |
+|---|---|
+| `two-attempts` | `JOB_OUTPUT`: a job succeeded with 59,955 of its 60,000 records |
+| `stale-read` | `ONE_ORDER`: a job's output was not found after it had appeared. The first two forms of the patch did not compile |
+| `two-copies` | `RECOVERY`: 12 blocks were missing after `destroy-pair`; and `PROGRESS`. This was read with `bin/faults check`. The run was stopped while it waited out its remaining limits, so `faults/plant` gave no verdict |
