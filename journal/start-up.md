@@ -45,5 +45,5 @@ not built: it would be one more thing to start, upgrade and secure, for a tenth 
 - A build takes about 20 s longer on the busy machine, and 140 MB more disk. `ROOST_TRAIN=no` skips the training.
 - Memory fell a little, since the caches are mapped at their own address and so are shared. Private dirty memory of idle nodes, as
   medians in a cluster of 12 workers: worker 55 to 48 MB, runner 34 to 29 MB, metadata node 190 to 159 MB.
-- A cache is tied to its jars' paths and times. In a copied build it is skipped without a word, and `bin/train` makes it again.
+- A cache is tied to its jars' paths and times. In a copied build it is skipped without a word.
 - The JVM refuses the cache with a heap of 32 GB or more, as in a runner of 32 slots. That runner only starts more slowly.
