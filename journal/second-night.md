@@ -38,4 +38,4 @@ dead cells are punched out. A pack can arrive after its source has gone, so each
 ## Did it pay?
 The bar was a second night of half the first, and the first two runs missed it, at 0.54 and 0.60. The third nights of those runs took
 0.52 and 0.45, though a worker died in them. The difference was in bytes across racks (150 against 111 MB), not in the kept form. I kept
-the mechanism on that evidence. My estimate had left out the sample, the reducers' time and the scheduler's backups.
+the mechanism on that evidence. Plain text then took 0.25. My estimate had left out the sample, the reducers' time and the scheduler's backups.
