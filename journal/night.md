@@ -23,7 +23,7 @@ grow with tasks and not with bytes: they are 2.5% of tasks of 20 MB, and would b
 Keeping a file's first frame took the sample from 927 to 447 seeks on one batch, and from 1,072 to 802 on the other. I expected it to
 show in the whole night, and it hardly did: 2,154 seeks became 2,096, in a run that also had the change below.
 
-I expected compression to unbalance the tasks. It can't here: the cores' floor is about a hundredth of the disks'. Cost stays bytes.
+I expected compression to unbalance the tasks. It can't here: the cores' floor is 0.7 s where the disks' is 30 s. Cost stays bytes.
 
 ## One sweep at a time
 
@@ -32,7 +32,7 @@ job needs the disks several times in turn, and waited that long each time: three
 job's 52 s.
 
 Now a runner's long sweeps take turns, and ask for their pages one ahead. The queue is 0.2 s, and a round took about 7 s beside the
-scan and 4 s alone, most of which was 19 client JVMs starting on a busy machine. On a real disk, turns should also keep three
+scan and 4 s alone, with 19 client JVMs starting on a busy machine. On a real disk, turns should also keep three
 tasks' 1 MiB reads from interleaving, which the throttle had never charged for. That was not measured.
 
 Serving the oldest task first would make a worker's tasks end one by one, and leave less shuffle for the end. It was not built: the

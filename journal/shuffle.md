@@ -22,20 +22,20 @@ no answer depends on the scheduler's belief that a map was pushed.
 `experiment-1` to `experiment-3`, where `ROOST_PULL_ONLY=1` turns the push off. A worker went silent once 90% of the maps were seen done,
 which in the sorts was after the last. Repair ran from 3 s later, and every answer was checked. Each figure is one run, in seconds.
 
-Other work kept the load of the 32 cores between 90 and 380, and the runs were not strictly alternated, so small differences mean nothing.
+Other work kept the load of the 32 cores between 65 and 380, and the runs were not strictly alternated, so small differences mean nothing.
 
 | Job | Design | Clean | With the death | Maps rerun |
 |---|---|---|---|---|
 | Scan of 5.19 GB, 385 MB shuffled | Pull | 69.6 | 78.8, 77.5 | 20, 21 |
 | | Push | 50.9, 54.6 | 56.9, 57.7 | 1, 1 |
 | Sort of 500 MB | Pull | 60.3, 70.2, 57.9 | 54.7, 71.6, 58.5 | 10, 10, 9 |
-| | Push | 53.1, 53.2 | 54.2, 69.9 | 10, 7 |
+| | Push | 53.1, 53.2, 59.0 | 54.2, 69.9, 59.2 | 10, 7, 7 |
 | The same, a quarter of it with one key | Pull | 92.0 | 97.4 | 11 |
 | | Push | 75.1 | 81.9 | 10 |
 
 **Push stays.** In the scan, pull leaves the uplinks idle for the whole map phase and the disks idle for the whole shuffle, and a death
-reruns a twelfth of the maps. In a sort the maps outrun the uplinks, so little has been pushed when they end, and both designs rerun the
-same maps. Push then gains only its head start, and no run shows it losing. Nothing could be removed with the loser: the fetch is what makes a push
+reruns a twelfth of the maps. In a sort the maps outrun the uplinks, so little has been pushed when they end, and both designs rerun
+most of the dead worker's maps. Push then gains only its head start, which with even keys is within the noise. Nothing could be removed with the loser: the fetch is what makes a push
 safe to lose.
 
 The skewed sorts show a fault of both. The scheduler takes all reduces for equal, so it backs up the large one, which
