@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Frames;
@@ -14,6 +15,14 @@ final class Briefings {
   /** The list is large and goes to every reducing worker, so small changes are gathered. */
   private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * At full size one round of news is over 100 MB. If each loss sent one, that would silence more
+   * workers. So a first loss is told at once, and later ones are gathered to keep to this rate.
+   */
+  private static final long NEWS_BYTES_PER_SECOND = 24 << 20;
+
+  private static final long BURST_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Context context;
   private final Job job;
   private final Set<Worker> involved = new LinkedHashSet<>();
@@ -21,10 +30,13 @@ final class Briefings {
   private @Nullable JobSetup setup;
   private @Nullable MapOutputs outputs;
   private long outputsSentAt;
+  private boolean homesChanged;
+  private long paidOffAt;
 
   Briefings(Context context, Job job) {
     this.context = context;
     this.job = job;
+    paidOffAt = context.now();
   }
 
   /** From now on the worker hears of the job's setup. */
@@ -67,25 +79,51 @@ final class Briefings {
     setup = next.build();
     involved.addAll(job.homes.workers());
     involved.forEach(this::sendSetup);
+    homesChanged = false;
+    charge(setup.getSerializedSize(), involved.size());
   }
 
-  void announceOutputs() {
-    if (job.sources.hasNews()) {
-      outputs = job.sources.publish();
-      outputsSentAt = context.now();
-      reducing.forEach(this::sendOutputs);
+  /** Homes only steer pushes, so this news can wait. */
+  void announceHomes() {
+    homesChanged = true;
+    if (canAffordNews()) {
+      announceSetup();
     }
   }
 
-  void announceOutputsIfDue() {
+  void announceOutputs() {
+    // No reducer can start without the digest.
+    boolean urgent =
+        outputs == null || !job.sources.digest().equals(OptionalLong.of(outputs.getDigest()));
+    if (job.sources.hasNews() && (urgent || canAffordNews())) {
+      outputs = job.sources.publish();
+      outputsSentAt = context.now();
+      reducing.forEach(this::sendOutputs);
+      charge(outputs.getSerializedSize(), reducing.size());
+    }
+  }
+
+  void announceWhatIsDue() {
     if (context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS) {
       announceOutputs();
+    }
+    if (homesChanged) {
+      announceHomes();
     }
   }
 
   void dismissAll() {
     involved.forEach(
         worker -> context.send(worker, SchedulerOrder.newBuilder().setForgetJob(job.id)));
+  }
+
+  private boolean canAffordNews() {
+    return paidOffAt - context.now() <= BURST_NANOS;
+  }
+
+  private void charge(long bytes, int receivers) {
+    long owed = Math.max(0, paidOffAt - context.now());
+    paidOffAt = context.now() + owed + (long) (1e9 * bytes * receivers / NEWS_BYTES_PER_SECOND);
   }
 
   private void sendSetup(Worker worker) {

@@ -25,7 +25,7 @@ final class Losses {
   /** All of a worker's attempts, outputs and partitions go together, in one round of reruns. */
   void workerLost(Worker worker) {
     if (job.started() && job.homes.repair()) {
-      job.briefings.announceSetup();
+      job.briefings.announceHomes();
     }
     for (Attempt attempt : worker.attempts()) {
       if (attempt.id.getJob() == job.id) {
@@ -81,7 +81,7 @@ final class Losses {
       job.maps.tasks.get(map).avoided.add(source.name());
       writeOff(map);
     }
-    job.briefings.announceOutputsIfDue();
+    job.briefings.announceWhatIsDue();
   }
 
   private void moveReducersOff(Worker reader) {

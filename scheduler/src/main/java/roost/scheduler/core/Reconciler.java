@@ -34,7 +34,7 @@ final class Reconciler {
       }
     }
     if (job.started() && job.homes.repair()) {
-      job.briefings.announceSetup();
+      job.briefings.announceHomes();
     }
     reconcileAttempts(job, worker, attach.getRunningList());
     if (job.plan.reduces() > 0) {

@@ -11,12 +11,14 @@ import static roost.wire.proto.Phase.REDUCE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.Counter;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.OutputsPushed;
+import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder.KindCase;
 import roost.wire.proto.WorkerEvent;
 
@@ -39,6 +41,31 @@ class LossTest {
     assertThat(script.lastOrder("a2", KindCase.SETUP).getSetup().getHomesList())
         .extracting(home -> home.getWorker().getName())
         .containsOnly("a2", "b1");
+  }
+
+  @Test
+  void aLargeJobTellsOfManyLossesInFewRounds() {
+    String[] workers =
+        IntStream.range(0, 600)
+            .mapToObj(i -> "ab".charAt(i % 2) + "" + i / 2)
+            .toArray(String[]::new);
+    Script large = new Script(workers);
+    large.submit(spec().clearInput().setMaps(15_000).setReduces(2000));
+    large.finishAll(Phase.MAP);
+    large.pass(Duration.ofSeconds(10));
+    large.ordersTo("a1").clear();
+
+    for (int i = 100; i < 120; i++) {
+      large.disconnect("b" + i);
+      large.pass(Duration.ofMillis(100));
+    }
+    large.pass(Duration.ofSeconds(20));
+
+    assertThat(large.ordersTo("a1").stream().filter(o -> o.hasSetup() || o.hasMapOutputs()))
+        .hasSizeLessThan(8);
+    assertThat(large.lastOrder("a1", KindCase.SETUP).getSetup().getHomesList()).hasSize(580);
+    assertThat(large.lastOrder("a1", KindCase.MAP_OUTPUTS).getMapOutputs().getWorkersList())
+        .hasSize(580);
   }
 
   @Test
