@@ -1,0 +1,87 @@
+# Separate machines and power cuts
+
+On one machine a dead process resets its connections, the page cache outlives it, and Roost's own throttle knows how fast the disk
+is. None of that holds on real machines. These runs looked for what the local tests hide. Speeds are in
+[docs/performance-machines.md](../docs/performance-machines.md).
+
+## Set-up
+
+Six VMs of 2 cores in three racks, each with a worker and five with a metadata node too, and a client VM. Twelve workers were
+planned, but no more machines were to be had. Partitions, pauses, power cuts and caps were imposed from outside the VMs. The load was
+`bin/faults workload`: eight file clients and two job clients, with every answer checked. Blocks were 64 MiB, the repair delay 10 s.
+
+## Runs on the VMs
+
+**Run 1** (seed 1, 200 s) passed: 1,704 files saved, 4,468 read, 85 jobs. The gap is the longest time in which no client saved a file.
+
+| Fault | Gap |
+|---|---|
+| The leader's rack, with two metadata nodes, parted from the other racks for 13 s | 5.5 s |
+| All that one rack sends is lost, for 12 s | 6.9 s |
+| All that is sent to one rack is lost, for 12 s | 6.3 s |
+| A rack paused for 10 s | 10.0 s |
+| Three clocks set 2 days ahead and three 3 hours back, and returned after 10 s | under 2 s |
+| Both disks of a rack full for 15 s, one with a metadata node. No node exited | under 2 s |
+| Four power cuts of all six machines, restarted after 1 s. One also lost a rack's two disks, metadata included | 9.6, 7.6, 9.3 s, and to the end of the run |
+
+The clients saved some ten files a second, so each cut came within a moment of an acknowledged close. The cuts could not be tied to
+a job's commit there. The local runs below do that.
+
+**Run 2** (seed 2, 330 s) passed: 6,791 files saved, 17,785 read, 222 jobs, nothing refused. Two machines in two racks were destroyed
+at once, each with a metadata node. Every block had three copies again within 17 s. Afterwards one was replaced by an empty machine
+at its address. The other's metadata node was moved with `roost meta replace`, as its status line advised. Both caught up.
+
+RUN3
+
+## What they found
+
+No run lost or changed anything.
+
+**Writers hung for 40 s after a power cut, and were then refused.** Six of run 1's seven refusals were this, and by the last cut nearly
+all file clients were stuck. A writer that has asked for a block only listens. If the head loses power, nothing closes the connection;
+and if it is back within seconds, no leader ever calls it silent, which was the writer's only other way out. Killed processes reset their
+connections, so no local test had met this.
+
+| Option | Verdict |
+|---|---|
+| Send empty steps before the grant | A head that refuses would close with unread bytes, and the reset could swallow its reason |
+| A shorter wait for the grant | A head rightly waits for an election |
+| TCP keep-alive on the caller's side | Chosen. It covers every call that waits. It costs a packet each way every 2 s for each quiet connection |
+
+`RpcTest` asks the kernel whether the timer is set. A writer that is cut off from a head which the leader still hears waits its 40 s
+as before.
+
+**The scrubber competed with jobs on a slow disk.** Without `--disk-mib-s` the throttle assumes 200 MiB/s, so a disk saturated at
+10 MiB/s looked idle. The scrubber's rest, four times its work, didn't hold it to a fifth either: it read 5 to 6 MiB/s between jobs,
+probably because the kernel's read-ahead works while it rests. It now also yields if foreground work has moved 1 MiB since it last looked
+(`DiskDemandTest`). Repair has the same blind spot, and still does. The cure is to measure the disk; until then, set `--disk-mib-s`.
+
+It also spoiled a comparison. Roost's idle workers scrubbed the same disks while Spark ran: Spark took 98 and 81 s, and 59 s once the
+pass had ended. I noticed only because the disks were busy between runs.
+
+**Nothing showed the state of a cluster that wasn't local.** The manual said to wait until a metadata node has caught up before
+restarting the next, but `cluster status` needs a local cluster's folder. Hence `roost status`.
+
+**There was no way to install.** The launcher wanted Maven and the sources on every machine, and the start-up caches couldn't be made
+again at another path.
+
+**Not fixed:** with the first metadata address silent, every new command first waits 3 s for it. `fsck` took over 5 s throughout run 2.
+
+## Power cuts on one machine
+
+Each node had its own ext4 image, and a cut shut them all down without a flush.
+
+| Tool | Cuts | Result |
+|---|---|---|
+| A script of `roost put` and `stream` commands, since replaced | 26, in 20 rounds | 129 files and 46 outputs right |
+| `bin/faults run --seed 1 --rounds 3`, the five `power-cut` faults | 15 | Passed: 671 files, 28 jobs |
+
+Both cut just after a close, just after a job's commit, with two workers' and two metadata nodes' disks lost as well, during repair, and
+just after repair. Losing two disks matters: otherwise repair hides a third copy that was never synced.
+
+The checks can fail:
+
+DEFECTS
+
+My first patch for the log dropped every `fdatasync` of a metadata node. RocksDB then couldn't open at all, which proved nothing about
+the log, and the audit spent 30 s on each read of a dead service. It now gives up at once.
