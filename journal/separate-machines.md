@@ -31,7 +31,10 @@ a job's commit there. The local runs below do that.
 at once, each with a metadata node. Every block had three copies again within 17 s. Afterwards one was replaced by an empty machine
 at its address. The other's metadata node was moved with `roost meta replace`, as its status line advised. Both caught up.
 
-RUN3
+**Run 3** (seed 3, 125 s, the five remaining machines, with the first fix below) passed: eight power cuts of all machines, 7 to 19 s
+apart. 791 files saved, 1,766 read, 50 jobs. Nothing was refused, and the longest file call took 8.1 s.
+
+Each was run once. None had the later reuse of decoded input.
 
 ## What they found
 
@@ -65,6 +68,11 @@ restarting the next, but `cluster status` needs a local cluster's folder. Hence 
 **There was no way to install.** The launcher wanted Maven and the sources on every machine, and the start-up caches couldn't be made
 again at another path.
 
+**Not fixed: repair can starve a live worker's session.** In the timed scan with a death, a second, healthy worker was given up as
+silent 20 s after repair began. It attached again within 2 s and lost the scheduler once more, and 32 maps ran again where the dead
+worker had done about 14. Repair is not paced on an uplink without `--uplink-mib-s`, and those links carried 2 MiB/s, so I suspect
+queueing there. I did not confirm it. The answer was right.
+
 **Not fixed:** with the first metadata address silent, every new command first waits 3 s for it. `fsck` took over 5 s throughout run 2.
 
 ## Power cuts on one machine
@@ -81,7 +89,15 @@ just after repair. Losing two disks matters: otherwise repair hides a third copy
 
 The checks can fail:
 
-DEFECTS
+| Skipped | On one machine | On the VMs, after three `put`s and a cut |
+|---|---|---|
+| The sync of block files | The script, twice: no good copy of an acknowledged file or output. The runner: `RECOVERY`, 13 reads failed | All three files had no good copy |
+| The sync of the Raft log | The script, twice: the cluster forgot its own id, and workers refused it | All three names were gone |
+| The sync of repaired copies | The runner: the cluster did not heal after `power-cut-after-repair` | Not run |
+
+The script's and the VMs' runs dropped the calls with a preloaded library. All three are now patches in `faults/defects`, but
+`faults/plant` has given no verdict on them as they stand: its pattern for the first was wrong and was corrected from the report, and
+`no-log-sync` has not been run through it. Each takes about ten minutes, since the runner waits out its limits.
 
 My first patch for the log dropped every `fdatasync` of a metadata node. RocksDB then couldn't open at all, which proved nothing about
 the log, and the audit spent 30 s on each read of a dead service. It now gives up at once.
