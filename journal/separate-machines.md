@@ -93,10 +93,10 @@ The checks can fail:
 |---|---|---|
 | The sync of block files | The script, twice: no good copy of an acknowledged file or output. The runner: `RECOVERY`, 13 reads failed | All three files had no good copy |
 | The sync of the Raft log | The script, twice: the cluster forgot its own id, and workers refused it | All three names were gone |
-| The sync of repaired copies | The runner: the cluster did not heal after `power-cut-after-repair` | Not run |
+| The sync of repaired copies | The runner: 5 blocks were missing after `power-cut-after-repair`. Read from its record; the run was stopped early | Not run |
 
 The script's and the VMs' runs dropped the calls with a preloaded library. All three are now patches in `faults/defects`, but
-`faults/plant` has given no verdict on them as they stand: its pattern for the first was wrong and was corrected from the report, and
+`faults/plant` has given no verdict on them as they stand: the patterns for the first and third were corrected from those runs, and
 `no-log-sync` has not been run through it. Each takes about ten minutes, since the runner waits out its limits.
 
 My first patch for the log dropped every `fdatasync` of a metadata node. RocksDB then couldn't open at all, which proved nothing about
