@@ -20,7 +20,7 @@ until no new worker has come for 2 s. This was found by reading the code, not by
 
 ## Evidence
 
-`RandomFaultsTest`, which the [whole-cluster simulation](simulation.md) has since replaced, ran jobs through pauses, restarts, broken sessions, lost outputs, sealed blocks, lost replies, failovers and maps with
+`RandomFaultsTest` runs jobs through pauses, restarts, broken sessions, lost outputs, sealed blocks, lost replies, failovers and maps with
 random output. 12,000 seeds passed, and found no bug. To see whether they could, nine defects were planted:
 
 | Defect | First seed to catch it |

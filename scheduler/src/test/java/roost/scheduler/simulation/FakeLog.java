@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import roost.wire.proto.AttemptId;
@@ -29,7 +31,14 @@ final class FakeLog {
   private record Key(Phase phase, int task) {}
 
   final Map<Long, JobRecord> jobs = new TreeMap<>();
+  final Set<Long> sealedBlocks = new HashSet<>();
   private final Map<Long, Map<Key, TaskResult>> results = new HashMap<>();
+  private final Set<AttemptId> replaced = new HashSet<>();
+  private final Simulation world;
+
+  FakeLog(Simulation world) {
+    this.world = world;
+  }
 
   List<TaskResult> results(long job) {
     return new ArrayList<>(resultsByTask(job).values());
@@ -63,9 +72,23 @@ final class FakeLog {
   }
 
   private Reply record(RecordResults command) {
+    Failure.Builder sealed = Failure.newBuilder().setCode(ErrorCode.BLOCK_SEALED);
+    command.getResultsList().stream()
+        .map(result -> result.getFiles(0).getData().getExtents(0).getBlock())
+        .filter(sealedBlocks::contains)
+        .forEach(sealed::addBlocks);
+    if (sealed.getBlocksCount() > 0) {
+      world.reached("a sealed block");
+      return refusal(sealed);
+    }
     for (TaskResult result : command.getResultsList()) {
       AttemptId id = result.getAttempt();
-      resultsByTask(id.getJob()).put(new Key(id.getPhase(), id.getTask()), result);
+      assertThat(replaced).as("results whose bytes were given up").doesNotContain(id);
+      TaskResult old = resultsByTask(id.getJob()).put(new Key(id.getPhase(), id.getTask()), result);
+      if (old != null && !old.getAttempt().equals(id)) {
+        world.reached("a replaced " + id.getPhase());
+        replaced.add(old.getAttempt());
+      }
     }
     return Reply.getDefaultInstance();
   }
@@ -103,7 +126,7 @@ final class FakeLog {
     return Reply.newBuilder().setJob(jobs.get(job)).build();
   }
 
-  private static Reply refusal(Failure.Builder failure) {
+  static Reply refusal(Failure.Builder failure) {
     return Reply.newBuilder().setFailure(failure).build();
   }
 }

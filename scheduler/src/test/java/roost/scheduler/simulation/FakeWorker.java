@@ -46,6 +46,7 @@ final class FakeWorker {
   private boolean running = true;
   private long session = -1;
   private long epoch;
+  private long incarnation = 1;
   private long settledAt;
   private long alarm;
   private long beats;
@@ -72,13 +73,24 @@ final class FakeWorker {
     change(() -> bytesPerSecond /= factor);
   }
 
+  void restart() {
+    change(() -> List.copyOf(setups.keySet()).forEach(this::forget));
+    incarnation++;
+    world.disconnect(session);
+    setRunning(true);
+  }
+
+  void breakSession() {
+    world.disconnect(session);
+  }
+
   private void attach() {
     Attach.Builder attach =
         Attach.newBuilder()
             .setWorker(info)
             .setSlots(slots)
             .setEpoch(epoch)
-            .setIncarnation(1)
+            .setIncarnation(incarnation)
             .addAllJobs(setups.keySet())
             .addAllHeldMaps(held.values())
             .addAllRunning(attempts.keySet());
@@ -233,8 +245,12 @@ final class FakeWorker {
   }
 
   private void finish(FakeAttempt attempt) {
+    if (world.mishap()) {
+      fail(attempt, AttemptFailure.Blame.CLUSTER);
+      return;
+    }
     attempts.remove(attempt.id);
-    TaskResult result = attempt.result(attempt.id.getTask());
+    TaskResult result = attempt.result(world.digestOf(attempt.id));
     AttemptEnded ended =
         AttemptEnded.newBuilder()
             .setAttempt(attempt.id)
@@ -245,6 +261,9 @@ final class FakeWorker {
       hold(result);
     } else {
       toRepeat.add(ended);
+      if (world.mishap()) {
+        world.log.sealedBlocks.add(result.getFiles(0).getData().getExtents(0).getBlock());
+      }
     }
     send(WorkerEvent.newBuilder().setEnded(ended));
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Action;
@@ -18,6 +19,10 @@ import roost.scheduler.core.SchedulerCore;
 import roost.scheduler.plan.PlannedTask;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -36,13 +41,20 @@ final class Simulation {
 
   final Timeline time = new Timeline();
   final Random random;
-  final FakeLog log = new FakeLog();
+  final FakeLog log = new FakeLog(this);
   final List<FakeWorker> workers = new ArrayList<>();
   final List<GroupLocation> groups = new ArrayList<>();
+  final Set<String> reached = new TreeSet<>();
   final Set<AttemptId> launched = new HashSet<>();
 
   /** If so, an attempt gains nothing from its worker's idle slots. Otherwise they share a disk. */
   boolean boundByCores;
+
+  /** The chance that an attempt fails at its end, or that its block is sealed. */
+  double mishapChance;
+
+  /** The chance that a map gives other bytes than its usual ones. */
+  double fickleChance;
 
   /** The chance that a map's output gets a second copy. */
   double pushChance;
@@ -86,6 +98,13 @@ final class Simulation {
     inputs.put(job.getId(), input);
     handle(new Event.JobChanged(job));
     return job.getId();
+  }
+
+  void cancel(long job) {
+    log.apply(
+        job,
+        Command.newBuilder().setEndJob(EndJob.newBuilder().setState(JobState.CANCELLED)).build());
+    handle(new Event.JobChanged(log.jobs.get(job)));
   }
 
   void failOver() {
@@ -144,7 +163,7 @@ final class Simulation {
       case Action.Drop drop -> disconnect(drop.session());
       case Action.PlanJob(JobRecord job) ->
           later(
-              5 * MILLI,
+              mishap() ? 2000 * MILLI : 5 * MILLI,
               () ->
                   handle(
                       new Event.Planned(
@@ -154,19 +173,20 @@ final class Simulation {
       case Action.Release _, Action.Note _ -> {}
       case Action.Propose propose -> {
         assertThat(proposing.add(propose.job())).as("one command in flight").isTrue();
-        later(2 * MILLI, () -> commit(propose));
+        later(mishap() ? 1500 * MILLI : 2 * MILLI, () -> commit(propose));
       }
     }
   }
 
   private void commit(Action.Propose propose) {
     long job = propose.job();
-    Reply reply = log.apply(job, propose.command().build().build());
+    Reply unknown = FakeLog.refusal(Failure.newBuilder().setCode(ErrorCode.OUTCOME_UNKNOWN));
+    Reply reply = mishap() ? unknown : log.apply(job, propose.command().build().build());
     later(
         MILLI,
         () -> {
           proposing.remove(job);
-          handle(new Event.Replied(job, reply));
+          handle(new Event.Replied(job, mishap() ? unknown : reply));
           if (ended(job)) {
             handle(new Event.JobChanged(log.jobs.get(job)));
           }
@@ -209,6 +229,14 @@ final class Simulation {
         });
   }
 
+  boolean mishap() {
+    return random.nextDouble() < mishapChance;
+  }
+
+  long digestOf(AttemptId map) {
+    return random.nextDouble() < fickleChance ? -1 - random.nextInt(3) : map.getTask();
+  }
+
   boolean push(FakeWorker.Output output) {
     return random.nextDouble() < pushChance && pushed.add(output);
   }
@@ -216,6 +244,9 @@ final class Simulation {
   boolean canFetch(String source, FakeWorker.Output output) {
     FakeWorker worker = workersByName.get(source);
     boolean direct = worker.isRunning() && worker.held.containsKey(output);
+    if (!direct && pushed.contains(output)) {
+      reached("a read of a second copy");
+    }
     return direct || pushed.contains(output);
   }
 
@@ -232,5 +263,9 @@ final class Simulation {
       }
     }
     return Usage.newBuilder().setInput(read).build();
+  }
+
+  void reached(String rarePath) {
+    reached.add(rarePath);
   }
 }
