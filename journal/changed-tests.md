@@ -6,7 +6,7 @@ wrong, and whether its replacement is as strict.
 
 | Commit | Change | Verdict |
 |---|---|---|
-| b2e32fb | The scheduler's `RandomFaultsTest` was removed in favour of the simulation | **Strictness was lost.** The test was right. It caught "keep a finisher's result after a part is taken back" at seed 0, and the simulation misses that defect in 150 seeds. It also demanded a replaced finisher, and that no given-up result returns. It is restored unchanged |
+| b2e32fb | The scheduler's `RandomFaultsTest` was removed in favour of the simulation | **Strictness was lost.** The test was right. It caught "keep a finisher's result after a part is taken back" at seed 0, and the simulation misses that defect in 150 seeds. It also demanded a replaced finisher, and that no given-up result returns. It is restored unchanged. It passes, and with that defect planted again it fails at seed 3 |
 | d33b387 | That defect's patch left `simulation/defects` | A missed defect left the set, which [the journal](simulation.md) admits. The restored test covers it |
 | d33b387 | `GroupPlannerTest`: a worker that is asked back now expects one mend, not none | The old assertion demanded the bug: trusting a leftover copy. It still demands that nothing is deleted |
 | 55bfa1f | The simulation's finisher must have seen each part's attempt, not only its sum | Stricter. Parts are now taken by position, but the names are still compared first |
