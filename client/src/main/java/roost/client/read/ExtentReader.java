@@ -25,6 +25,10 @@ final class ExtentReader implements FileReader {
   private final Object pagesLock;
   private final Pages planned;
   private @Nullable Page aside;
+
+  /** The file's first frame, if that was loaded alone. Formats come back to it for their header. */
+  private @Nullable Page top;
+
   private int extentIndex;
   private long extentStart;
 
@@ -109,12 +113,21 @@ final class ExtentReader implements FileReader {
     if (last != null && last.holds(extent.getBlock(), frame)) {
       return last;
     }
+    if (top != null && top.holds(extent.getBlock(), frame)) {
+      return top;
+    }
     long length = Frames.frameOffset(extent, wantedUpTo - 1) + Frames.FULL_BYTES - frame;
     if (last != null && last.block == extent.getBlock() && last.end() == frame) {
       length = Math.max(length, 2L * last.length());
     }
     long end = Math.min(frame + Math.min(length, PagePool.PAGE_BYTES), Frames.storedEnd(extent));
     Page page = new Page(extent.getBlock(), frame, end);
+    if (extentStart == 0 && frame == extent.getOffset() && page.length() <= Frames.FULL_BYTES) {
+      page.buffer = ByteBuffer.allocate(page.length());
+      scope.load(List.of(page));
+      top = page;
+      return page;
+    }
     boolean fits = last != null && last.buffer.capacity() >= page.length();
     page.buffer = last != null && fits ? last.buffer : ByteBuffer.allocate(page.length());
     aside = null;
