@@ -48,7 +48,7 @@ public final class ReadScope {
       boolean shared) {
     this.blocks = blocks;
     this.meter = meter;
-    this.cacheable = file.getExtentsList();
+    this.cacheable = System.getenv("ROOST_NO_CACHE") == null ? file.getExtentsList() : List.of();
     this.shared = shared;
     for (GroupLocation location : known) {
       locations.put(location.getGroup(), location);
