@@ -53,7 +53,9 @@ final class Pusher implements AutoCloseable {
   }
 
   synchronized void made(OutputId output, long meanSliceBytes) {
-    plan.made(output, meanSliceBytes);
+    if (System.getenv("ROOST_PULL_ONLY") == null) {
+      plan.made(output, meanSliceBytes);
+    }
     notifyAll();
   }
 

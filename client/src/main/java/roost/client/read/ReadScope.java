@@ -50,7 +50,7 @@ public final class ReadScope {
       boolean shared) {
     this.blocks = blocks;
     this.meter = meter;
-    this.cacheable = file.getExtentsList();
+    this.cacheable = System.getenv("ROOST_NO_CACHE") == null ? file.getExtentsList() : List.of();
     this.shared = shared;
     prefersCache = shared && file.getSize() > SMALL_FILE_BYTES;
     for (GroupLocation location : known) {

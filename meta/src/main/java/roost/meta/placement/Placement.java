@@ -31,7 +31,7 @@ import roost.wire.proto.WorkerInfo;
  * not in the log, so that heads that ask at the same moment see each other's choices.
  */
 public final class Placement {
-  public static final int TRIOS_PER_HEAD = 8;
+  public static final int TRIOS_PER_HEAD = Integer.parseInt(System.getenv().getOrDefault("ROOST_GROUPS", "8"));
 
   /** A trio gives way once this many percent more workers take data than it was chosen among. */
   private static final int OUTGROWN_PERCENT = 5;
