@@ -56,6 +56,10 @@ final class TaskCutter {
   }
 
   private long share(int count) {
+    if (System.getenv("ROOST_TAPER") != null) {
+      double weight = 1.5 - (double) tasks.size() / (count - 1);
+      return (long) ((totalCost - endedCost) * 2 * weight / (weight + 0.5) / (count - tasks.size()));
+    }
     return (totalCost - endedCost) / (count - tasks.size());
   }
 
