@@ -40,7 +40,7 @@ younger tasks would stand still for minutes, and both the task timeout and the b
 
 ## Tapered tasks
 
-Equal tasks end in waves, and the last wave's output crosses the uplinks after the disks have stopped. Tag `experiment-3` cuts each
+Equal tasks end in waves, and the last wave's output crosses the uplinks after the disks have stopped. Tag `experiment-3` (`32adda1`) cuts each
 group's tasks from 1.5 down to 0.5 times the mean, with `ROOST_TAPER=1`.
 
 One run took 51.3 s at a load of 321, against 50.9 and 54.6 s without. At 44.8 s, 273 MB had crossed racks, against 243 MB. So it does

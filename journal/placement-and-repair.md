@@ -35,7 +35,7 @@ The last two columns are arithmetic. A dead worker's 3g groups are copied side b
 Eight is the fewest with which a pushed death costs under 1%. Sixteen gains only when the push has failed, and doubles the risk from
 deaths at once, so eight stays.
 
-Twelve real workers can't tell the choices apart, as each has few partners to gain (`ROOST_GROUPS` at tag `experiment-2`; 1.2 GB of
+Twelve real workers can't tell the choices apart, as each has few partners to gain (`ROOST_GROUPS` at tag `experiment-2` (`814b3ee`); 1.2 GB of
 `small` on 10 MiB/s disks; one run each at a load of 170 to 470, so the times are only indicative):
 
 | Groups headed | Maps | Clean | The disks' busy time | A late death | Idle repair, with 3 s of delay |

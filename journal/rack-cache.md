@@ -27,7 +27,7 @@ uplinks and 100 MiB, at a load of 130 to 310:
 
 | | Time, of which 2 to 3 s is the job's own | Copies through the holders' disks | Copies into a rack without one |
 |---|---|---|---|
-| No cache (`ROOST_NO_CACHE=1` at tag `experiment-2`) | 203 s | 4.0, 2.0, 15.0 | 3.0 |
+| No cache (`ROOST_NO_CACHE=1` at tag `experiment-2` (`814b3ee`)) | 203 s | 4.0, 2.0, 15.0 | 3.0 |
 | Holders read their own copy | 33.5 s | 3.0, 2.8, 2.3 | 1.0 |
 | **Holders read through the cache** | 26.9 s, 27.9 s | 2.1, 1.3, 2.0 and 2.1, 1.5, 2.5 | 1.0 |
 

@@ -19,7 +19,7 @@ no answer depends on the scheduler's belief that a map was pushed.
 ## The comparison
 
 `bench/night` on 4 racks of 3, with 10 MiB/s disks, 8 ms seeks and 6 MiB/s uplinks. Both designs ran from one build, at the tags
-`experiment-1` to `experiment-3`, where `ROOST_PULL_ONLY=1` turns the push off. A worker went silent once 90% of the maps were seen done,
+`experiment-1` (`ece62f8`) to `experiment-3` (`32adda1`), where `ROOST_PULL_ONLY=1` turns the push off. A worker went silent once 90% of the maps were seen done,
 which in the sorts was after the last. Repair ran from 3 s later, and every answer was checked. Each figure is one run, in seconds.
 
 Other work kept the load of the 32 cores between 65 and 380, and the runs were not strictly alternated, so small differences mean nothing.
