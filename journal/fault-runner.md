@@ -33,8 +33,9 @@ blamed the task either way.
 
 ## Runs
 
-All ran on a shared 32-core host at a load of 100 to 590, on which a metadata node took up to 30 s to start. Every run is listed.
-**No run of all the faults has yet ended in `PASSED`.** The nearest is seed 5.
+All ran on a shared 32-core host. The first eight had a load of 100 to 590, at which a metadata node took up to 30 s to start.
+Seeds 7101 to 7106 were new, and were run three at a time, once each, by someone who wrote none of the code. 5a00ac1 has the final
+product code, with reuse on. Every run is listed.
 
 | Seed | Code | Faults | Minutes | Calls | Jobs that succeeded | Result |
 |---|---|---|---|---|---|---|
@@ -46,6 +47,17 @@ All ran on a shared 32-core host at a load of 100 to 590, on which a metadata no
 | 5 | 80f4764 | All 35 | 21 | 65,002 | 177 | Failed one check: a paused node was ended from outside |
 | 6 | 80f4764, nine workers | 12 of 35 | 13 | 16,765 | 62 | Stopped for lack of time, so without its audit. No other violation |
 | 1 | 829dd21 | CI's ten | 3 | 13,655 | 54 | Passed |
+| 5 | 18691eb | All 35 | 8 | 83,036 | 227 | Passed |
+| 7101 | 5a00ac1 | 12 | 4 | 27,284 | 85 | Passed |
+| 7102 | 5a00ac1 | 12 | 3 | 17,466 | 60 | Passed |
+| 7103 | 5a00ac1 | 13. These three runs share out all 35, and each has `flip-blocks` | 4 | 15,220 | 69 | Passed |
+| 7104 | 5a00ac1 | All 35 | 10 | 72,090 | 281 | Passed |
+| 7105 | 5a00ac1 | All 35 | 10 | 86,148 | 311 | Passed |
+| 7106 | 5a00ac1 | All 35 | 10 | 68,746 | 255 | Passed |
+
+**Reuse under faults.** In seeds 7101 to 7106, at least 105 of the 163 scans that succeeded reported reused input. `flip-blocks` damaged
+148 kept files, from 0 to 60 a run. In the four runs whose scans were reusing by then, the next scans reused less and gave the same bytes.
+No read or listing ended in an error. [Changes to tests](changed-tests.md) were reviewed too.
 
 **The host's stall.** Other work, and these three runs' spills, exhausted the host's memory. All three records have the same gap of 108 s,
 during `flip-shuffle`, which they drew first by chance. That fault passed in seed 5.
@@ -61,3 +73,4 @@ vanished. So it is not Roost's doing, and the check is unchanged. Keep the shell
 | `two-attempts` | `JOB_OUTPUT`: a job succeeded with 59,955 of its 60,000 records |
 | `stale-read` | `ONE_ORDER`: a job's output was not found after it had appeared. The first two forms of the patch did not compile |
 | `two-copies` | `RECOVERY`: 12 blocks were missing after `destroy-pair`; and `PROGRESS`. This was read with `bin/faults check`. The run was stopped while it waited out its remaining limits, so `faults/plant` gave no verdict |
+| `no-log-sync` | `ONE_ORDER`, by `faults/plant` at 30fbe20 |
