@@ -96,8 +96,8 @@ The checks can fail:
 | The sync of repaired copies | The runner: 5 blocks were missing after `power-cut-after-repair`. Read from its record; the run was stopped early | Not run |
 
 The script's and the VMs' runs dropped the calls with a preloaded library. All three are now patches in `faults/defects`, but
-`faults/plant` has given no verdict on them as they stand: the patterns for the first and third were corrected from those runs, and
-A later run of it caught `no-log-sync` by `ONE_ORDER`. Each takes about ten minutes, since the runner waits out its limits.
+`faults/plant` has given no verdict on the first and third as they stand: their patterns were corrected from those runs.
+It caught `no-log-sync` by `ONE_ORDER`. Each takes about ten minutes, since the runner waits out its limits.
 
 My first patch for the log dropped every `fdatasync` of a metadata node. RocksDB then couldn't open at all, which proved nothing about
 the log, and the audit spent 30 s on each read of a dead service. It now gives up at once.
