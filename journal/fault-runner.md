@@ -47,7 +47,7 @@ product code, with reuse on. Every run is listed.
 | 5 | 80f4764 | All 35 | 21 | 65,002 | 177 | Failed one check: a paused node was ended from outside |
 | 6 | 80f4764, nine workers | 12 of 35 | 13 | 16,765 | 62 | Stopped for lack of time, so without its audit. No other violation |
 | 1 | 829dd21 | CI's ten | 3 | 13,655 | 54 | Passed |
-| 5 | 18691eb | All 35 | 8 | 83,036 | 227 | Passed |
+| 5 | 18691eb | All 35 | 8 | 82,736 | 227 | Passed |
 | 7101 | 5a00ac1 | 12 | 4 | 27,284 | 85 | Passed |
 | 7102 | 5a00ac1 | 12 | 3 | 17,466 | 60 | Passed |
 | 7103 | 5a00ac1 | 13. These three runs share out all 35, and each has `flip-blocks` | 4 | 15,220 | 69 | Passed |
@@ -72,5 +72,6 @@ vanished. So it is not Roost's doing, and the check is unchanged. Keep the shell
 |---|---|
 | `two-attempts` | `JOB_OUTPUT`: a job succeeded with 59,955 of its 60,000 records |
 | `stale-read` | `ONE_ORDER`: a job's output was not found after it had appeared. The first two forms of the patch did not compile |
-| `two-copies` | `RECOVERY`: 12 blocks were missing after `destroy-pair`; and `PROGRESS`. This was read with `bin/faults check`. The run was stopped while it waited out its remaining limits, so `faults/plant` gave no verdict |
+| `two-copies` | `RECOVERY`: 12 blocks were missing after `destroy-pair`; and `PROGRESS`. This was read with `bin/faults check`. The run was stopped while it waited out its remaining limits, so `faults/plant` gave no verdict then. It did at 30fbe20: 13 blocks were missing |
 | `no-log-sync` | `ONE_ORDER`, by `faults/plant` at 30fbe20 |
+| `no-block-sync`, `no-repair-sync` | `RECOVERY`, by `faults/plant` at 30fbe20: files could not be read back; `fsck` stayed unhealthy. These take 10 to 13 minutes, waiting for a recovery that can't come |

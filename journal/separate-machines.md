@@ -96,7 +96,7 @@ The checks can fail:
 | The sync of repaired copies | The runner: 5 blocks were missing after `power-cut-after-repair`. Read from its record; the run was stopped early | Not run |
 
 The script's and the VMs' runs dropped the calls with a preloaded library. All three are now patches in `faults/defects`, but
-`faults/plant` has given no verdict on the first and third as they stand: their patterns were corrected from those runs.
+The patterns of the first and third were corrected from those runs. `faults/plant` then caught all three at 30fbe20.
 It caught `no-log-sync` by `ONE_ORDER`. Each takes about ten minutes, since the runner waits out its limits.
 
 My first patch for the log dropped every `fdatasync` of a metadata node. RocksDB then couldn't open at all, which proved nothing about
