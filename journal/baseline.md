@@ -39,3 +39,6 @@ pushed two of the baseline's `small` times out of the output that was kept. The 
 - Cold nodes are far slower than warm ones. On a loaded machine four scans in a row took 6.5, 3.0, 2.3 and 1.9 s.
 - The protocol and the interfaces between modules were fixed first, and the modules were built against them side by side. The
   demo passed the first time that they were run together.
+
+A complete repeat of `small` gave medians of 1.232 s for the baseline and 0.963 s for `30fbe20`, but 0.747 against 0.741 s in the
+cluster. So after three warm-ups the work on the kernel and the compilers shows no gain there. Whether reuse eats it is the next question.
