@@ -29,8 +29,9 @@ public interface JobLedger {
   GroupLocation locate(int group);
 
   /**
-   * Logs a command, giving it an id and a time. One whose epoch is not the term that logs it is
-   * refused as FENCED. A refusal comes in the reply; the future fails if leadership was lost.
+   * Logs a command, giving it a time but no id, since nothing resends it. One whose epoch is not
+   * the term that logs it is refused as FENCED. A refusal comes in the reply; the future fails if
+   * leadership was lost.
    */
   CompletableFuture<Reply> propose(Command.Builder command);
 
