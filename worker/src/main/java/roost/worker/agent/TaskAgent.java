@@ -130,6 +130,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   private void launch(Launch launch) {
     HostedJob job = job(launch.getAttempt().getJob());
+    LOG.debug("Launched {}", launch.getAttempt().getPhase());
     supervisor.launch(launch);
     if (launch.getAttempt().getPhase() == Phase.REDUCE) {
       job.shuffle.expect(launch.getAttempt().getTask());
@@ -172,6 +173,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private synchronized void onStaged(HostedJob job, Staged staged) {
     job.staging = false;
     job.staged = staged;
+    LOG.debug("Staged job {}", job.id);
     if (job.forgotten) {
       job.unstage();
     } else {
@@ -233,6 +235,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   }
 
   private void onEnded(AttemptEnded ended) {
+    LOG.debug("Ended {}", ended.getAttempt().getPhase());
     HostedJob job = jobs.get(ended.getAttempt().getJob());
     if (job == null) {
       report(ended);
