@@ -1,5 +1,6 @@
 package roost.cli;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,10 @@ public final class Jvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + Path.of(home, "jvm", "common.options"));
     command.add("@" + Path.of(home, "jvm", role + ".options"));
+    Path startUpCache = Path.of(home, role + ".aot");
+    if (Files.exists(startUpCache)) {
+      command.add("-XX:AOTCache=" + startUpCache);
+    }
     command.addAll(extra);
     command.addAll(List.of("-Droost.home=" + home, "-cp", home + "/lib/*", mainClass.getName()));
     return command;

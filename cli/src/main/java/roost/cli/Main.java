@@ -38,12 +38,18 @@ public final class Main {
 
   /** Runs one command in this JVM, and returns its exit code. */
   public static int run(String... args) {
-    CommandLine line = new CommandLine(new Main());
-    Subcommands.neededFor(args).forEach(line::addSubcommand);
-    return line.setExpandAtFiles(false)
+    return commandLine(args)
+        .setExpandAtFiles(false)
         .setParameterExceptionHandler((e, _) -> wrongUsage(e))
         .setExecutionExceptionHandler((e, _, _) -> failed(e))
         .execute(args);
+  }
+
+  /** With the subcommand that the arguments name, or else with all. */
+  static CommandLine commandLine(String... args) {
+    CommandLine line = new CommandLine(new Main());
+    Subcommands.neededFor(args).forEach(line::addSubcommand);
+    return line;
   }
 
   public static int exitCode(ErrorCode code) {

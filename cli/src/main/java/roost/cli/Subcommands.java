@@ -48,7 +48,9 @@ final class Subcommands {
           "import",
           "job",
           "generate",
-          "verify");
+          "verify",
+          "completion",
+          "version");
 
   private Subcommands() {}
 
@@ -82,6 +84,8 @@ final class Subcommands {
       case "job" -> JobCommand.class;
       case "generate" -> GenerateCommand.class;
       case "verify" -> VerifyCommand.class;
+      case "completion" -> CompletionCommand.class;
+      case "version" -> VersionCommand.class;
       default -> throw new IllegalStateException("No class for command " + name);
     };
   }
