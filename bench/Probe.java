@@ -13,6 +13,7 @@ import roost.wire.proto.JobState;
  *
  * <p>{@code CONF bystander} prints a line for each call until its input ends: the kind, the start
  * in seconds since 1970, and the seconds taken. Calls start on a timer, so a stall hides none.
+ * {@code CONF progress} prints only its lines about jobs' progress.
  * {@code CONF look-ups FOLDER} opens a folder's files the naive way, and prints how many a second.
  */
 final class Probe {
@@ -24,15 +25,16 @@ final class Probe {
   private static final Map<String, Double> MARKS =
       Map.of("first-map", 0.0, "most-maps", 0.9, "all-maps", 1.0);
 
+  private static final Duration PROGRESS_GAP = Duration.ofMillis(200);
   private static final int LOOK_UP_THREADS = 64;
   private static final Duration LOOK_UP_TIME = Duration.ofSeconds(10);
 
   public static void main(String[] args) throws Exception {
     try (RoostClient client = RoostClient.connect(ClientConfig.load(Path.of(args[0])), null)) {
-      if (args[1].equals("bystander")) {
-        standBy(client);
-      } else {
-        lookUp(client, args[2]);
+      switch (args[1]) {
+        case "bystander" -> standBy(client);
+        case "progress" -> followJobs(client);
+        default -> lookUp(client, args[2]);
       }
     }
     System.exit(0);
@@ -42,13 +44,20 @@ final class Probe {
     for (int i = 0; i < 20; i++) {
       client.makeFolder("/bystander/" + i);
     }
-    JobClient jobs = new JobClient(client);
-    Set<String> noted = new HashSet<>();
     ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
     every(timer, 20, "ls", () -> list(client));
     every(timer, 100, "write", () -> client.makeFolder("/bystander/0/" + System.nanoTime()));
-    timer.scheduleWithFixedDelay(() -> noteProgress(jobs, noted), 0, 200, TimeUnit.MILLISECONDS);
+    Thread.startVirtualThread(() -> followJobs(client));
     System.in.readAllBytes();
+  }
+
+  private static void followJobs(RoostClient client) {
+    JobClient jobs = new JobClient(client);
+    Set<String> noted = new HashSet<>();
+    while (true) {
+      noteProgress(jobs, noted);
+      LockSupport.parkNanos(PROGRESS_GAP.toNanos());
+    }
   }
 
   private static void list(RoostClient client) throws IOException {
@@ -61,6 +70,9 @@ final class Probe {
     try {
       for (JobRecord job : jobs.list()) {
         JobReport report = job.getReport();
+        if (job.getState() != JobState.RUNNING && noted.remove("first-map" + job.getId())) {
+          print("ended", System.currentTimeMillis(), 0);
+        }
         if (job.getState() != JobState.RUNNING || report.getMapsDone() == 0) {
           continue;
         }

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 CHECKOUT = Path(__file__).resolve().parent.parent
@@ -83,6 +84,18 @@ class Cluster:
 
     def nodes(self) -> list[dict]:
         return json.loads(self.run("cluster", "status", "--dir", self.folder, "--json"))["nodes"]
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    while not condition():
+        time.sleep(0.2)
+
+
+def probe_command(launcher: Path, conf: Path) -> list[str]:
+    """Runs Probe.java on the launcher's build."""
+    home = launcher.parent.parent / "build/current"
+    return [str(part) for part in (home / "jdk/bin/java", f"@{home}/jvm/common.options", "-XX:+UseSerialGC", "-cp", f"{home}/lib/*",
+                                   Path(__file__).with_name("Probe.java"), conf)]
 
 
 def machine_pids(pid: int) -> list[int]:
