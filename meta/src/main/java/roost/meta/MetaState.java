@@ -128,7 +128,8 @@ public final class MetaState implements StateMachine {
           reply.setRegistration(groups.register(command.getRegisterWorker(), clusterId));
       case SUBMIT_JOB -> reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
       case SET_BOUNDARIES -> reply.setJob(jobs.setBoundaries(command.getSetBoundaries()));
-      case RECORD_RESULTS -> jobs.recordResults(command.getRecordResults());
+      case RECORD_RESULTS ->
+          jobs.recordResults(command.getRecordResults(), command.getTimeMillis());
       case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();

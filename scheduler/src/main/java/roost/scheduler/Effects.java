@@ -22,12 +22,14 @@ import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.Failure;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
+import roost.wire.proto.RecordResults;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
@@ -84,6 +86,13 @@ final class Effects implements AutoCloseable {
         planning.execute(() -> plan(job));
       }
       case Action.Note(String text) -> LOG.info("{}", text);
+      case Action.Chronicled(RecordResults progress) ->
+          proposing.execute(
+              () ->
+                  propose(
+                      new Action.Propose(
+                          progress.getJob(),
+                          () -> Command.newBuilder().setRecordResults(progress))));
       case Action.Release(Plan plan) -> proposing.execute(() -> release(plan));
       case Action.Propose propose ->
           proposing.execute(

@@ -49,7 +49,7 @@ final class JobQueries {
     JobList.Builder list = JobList.newBuilder();
     for (JobRecord job : ledger.jobs()) {
       JobRecord.Builder brief = withReport(job, loop).toBuilder().clearBoundaries().clearStaged();
-      list.addJobs(brief.setReport(brief.getReport().toBuilder().clearLogs()));
+      list.addJobs(brief.clearProgress().setReport(brief.getReport().toBuilder().clearLogs()));
     }
     return list.build();
   }

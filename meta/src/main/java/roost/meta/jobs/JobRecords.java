@@ -17,12 +17,14 @@ import roost.meta.tables.Values;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.TaskResult;
 
 /** Reads jobs from one view of the store. */
 public final class JobRecords {
-  private static final int LISTED_ENDED = 100;
+  /** These keep their timelines too. */
+  static final int LISTED_ENDED = 100;
 
   private final View view;
 
@@ -41,17 +43,26 @@ public final class JobRecords {
     return job;
   }
 
-  /** Every running job and the latest ended ones, oldest first. */
+  /** Every running job with its progress, and the latest ended ones, oldest first. */
   public List<JobRecord> list() throws RoostException {
-    JobIndex index = index();
-    TreeSet<Long> ids = new TreeSet<>();
-    index.getEndedList().reversed().stream().limit(LISTED_ENDED).forEach(ids::add);
-    index.getRunningList().forEach(job -> ids.add(job.getId()));
+    TreeSet<Long> ids = new TreeSet<>(latestEnded());
+    index().getRunningList().forEach(job -> ids.add(job.getId()));
     List<JobRecord> jobs = new ArrayList<>();
     for (long id : ids) {
-      jobs.add(get(id));
+      JobProgress progress = progress(id);
+      jobs.add(progress.hasReport() ? get(id).toBuilder().setProgress(progress).build() : get(id));
     }
     return jobs;
+  }
+
+  /** In the order of their ends. */
+  List<Long> latestEnded() {
+    List<Long> ended = index().getEndedList();
+    return ended.subList(Math.max(0, ended.size() - LISTED_ENDED), ended.size());
+  }
+
+  JobProgress progress(long job) {
+    return Values.orEmpty(view, Table.PROGRESS.key(job), JobProgress.parser());
   }
 
   /** In the order of phase and task. */

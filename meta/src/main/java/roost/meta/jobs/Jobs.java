@@ -17,6 +17,7 @@ import roost.meta.tables.Table;
 import roost.wire.RoostException;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
@@ -118,10 +119,27 @@ public final class Jobs {
         : save(job.toBuilder().setBoundaries(request.getBoundaries()));
   }
 
-  public void recordResults(RecordResults request) throws RoostException {
+  public void recordResults(RecordResults request, long timeMillis) throws RoostException {
     requireEpoch(request.getEpoch());
-    new Results(store, index, records.requireRunning(request.getJob()))
-        .record(request.getResultsList(), blocks);
+    if (request.hasProgress()) {
+      recordProgress(request, timeMillis);
+    } else {
+      new Results(store, index, records.requireRunning(request.getJob()))
+          .record(request.getResultsList(), blocks);
+    }
+  }
+
+  private void recordProgress(RecordResults request, long timeMillis) throws RoostException {
+    JobRecord job = records.get(request.getJob());
+    JobProgress progress = request.getProgress();
+    if (job.getState() == JobState.RUNNING) {
+      store.put(Table.PROGRESS.key(job.getId()), progress.toByteArray());
+    } else if (job.getState() == JobState.CANCELLED && progress.getLast()) {
+      save(job.toBuilder().setReport(progress.getReport()));
+    }
+    if (job.getState() == JobState.RUNNING || records.latestEnded().contains(job.getId())) {
+      Timelines.append(store, job, index, request.getMarksList(), timeMillis);
+    }
   }
 
   public JobRecord end(EndJob request, long timeMillis) throws RoostException {
@@ -138,7 +156,10 @@ public final class Jobs {
     JobRecord.Builder ended =
         job.toBuilder()
             .setState(request.getState())
-            .setReport(request.getReport())
+            .setReport(
+                request.hasReport()
+                    ? request.getReport()
+                    : records.progress(job.getId()).getReport())
             .setEndedMillis(Math.max(timeMillis, job.getSubmittedMillis()))
             .clearBoundaries()
             .clearStaged();
@@ -181,6 +202,10 @@ public final class Jobs {
   private void retire(RunningJob running) {
     JobIndex jobs = records.index();
     JobIndex.Builder next = jobs.toBuilder().removeRunning(jobs.getRunningList().indexOf(running));
+    store.delete(Table.PROGRESS.key(running.getId()));
+    if (jobs.getEndedCount() >= JobRecords.LISTED_ENDED) {
+      Timelines.delete(store, records.latestEnded().getFirst());
+    }
     if (jobs.getEndedCount() == KEPT_ENDED) {
       store.delete(Table.JOBS.key(jobs.getEnded(0)));
       next.clearEnded().addAllEnded(jobs.getEndedList().subList(1, KEPT_ENDED));

@@ -35,6 +35,10 @@ public enum Table {
   JOB_INDEX('I'),
   /** Job id, then phase and task, to TaskResult. */
   RESULTS('T'),
+  /** Job id to JobProgress, for running jobs. */
+  PROGRESS('P'),
+  /** Job id and a log index, to the Timeline that that entry added. */
+  TIMELINES('M'),
   /** A queue of Leftovers. */
   LEFTOVERS('U');
 

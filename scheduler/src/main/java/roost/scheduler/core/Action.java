@@ -6,6 +6,7 @@ import roost.scheduler.plan.PlannedTask;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
+import roost.wire.proto.RecordResults;
 import roost.wire.proto.SchedulerOrder;
 
 /** What the scheduler asks of its shell. Orders for one session must keep their order. */
@@ -29,6 +30,9 @@ public sealed interface Action {
 
   /** Logs a command. A job has one in flight at most. */
   record Propose(long job, Draft command) implements Action {}
+
+  /** Logs a job's progress. It is for people, so nothing waits for it and it is not sent again. */
+  record Chronicled(RecordResults progress) implements Action {}
 
   /** A command that is built off the core's thread, as that may mean sorting a sample. */
   interface Draft {

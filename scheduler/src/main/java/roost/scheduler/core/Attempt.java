@@ -10,6 +10,10 @@ final class Attempt {
   final Task task;
   final Worker worker;
   final Lane lane;
+
+  /** Whether the chronicle has its start, and not yet its end. */
+  boolean onTimeline;
+
   private long startedAt;
   private long advancedAt;
   private double startFraction;

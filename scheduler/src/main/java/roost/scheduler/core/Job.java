@@ -40,6 +40,7 @@ final class Job {
   final Briefings briefings;
   final Recorder recorder;
   final Tally tally;
+  final Chronicle chronicle;
   final Losses losses;
   private final Context context;
   private JobRecord record;
@@ -53,7 +54,7 @@ final class Job {
 
   Job(Context context, Roster roster, JobRecord record, Plan plan, Tally tally) {
     this.context = context;
-    this.record = record;
+    this.record = record.toBuilder().clearProgress().build();
     this.plan = plan;
     this.tally = tally;
     id = record.getId();
@@ -61,18 +62,30 @@ final class Job {
     homes = new Homes(id, plan.reduces(), roster);
     briefings = new Briefings(context, this);
     recorder = new Recorder(context, this);
+    chronicle = new Chronicle(context, this, record.getProgress().getMarks());
     losses = new Losses(roster, this);
 
     long inputCost = plan.maps().stream().mapToLong(PlannedTask::cost).sum();
     long reduceCost = Math.max(SMALL_COST, inputCost / Math.max(1, plan.reduces()));
     int finishers = record.getSpec().getHasFinisher() ? 1 : 0;
     samples =
-        new Stage(context, roster, reading(Phase.SAMPLE, plan.sample().tasks()), this::placeOf);
-    maps = new Stage(context, roster, reading(Phase.MAP, plan.maps()), this::placeOf);
+        new Stage(
+            context,
+            roster,
+            chronicle,
+            reading(Phase.SAMPLE, plan.sample().tasks()),
+            this::placeOf);
+    maps = new Stage(context, roster, chronicle, reading(Phase.MAP, plan.maps()), this::placeOf);
     reduces =
-        new Stage(context, roster, alike(Phase.REDUCE, plan.reduces(), reduceCost), this::placeOf);
+        new Stage(
+            context,
+            roster,
+            chronicle,
+            alike(Phase.REDUCE, plan.reduces(), reduceCost),
+            this::placeOf);
     finisher =
-        new Stage(context, roster, alike(Phase.FINISH, finishers, SMALL_COST), this::placeOf);
+        new Stage(
+            context, roster, chronicle, alike(Phase.FINISH, finishers, SMALL_COST), this::placeOf);
     stages = List.of(samples, maps, reduces, finisher);
   }
 

@@ -68,6 +68,7 @@ final class Jobs {
     Job job = planned.remove(id);
     if (job != null) {
       job.stop();
+      job.chronicle.close();
       job.briefings.dismissAll();
       context.act(new Action.Release(job.plan));
     }
@@ -92,9 +93,8 @@ final class Jobs {
 
   private void admit(long id, Plan plan, Consumer<Job> firstStep) {
     Unplanned early = Objects.requireNonNull(unplanned.remove(id));
-    Job job =
-        new Job(
-            context, roster, early.record, plan, new Tally((context.now() - early.since) / 1e9));
+    Tally tally = new Tally((context.now() - early.since) / 1e9, early.record.getProgress());
+    Job job = new Job(context, roster, early.record, plan, tally);
     planned.put(id, job);
     firstStep.accept(job);
     for (Deferred deferred : early.deferred) {
@@ -146,6 +146,9 @@ final class Jobs {
     if (job != null) {
       return Reports.ofRunning(job, roster);
     }
-    return unplanned.containsKey(id) ? JobReport.newBuilder().addWaiting("Planning").build() : null;
+    Unplanned early = unplanned.get(id);
+    return early == null
+        ? null
+        : early.record.getProgress().getReport().toBuilder().addWaiting("Planning").build();
   }
 }

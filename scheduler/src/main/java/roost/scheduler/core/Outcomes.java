@@ -74,6 +74,7 @@ final class Outcomes {
 
   private static void failed(Job job, Attempt attempt, AttemptEnded ended) {
     Task task = attempt.task;
+    job.chronicle.failed(attempt, ended.getFailure().getMessage());
     task.avoided.add(attempt.worker.name());
     switch (ended.getFailure().getBlame()) {
       case INPUT -> job.fail(ErrorCode.INTERNAL, Reports.messageOf(ended));

@@ -110,7 +110,7 @@ final class Reconciler {
       }
     } else if (!job.partsDone() && job.sources.agreesWith(task.index, held.getDigest())) {
       if (!task.wasDone && worker.find(held.getAttempt()) == null) {
-        job.tally.addEarlierMap(held.getUsage());
+        job.tally.addEarlierMap(task.index, held.getUsage());
       }
       Outcomes.acceptMap(job, task, worker, held);
     }

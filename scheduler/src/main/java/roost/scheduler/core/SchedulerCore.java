@@ -136,6 +136,7 @@ public final class SchedulerCore {
       }
       job.advance();
       job.briefings.announceWhatIsDue();
+      job.chronicle.logIfDue();
     }
     // What these passed up before may be theirs by now, as attempts have progressed.
     roster.live().stream().filter(worker -> worker.hasRoom(Lane.SLOT)).forEach(roster::wake);

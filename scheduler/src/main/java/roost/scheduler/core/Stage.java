@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.Mark;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
 
@@ -30,6 +31,7 @@ final class Stage {
   final Counters counters = new Counters();
   private final Context context;
   private final Roster roster;
+  private final Chronicle chronicle;
   private final Set<Attempt> running = new LinkedHashSet<>();
   private final Map<Task, BackOff> backingOff = new LinkedHashMap<>();
   private boolean open;
@@ -39,9 +41,15 @@ final class Stage {
   private double timedNanos;
   private double timedCost;
 
-  Stage(Context context, Roster roster, List<Task> tasks, Function<Task, List<String>> holdersOf) {
+  Stage(
+      Context context,
+      Roster roster,
+      Chronicle chronicle,
+      List<Task> tasks,
+      Function<Task, List<String>> holdersOf) {
     this.context = context;
     this.roster = roster;
+    this.chronicle = chronicle;
     this.tasks = tasks;
     this.backlog = new Backlog(roster, holdersOf, worker -> worker.costLeftIn(this));
   }
@@ -106,11 +114,13 @@ final class Stage {
     task.attempts.add(attempt);
     running.add(attempt);
     worker.add(attempt);
+    chronicle.started(attempt);
     return attempt;
   }
 
   /** Takes a finished attempt off its worker. Its result is then accepted, or its task requeued. */
   void finish(Attempt attempt) {
+    chronicle.ended(attempt, Mark.Kind.SUCCEEDED);
     // One that began under an earlier scheduler has run for longer than its clock says.
     if (attempt.id.getEpoch() == context.epoch) {
       timedNanos += (double) attempt.elapsed(context.now());
@@ -126,6 +136,7 @@ final class Stage {
   }
 
   void kill(Attempt attempt) {
+    chronicle.ended(attempt, Mark.Kind.STOPPED);
     context.send(attempt.worker, SchedulerOrder.newBuilder().setKill(attempt.id));
     abandon(attempt);
   }
@@ -193,6 +204,7 @@ final class Stage {
   }
 
   private void remove(Attempt attempt) {
+    chronicle.ended(attempt, Mark.Kind.LOST);
     attempt.task.attempts.remove(attempt);
     running.remove(attempt);
     attempt.worker.remove(attempt, context.now());

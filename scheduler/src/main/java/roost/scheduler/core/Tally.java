@@ -1,7 +1,9 @@
 package roost.scheduler.core;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -11,8 +13,10 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.AttemptLog;
 import roost.wire.proto.Handover;
+import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.Locality;
+import roost.wire.proto.Phase;
 import roost.wire.proto.Usage;
 
 /** What a job's attempts have used and logged, whether or not their results count. */
@@ -28,13 +32,21 @@ final class Tally {
 
   private final Deque<AttemptLog> failureLogs = new ArrayDeque<>();
   private final Deque<AttemptLog> otherLogs = new ArrayDeque<>();
-  private Usage usage = Usage.getDefaultInstance();
+  private final BitSet countedMaps;
+  private Usage usage;
   private boolean handedOver;
   private int mapsRerun;
   private int attemptsFailed;
 
-  Tally(double planSeconds) {
-    this.planSeconds = planSeconds;
+  /** Goes on from what an earlier scheduler logged, if there was one. */
+  Tally(double planSeconds, JobProgress earlier) {
+    JobReport report = earlier.getReport();
+    this.planSeconds = earlier.hasReport() ? report.getPlanSeconds() : planSeconds;
+    countedMaps = BitSet.valueOf(earlier.getCountedMaps().toByteArray());
+    usage = report.getUsage();
+    mapsRerun = report.getMapsRerun();
+    attemptsFailed = report.getAttemptsFailed();
+    failureLogs.addAll(report.getLogsList());
   }
 
   void expect(AttemptId attempt) {
@@ -44,6 +56,9 @@ final class Tally {
   void ended(AttemptEnded ended) {
     if (unaccounted.remove(ended.getAttempt())) {
       add(ended.getUsage());
+      if (ended.hasResult() && ended.getAttempt().getPhase() == Phase.MAP) {
+        countedMaps.set(ended.getAttempt().getTask());
+      }
     }
   }
 
@@ -51,9 +66,10 @@ final class Tally {
     usage = combine(usage, more, Long::sum);
   }
 
-  /** Counts a map that ended under an earlier scheduler, unless that one handed its totals over. */
-  void addEarlierMap(Usage used) {
-    if (!handedOver) {
+  /** Counts a map that ended under an earlier scheduler, unless its totals include the map. */
+  void addEarlierMap(int map, Usage used) {
+    if (!handedOver && !countedMaps.get(map)) {
+      countedMaps.set(map);
       add(used);
     }
   }
@@ -95,6 +111,13 @@ final class Tally {
     usage = combine(usage, handover.getUsage(), Math::max);
     mapsRerun = Math.max(mapsRerun, handover.getMapsRerun());
     attemptsFailed = Math.max(attemptsFailed, handover.getAttemptsFailed());
+  }
+
+  /** For a successor. Only failures keep their logs, as this is written again and again. */
+  JobProgress.Builder progress(JobReport.Builder report) {
+    return JobProgress.newBuilder()
+        .setReport(report.clearLogs().addAllLogs(failureLogs).clearAttemptsRunning())
+        .setCountedMaps(ByteString.copyFrom(countedMaps.toByteArray()));
   }
 
   JobReport.Builder report() {

@@ -24,6 +24,7 @@ import roost.wire.proto.JobSpec;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
+import roost.wire.proto.RecordResults;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
@@ -46,6 +47,7 @@ final class Script {
   final List<Run> runs = new ArrayList<>();
 
   final Deque<Command> proposed = new ArrayDeque<>();
+  final List<RecordResults> chronicled = new ArrayList<>();
   final List<String> dropped = new ArrayList<>();
   final Map<Integer, List<String>> groups = new HashMap<>();
   final SchedulerCore core = new SchedulerCore(EPOCH, 1, 0, this::locate);
@@ -90,6 +92,7 @@ final class Script {
         }
         case Action.Drop drop -> dropped.add(workerOn(drop.session()));
         case Action.Propose propose -> proposed.add(propose.command().build().build());
+        case Action.Chronicled entry -> chronicled.add(entry.progress());
         default -> {}
       }
     }

@@ -170,7 +170,7 @@ final class Simulation {
                           job.getId(),
                           Inputs.plan(job, inputs.get(job.getId())),
                           log.results(job.getId()))));
-      case Action.Release _, Action.Note _ -> {}
+      case Action.Release _, Action.Note _, Action.Chronicled _ -> {}
       case Action.Propose propose -> {
         assertThat(proposing.add(propose.job())).as("one command in flight").isTrue();
         later(mishap() ? 1500 * MILLI : 2 * MILLI, () -> commit(propose));
