@@ -1,0 +1,73 @@
+package roost.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Clusters that earlier releases wrote, by {@code stored/make}, open whole and work. */
+class StoredClusterTest {
+  @TempDir Path scratch;
+
+  static List<Path> archives() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("stored").toAbsolutePath())) {
+      return files.filter(file -> file.toString().endsWith(".tar.xz")).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("archives")
+  void opensWhole(Path archive) throws IOException, InterruptedException {
+    run("tar", "-xf", archive.toString());
+    moveToAnAddressOfItsOwn();
+    try (TestCluster cluster = TestCluster.start(scratch)) {
+      cluster.ok("get", "/", scratch.resolve("found"));
+      run("diff", "-r", "expected", "found");
+      assertThat(cluster.ok("fsck", "--json").json().get("healthy").getAsBoolean()).isTrue();
+      assertThat(cluster.ok("job", "list").out())
+          .containsPattern("succeeded.*/scan")
+          .containsPattern("failed.*/failed");
+
+      cluster.ok(
+          "scan",
+          "--input=/cohort/vcf",
+          "--pheno=/cohort/pheno.tsv",
+          "--pheno-name=PHENO1",
+          "--covar-name=COV1,COV2,COV3,COV4",
+          "--output=/again");
+      cluster.ok("get", "/again", scratch.resolve("again"));
+      cluster.ok("verify", scratch.resolve("expected/cohort"), scratch.resolve("again"));
+
+      cluster.stopNodes();
+      cluster.startNodes();
+      cluster.ok("rm", "-r", "/again");
+      cluster.ok("get", "/", scratch.resolve("after-a-restart"));
+      run("diff", "-r", "expected", "after-a-restart");
+    }
+  }
+
+  /** Two runs of this test on one machine must not meet. */
+  private void moveToAnAddressOfItsOwn() throws IOException {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    String host = "127.%d.%d.1".formatted(random.nextInt(1, 255), random.nextInt(256));
+    try (Stream<Path> files = Files.list(scratch.resolve("cluster"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.writeString(file, Files.readString(file).replaceAll("127(\\.\\d+){3}", host));
+      }
+    }
+  }
+
+  private void run(String... command) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(command).directory(scratch.toFile()).redirectErrorStream(true).start();
+    String said = process.inputReader().readAllAsString();
+    assertThat(process.waitFor()).as(said).isZero();
+  }
+}
