@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a part of a sorted run, on disk or in the shuffle. Joined together, a partition's
- * chunks are its records, each as two varint lengths, a key and a value.
+ * chunks are its records, each as two varint lengths, a key and a value. The key's length is
+ * doubled. If it is then odd, two bytes come before the key: how much of the last record's key and
+ * value this one starts with. Those bytes are left out, also of the lengths.
  *
  * @param checksum the CRC32C of the chunk's bytes
  */

@@ -10,6 +10,13 @@ public final class RunReader extends RecordCursor {
 
   private final Chunk.Source source;
   private final String name;
+  private final Head lastKey = new Head();
+  private final Head lastValue = new Head();
+
+  /** Records that share bytes are put together in its two halves by turns. */
+  private final byte[] restored = new byte[2 * RunWriter.LONGEST_SHARING];
+
+  private int half;
   private byte[] buffer = {};
   private byte[] spare = {};
   private int position;
@@ -27,12 +34,19 @@ public final class RunReader extends RecordCursor {
   public boolean next() throws IOException {
     while (true) {
       parsed = position;
-      int keyLength = parseLength();
+      int keyAndFlag = parseLength();
       int valueLength = parseLength();
-      int recordBytes = valueLength < 0 ? 0 : keyLength + valueLength;
+      int keyLength = keyAndFlag >> 1;
+      int counts = 2 * (keyAndFlag & 1);
+      int recordBytes = valueLength < 0 ? 0 : counts + keyLength + valueLength;
       if (valueLength >= 0 && recordBytes <= limit - parsed) {
-        key.set(buffer, parsed, keyLength);
-        value.set(buffer, parsed + keyLength, valueLength);
+        key.set(buffer, parsed + counts, keyLength);
+        value.set(buffer, parsed + counts + keyLength, valueLength);
+        if (counts > 0) {
+          restore(buffer[parsed] & 0xff, buffer[parsed + 1] & 0xff);
+        }
+        lastKey.remember(key);
+        lastValue.remember(value);
         position = parsed + recordBytes;
         bufferHoldsLastRecord = true;
         return true;
@@ -43,13 +57,24 @@ public final class RunReader extends RecordCursor {
     }
   }
 
+  private void restore(int ofKey, int ofValue) throws RoostException {
+    if (ofKey > lastKey.length()
+        || ofValue > lastValue.length()
+        || ofKey + key.length() + ofValue + value.length() > RunWriter.LONGEST_SHARING) {
+      throw corrupt("a record shares bytes that the one before it lacks");
+    }
+    half = RunWriter.LONGEST_SHARING - half;
+    lastKey.restore(ofKey, key, restored, half);
+    lastValue.restore(ofValue, value, restored, half + key.length());
+  }
+
   /** Returns -1 if the buffer ends first. */
   private int parseLength() throws RoostException {
     int length = 0;
     for (int shift = 0; parsed < limit; shift += 7) {
       byte next = buffer[parsed++];
       length |= (next & 0x7f) << shift;
-      if (length < 0 || length > SortLimits.RECORD_BYTES) {
+      if (length < 0 || length > 2 * SortLimits.RECORD_BYTES) {
         throw corrupt("a record has an impossible length");
       }
       if (next >= 0) {

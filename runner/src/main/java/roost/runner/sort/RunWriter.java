@@ -6,9 +6,18 @@ import roost.api.Bytes;
 
 /** Encodes sorted records as chunks. The same records always give the same chunks. */
 public final class RunWriter implements RecordSink {
-  static final int MOST_HEADER_BYTES = 10;
+  static final int MOST_HEADER_BYTES = 12;
+
+  /**
+   * A record that shares bytes must be copied to be read, so it has to be short and gain enough.
+   */
+  static final int LONGEST_SHARING = 1 << 10;
+
+  private static final int LEAST_SHARED = 10;
 
   private final Chunk.Sink sink;
+  private final Head lastKey = new Head();
+  private final Head lastValue = new Head();
   private byte[] buffer = new byte[Chunk.MOST_BYTES / 16];
   private int used;
   private int partition;
@@ -23,14 +32,29 @@ public final class RunWriter implements RecordSink {
     if (partition != this.partition) {
       flush();
       this.partition = partition;
+      lastKey.clear();
+      lastValue.clear();
     }
     if (buffer.length - used < MOST_HEADER_BYTES) {
       makeRoom();
     }
-    putLength(key.length());
-    putLength(value.length());
-    put(key);
-    put(value);
+    int ofKey = lastKey.sharedWith(key);
+    int ofValue = lastValue.sharedWith(value);
+    if (ofKey + ofValue >= LEAST_SHARED && key.length() + value.length() <= LONGEST_SHARING) {
+      putLength((key.length() - ofKey) << 1 | 1);
+      putLength(value.length() - ofValue);
+      buffer[used++] = (byte) ofKey;
+      buffer[used++] = (byte) ofValue;
+      put(key, ofKey);
+      put(value, ofValue);
+    } else {
+      putLength(key.length() << 1);
+      putLength(value.length());
+      put(key, 0);
+      put(value, 0);
+    }
+    lastKey.remember(key);
+    lastValue.remember(value);
     largestRecord = Math.max(largestRecord, key.length() + value.length());
   }
 
@@ -53,9 +77,9 @@ public final class RunWriter implements RecordSink {
     buffer[used++] = (byte) length;
   }
 
-  private void put(Bytes bytes) throws IOException {
-    int offset = bytes.offset();
-    int left = bytes.length();
+  private void put(Bytes bytes, int from) throws IOException {
+    int offset = bytes.offset() + from;
+    int left = bytes.length() - from;
     while (left > buffer.length - used) {
       int part = buffer.length - used;
       System.arraycopy(bytes.array(), offset, buffer, used, part);
