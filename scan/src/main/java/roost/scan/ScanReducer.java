@@ -123,7 +123,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
       SampleSet set = entries[i].set();
       ByteReader in = records.open(i);
       in.getLong(); // The set's id.
-      uncalled = VariantValue.readUncalled(in, set, uncalledRows, uncalled);
+      uncalled = decoder.readUncalled(in, set, uncalledRows, uncalled);
       GenotypeSums[] sums = decoder.readSums(in, set);
       for (int phenotype = 0; phenotype < parts.length; phenotype++) {
         parts[phenotype].add(entries[i].totals(phenotype), sums[phenotype]);

@@ -28,13 +28,14 @@ final class VariantRecords {
     count = 0;
     repeated = false;
     for (Bytes value : values) {
-      long file = in.open(value).getVarint();
+      long set = in.open(value).getLong();
+      long file = in.getVarint();
       offerId(in.getSized(id));
       // Dropping most repeats here keeps the memory in step with the number of files.
       if (count > 0 && file == file(count - 1)) {
         repeated = true;
       } else {
-        store(file, value);
+        store(set, file, value);
       }
     }
     Arrays.sort(order, 0, count);
@@ -48,14 +49,16 @@ final class VariantRecords {
     count = kept;
   }
 
-  private void store(long file, Bytes value) {
+  private void store(long set, long file, Bytes value) {
     if (count == order.length) {
       order = Arrays.copyOf(order, 2 * count);
       offsets = Arrays.copyOf(offsets, 2 * count);
     }
     order[count] = file << ARRIVAL_BITS | count;
     offsets[count++] = stored.length();
-    stored.put(value.array(), in.position(), value.offset() + value.length() - in.position());
+    stored
+        .putLong(set)
+        .put(value.array(), in.position(), value.offset() + value.length() - in.position());
   }
 
   private void offerId(Bytes offered) {
@@ -80,7 +83,7 @@ final class VariantRecords {
     return order[record] >>> ARRIVAL_BITS;
   }
 
-  /** A value from its set's id on. The reader is valid until the next call. */
+  /** A value without its file's index and its ID. The reader is valid until the next call. */
   ByteReader open(int record) {
     int arrival = (int) order[record] & ((1 << ARRIVAL_BITS) - 1);
     return in.open(stored.view().array(), offsets[arrival]);

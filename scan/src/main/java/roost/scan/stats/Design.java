@@ -2,6 +2,12 @@ package roost.scan.stats;
 
 /** The intercept and the covariates of the table's rows, which models may share. Immutable. */
 public final class Design {
+  /**
+   * Values are whole multiples of its inverse, so their sums are exact and fit in about five bytes.
+   * A column's standard deviation is about 1, so this moves a covariate in its tenth digit.
+   */
+  static final double STEPS_PER_UNIT = 1 << 30;
+
   private final int tableRows;
   private final int columns;
   private final double[] values;
@@ -16,7 +22,8 @@ public final class Design {
     for (int j = 0; j < columns; j++) {
       double[] column = basis.column(j);
       for (int i = 0; i < rows.length; i++) {
-        values[rows[i] * columns + j] = column[i] / first[i];
+        values[rows[i] * columns + j] =
+            Math.rint(column[i] / first[i] * STEPS_PER_UNIT) / STEPS_PER_UNIT;
       }
     }
   }

@@ -14,6 +14,8 @@ public final class GenotypeSums {
   /** How many values one pass over the samples adds up. */
   static final int PASS_WIDTH = 2 * DOUBLES.length();
 
+  private static final int AS_DOUBLES = 0;
+
   private final Model model;
   private final double[] pass = new double[PASS_WIDTH];
   final double[] products;
@@ -161,24 +163,55 @@ public final class GenotypeSums {
 
   /** About how many bytes {@link #write} takes for hard calls. */
   public int writtenBytes() {
-    return 8 * (products.length - 1) + (model.test() == Model.Test.SCORE ? 20 : 4);
+    int covariates = products.length - 2;
+    return model.test() == Model.Test.SCORE ? 8 * covariates + 28 : 5 * covariates + 12;
   }
 
+  /** Loses no bit. */
   public void write(ByteWriter out) {
+    int y = products.length - 1;
     writeOftenWhole(copies, out);
     writeOftenWhole(squares, out);
     writeOftenWhole(products[0], out);
-    for (int j = 1; j < products.length; j++) {
-      out.putDouble(products[j]);
+    out.putDouble(products[y]);
+    if (y > 1) {
+      int bytes = bytesOfSteps();
+      out.put(bytes);
+      for (int j = 1; j < y; j++) {
+        if (bytes == AS_DOUBLES) {
+          out.putDouble(products[j]);
+        } else {
+          out.putLow((long) (products[j] * Design.STEPS_PER_UNIT), bytes);
+        }
+      }
     }
   }
 
+  /**
+   * What each covariate's sum needs as a count of steps. Weights and dosages give no such count.
+   */
+  private int bytesOfSteps() {
+    long magnitudes = 0;
+    for (int j = 1; j < products.length - 1; j++) {
+      double steps = products[j] * Design.STEPS_PER_UNIT;
+      if (steps != Math.rint(steps) || Math.abs(steps) >= 0x1p62) {
+        return AS_DOUBLES;
+      }
+      magnitudes |= (long) Math.abs(steps);
+    }
+    return (Long.SIZE - Long.numberOfLeadingZeros(magnitudes)) / 8 + 1;
+  }
+
   public void read(ByteReader in) {
+    int y = products.length - 1;
     copies = readOftenWhole(in);
     squares = readOftenWhole(in);
     products[0] = readOftenWhole(in);
-    for (int j = 1; j < products.length; j++) {
-      products[j] = in.getDouble();
+    products[y] = in.getDouble();
+    int bytes = y > 1 ? in.get() : AS_DOUBLES;
+    for (int j = 1; j < y; j++) {
+      products[j] =
+          bytes == AS_DOUBLES ? in.getDouble() : (double) in.getLow(bytes) / Design.STEPS_PER_UNIT;
     }
   }
 

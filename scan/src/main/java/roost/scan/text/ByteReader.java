@@ -1,5 +1,6 @@
 package roost.scan.text;
 
+import java.util.Arrays;
 import roost.api.Bytes;
 
 /** Reads what a {@link ByteWriter} wrote. */
@@ -36,6 +37,27 @@ public final class ByteReader {
     long value = (long) ByteWriter.WORDS.get(array, position);
     position += 8;
     return value;
+  }
+
+  /** Reads one to eight bytes as a number with a sign. */
+  public long getLow(int bytes) {
+    int unused = Long.SIZE - 8 * bytes;
+    long value = peek(0) << unused >> unused;
+    position += bytes;
+    return value;
+  }
+
+  /** The eight bytes that start some way ahead. Those past the array's end are 0. */
+  public long peek(int ahead) {
+    int at = position + ahead;
+    if (at <= array.length - 8) {
+      return (long) ByteWriter.WORDS.get(array, at);
+    }
+    return (long) ByteWriter.WORDS.get(Arrays.copyOfRange(array, at, at + 8), 0);
+  }
+
+  public void skip(int bytes) {
+    position += bytes;
   }
 
   public double getDouble() {

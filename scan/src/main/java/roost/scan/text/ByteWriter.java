@@ -52,9 +52,14 @@ public final class ByteWriter {
   }
 
   public ByteWriter putLong(long value) {
+    return putLow(value, 8);
+  }
+
+  /** Writes up to eight bytes of a number, from the lowest. */
+  public ByteWriter putLow(long value, int bytes) {
     reserve(8);
     WORDS.set(array, length, value);
-    length += 8;
+    length += bytes;
     return this;
   }
 

@@ -8,20 +8,18 @@ import roost.api.Split;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
-/** One split's events as they are kept. Each set of samples is a list or a bitmap. */
+/** One split's events as they are kept. */
 final class VcfCodec implements Codec<VcfEvent> {
   private static final int START = 0;
   private static final int END = 1;
   private static final int CALLS = 2;
   private static final int DOSAGES = 3;
 
-  /** In place of a list's length, plus one. */
-  private static final int BITMAP_FOLLOWS = 0;
-
   private final Split split;
   private final HeaderCache headers;
   private final ByteWriter out = new ByteWriter();
   private final ByteReader in = new ByteReader();
+  private final ColumnCoder columns = new ColumnCoder();
   private final Variant decoded = new Variant();
   private double[] dosages = {};
   private int samples;
@@ -36,7 +34,10 @@ final class VcfCodec implements Codec<VcfEvent> {
     out.clear();
     switch (event) {
       case Variant variant -> write(variant);
-      case VcfEvent.Start start -> out.put(START).putSized(start.header().deflated());
+      case VcfEvent.Start start -> {
+        samples = start.header().samples();
+        out.put(START).putSized(start.header().deflated());
+      }
       case VcfEvent.End end ->
           out.put(END)
               .putVarint(end.records())
@@ -73,9 +74,8 @@ final class VcfCodec implements Codec<VcfEvent> {
         .putSized(variant.contig())
         .putVarint(variant.position());
     out.putSized(variant.id()).putSized(variant.ref()).putSized(variant.alt());
-    write(genotypes.missing(), genotypes.words());
-    write(genotypes.carriers(), genotypes.words());
-    write(genotypes.homozygous(), genotypes.words());
+    columns.write(genotypes.missing(), genotypes.missing(), samples, out);
+    columns.writeCopies(genotypes, genotypes.carriers(), samples, out);
     for (int word = 0; values != null && word < genotypes.words(); word++) {
       for (long bits = genotypes.carriers()[word]; bits != 0; bits &= bits - 1) {
         out.putDouble(values[word << 6 | Long.numberOfTrailingZeros(bits)]);
@@ -91,9 +91,8 @@ final class VcfCodec implements Codec<VcfEvent> {
     in.getSized(decoded.alt());
     Genotypes genotypes = decoded.genotypes();
     genotypes.reset(samples);
-    read(genotypes.missing(), genotypes.words());
-    read(genotypes.carriers(), genotypes.words());
-    read(genotypes.homozygous(), genotypes.words());
+    columns.read(in, samples, genotypes.missing());
+    columns.readCopies(in, samples, genotypes);
     if (hasDosages) {
       readDosages(genotypes);
     }
@@ -110,38 +109,5 @@ final class VcfCodec implements Codec<VcfEvent> {
       }
     }
     genotypes.setDosages(dosages);
-  }
-
-  private void write(long[] columns, int words) {
-    int count = 0;
-    for (int word = 0; word < words; word++) {
-      count += Long.bitCount(columns[word]);
-    }
-    if (count >= Long.BYTES * words) {
-      out.putVarint(BITMAP_FOLLOWS);
-      for (int word = 0; word < words; word++) {
-        out.putLong(columns[word]);
-      }
-      return;
-    }
-    out.putVarint(count + 1L);
-    for (int word = 0, last = 0; word < words; word++) {
-      for (long bits = columns[word]; bits != 0; bits &= bits - 1) {
-        int column = word << 6 | Long.numberOfTrailingZeros(bits);
-        out.putVarint(column - last);
-        last = column;
-      }
-    }
-  }
-
-  private void read(long[] columns, int words) {
-    int form = in.getCount();
-    for (int word = 0; form == BITMAP_FOLLOWS && word < words; word++) {
-      columns[word] = in.getLong();
-    }
-    for (int left = form - 1, column = 0; left > 0; left--) {
-      column += in.getCount();
-      columns[column >>> 6] |= 1L << column;
-    }
   }
 }
