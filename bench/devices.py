@@ -1,12 +1,15 @@
 """Reads the throttles of a local cluster: what each disk and uplink has carried. Budget.java gives the layout."""
 
+import contextlib
 import mmap
+import re
 import struct
 import time
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
 BUDGET_BYTES = 128
+FIRST_DISK = 2 * BUDGET_BYTES
 FREE_AT = 24
 WANTED_UNTIL = 32
 TOTALS = 64
@@ -67,10 +70,23 @@ def total(devices: dict[str, Totals]) -> Totals:
     return sum(devices.values(), Totals())
 
 
+def disks_in_memory(cluster_folder: Path) -> dict[str, Device]:
+    """The running workers' disks: the first under its worker's name, and the others as NAME.2 and so on."""
+    disks = {}
+    for pid_file in sorted(cluster_folder.glob("run/*.pid")):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            maps = Path("/proc", pid_file.read_text().strip(), "maps").read_text()
+            for file in map(Path, set(re.findall(r"/dev/shm/roost-budgets-\S+", maps))):
+                for number, offset in enumerate(range(FIRST_DISK, file.stat().st_size, BUDGET_BYTES), 1):
+                    disks[pid_file.stem if number == 1 else f"{pid_file.stem}.{number}"] = Device(file, offset)
+    return disks
+
+
 class Devices:
     def __init__(self, cluster_folder: Path):
         uplinks = sorted(cluster_folder.glob("run/*.uplink"))
-        self.disks = {file.parent.name: Device(file) for file in sorted(cluster_folder.glob("*/disk.budget"))}
+        # Commits up to 422ed2b, which some benchmarks compare with, keep the budget in the worker's folder.
+        self.disks = disks_in_memory(cluster_folder) or {file.parent.name: Device(file) for file in sorted(cluster_folder.glob("*/disk.budget"))}
         self.outbound = {file.stem: Device(file) for file in uplinks}
         self.inbound = {file.stem: Device(file, BUDGET_BYTES) for file in uplinks}
 

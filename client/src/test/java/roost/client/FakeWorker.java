@@ -216,7 +216,7 @@ final class FakeWorker implements AutoCloseable {
       if (cluster.workers.stream().allMatch(worker -> worker.stopped)) {
         throw new IOException("The cluster has stopped");
       }
-      Files.createDirectories(folder.group(Frames.group(block)));
+      Files.createDirectories(folder.block(block).getParent());
       RandomAccessFile file = new RandomAccessFile(folder.block(block).toFile(), "rw");
       file.seek(offset);
       return file;

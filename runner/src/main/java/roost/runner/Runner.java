@@ -49,7 +49,7 @@ final class Runner {
     this.id = id;
     this.machine = machine;
     this.halt = halt;
-    classes = new JobClasses(machine.folder().scratch().resolve("runner-jars"));
+    classes = new JobClasses(machine.folder().scratch(0).resolve("runner-jars"));
   }
 
   /** Takes orders until the session breaks. */

@@ -58,10 +58,13 @@ public final class RunnerMain {
   }
 
   private static Machine machine(RunnerConfig config) throws IOException {
-    WorkerFolder folder = new WorkerFolder(Path.of(config.getWorkerFolder()));
+    WorkerFolder folder = new WorkerFolder(config.getDisksList().stream().map(Path::of).toList());
     String uplink = config.getUplinkFile();
     Throttle throttle =
-        Throttle.open(folder.diskBudget(), uplink.isEmpty() ? null : Path.of(uplink));
+        Throttle.open(
+            Path.of(config.getBudgetFile()),
+            folder.disks(),
+            uplink.isEmpty() ? null : Path.of(uplink));
     Rpc rpc = new Rpc(config.getSecret());
     MetaClient meta = new MetaClient(rpc, config.getMetaAddressesList());
     RoostClient client = RoostClient.onWorker(meta, config.getWorker(), folder, throttle);

@@ -2,8 +2,6 @@ package roost.store;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +13,7 @@ import roost.client.read.HolderReader;
 import roost.store.cache.FetchService;
 import roost.store.disk.Disk;
 import roost.store.disk.Site;
+import roost.store.disk.Space;
 import roost.store.kept.KeptService;
 import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
@@ -50,7 +49,6 @@ public final class BlockStore implements AutoCloseable {
 
   private final Site site;
   private final long incarnation;
-  private final FileStore volume;
   private final Heartbeats heartbeats;
   private final Reconciler reconciler;
   private final WriteService writes;
@@ -63,11 +61,11 @@ public final class BlockStore implements AutoCloseable {
   private final Thread heartbeatThread;
 
   private volatile long freeBytes;
+  private volatile long capacityBytes;
 
   private BlockStore(Site site, Registration registration, MetaClient meta) throws IOException {
     this.site = site;
     incarnation = registration.getIncarnation();
-    volume = Files.getFileStore(site.folder().root());
     HolderReader holders = new HolderReader(meta.rpc(), site.throttle());
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
@@ -168,10 +166,11 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void measureFreeSpace() throws IOException {
-    long usable = site.disk().call(volume::getUsableSpace);
+    Space.Room room = site.disk().call(site.space()::measure);
+    capacityBytes = room.totalBytes();
     // Kept files give way to blocks, so they never count against a write.
-    freeBytes = usable + kept.bytes();
-    kept.fitTo(report().getUsedBytes(), usable, site.disk().call(volume::getTotalSpace));
+    freeBytes = room.freeBytes() + kept.bytes();
+    kept.fitTo(report().getUsedBytes(), room.freeBytes(), room.totalBytes());
   }
 
   private Heartbeat report() {
@@ -181,6 +180,7 @@ public final class BlockStore implements AutoCloseable {
             .setIncarnation(incarnation)
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(site.disk().isHung(System.nanoTime()) ? 0 : freeBytes)
+            .setCapacityBytes(capacityBytes)
             .addAllOpenBlocks(writes.openBlocks());
     reconciler.report(heartbeat);
     return heartbeat.build();

@@ -42,7 +42,7 @@ public final class FolderClaim implements AutoCloseable {
 
   /** Claims a new folder or this worker's own. Any other is refused, and left as it was. */
   public static FolderClaim acquire(WorkerFolder folder, String name) throws IOException {
-    Path root = folder.root();
+    Path root = folder.disks().getFirst();
     Files.createDirectories(root);
     readIdentity(root, name); // Before the lock file is made, so that a refusal leaves nothing.
     FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
@@ -54,7 +54,7 @@ public final class FolderClaim implements AutoCloseable {
       if (!Files.exists(root.resolve(IDENTITY))) {
         claim.save();
       }
-      Files.createDirectories(folder.blocks());
+      Files.createDirectories(WorkerFolder.blocks(root));
       sync(root);
       sync(root.toAbsolutePath().resolve(".."));
       return claim;
@@ -80,7 +80,7 @@ public final class FolderClaim implements AutoCloseable {
       save();
     } else if (!clusterId().equals(clusterId)) {
       throw refusal(
-          folder.root(),
+          folder.disks().getFirst(),
           "belongs to cluster " + clusterId() + ", not to " + clusterId,
           "Check the metadata addresses");
     }
@@ -136,13 +136,13 @@ public final class FolderClaim implements AutoCloseable {
   }
 
   private void save() throws IOException {
-    Path draft = folder.root().resolve(DRAFT);
+    Path draft = folder.disks().getFirst().resolve(DRAFT);
     try (Writer writer = Files.newBufferedWriter(draft, UTF_8)) {
       identity.store(writer, "Whose blocks this folder holds");
     }
     sync(draft);
-    Files.move(draft, folder.root().resolve(IDENTITY), ATOMIC_MOVE);
-    sync(folder.root());
+    Files.move(draft, folder.disks().getFirst().resolve(IDENTITY), ATOMIC_MOVE);
+    sync(folder.disks().getFirst());
   }
 
   private static void sync(Path path) throws IOException {

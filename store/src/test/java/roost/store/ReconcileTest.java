@@ -70,7 +70,7 @@ class ReconcileTest {
     awaitWhole("b2");
     assertThat(isIntact("b2")).isTrue();
     cluster.meta.place("a1", "a2", "b2");
-    await("b1 has let go", () -> !Files.exists(cluster.folder("b1").group(FakeMeta.GROUP)));
+    await("b1 has let go", () -> !Files.exists(cluster.folder("b1").block(block).getParent()));
     assertThat(isIntact("a1") && isIntact("a2") && isIntact("b2")).isTrue();
   }
 

@@ -72,7 +72,8 @@ final class TestCluster implements AutoCloseable {
     FolderClaim claim = FolderClaim.acquire(folder(name), name);
     RpcServer server = new RpcServer("127.0.0.1:0", SECRET);
     FaultyDisk disk = new FaultyDisk();
-    Throttle throttle = Throttle.create(folder(name).diskBudget(), null, limits);
+    Throttle throttle =
+        Throttle.create(root.resolve(name + ".budgets"), folder(name).disks(), null, limits);
     Site site = new Site(info(name, server), folder(name), disk, throttle);
     BlockStore store =
         BlockStore.start(site, claim, server, new MetaClient(rpc, List.of(meta.address())));

@@ -9,13 +9,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Traffic;
 
 /**
- * A worker's I/O scheduler: every byte of its disk and of its rack's uplink is charged here.
+ * A worker's I/O scheduler: every byte of its disks and of its rack's uplink is charged here.
  * Thread-safe, and shared with other processes through mapped files.
+ *
+ * <p>Each disk has a budget of its own. A throttle charges the first, and {@link #on} the others.
  *
  * <p>Between racks the sender charges before it sends, and the receiver after it has received, so
  * that in a stream the two waits overlap. The {@code book} methods don't wait: they return when the
@@ -23,9 +28,12 @@ import roost.wire.proto.Traffic;
  * latest. An interrupt ends a wait early, and stays set.
  */
 public final class Throttle {
-  public static final Throttle NONE = new Throttle(null, null, null);
+  public static final Throttle NONE = new Throttle(Map.of(), null, null, null);
 
   private static final int FILE_BYTES = 4096;
+
+  /** A file begins with the two directions of an uplink. Disks follow. */
+  private static final int FIRST_DISK = 2;
 
   /** Each limit is off at 0. */
   public record Limits(double diskMibS, double seekMillis, double uplinkMibS) {
@@ -40,39 +48,64 @@ public final class Throttle {
     }
   }
 
+  private final Map<Path, Budget> disks;
   private final @Nullable Budget disk;
   private final @Nullable Budget outbound;
   private final @Nullable Budget inbound;
 
-  private Throttle(@Nullable Budget disk, @Nullable Budget outbound, @Nullable Budget inbound) {
+  private Throttle(
+      Map<Path, Budget> disks,
+      @Nullable Budget disk,
+      @Nullable Budget outbound,
+      @Nullable Budget inbound) {
+    this.disks = disks;
     this.disk = disk;
     this.outbound = outbound;
     this.inbound = inbound;
   }
 
   /** For a worker: makes the budget files if need be, and sets their limits. */
-  public static Throttle create(Path diskFile, @Nullable Path uplinkFile, Limits limits)
-      throws IOException {
-    allocate(diskFile);
+  public static Throttle create(
+      Path ownFile, List<Path> disks, @Nullable Path uplinkFile, Limits limits) throws IOException {
+    allocate(ownFile, fileBytes(disks));
     if (uplinkFile != null) {
-      allocate(uplinkFile);
+      allocate(uplinkFile, FILE_BYTES);
     }
-    Throttle throttle = open(diskFile, uplinkFile);
-    configure(throttle.disk, limits.diskMibS(), limits.seekMillis());
+    Throttle throttle = open(ownFile, disks, uplinkFile);
+    throttle
+        .disks
+        .values()
+        .forEach(disk -> configure(disk, limits.diskMibS(), limits.seekMillis()));
     configure(throttle.outbound, limits.uplinkMibS(), 0);
     configure(throttle.inbound, limits.uplinkMibS(), 0);
     return throttle;
   }
 
-  /** For a runner: shares the budgets that its worker has created. */
-  public static Throttle open(Path diskFile, @Nullable Path uplinkFile) throws IOException {
-    Budget disk = new Budget(map(diskFile));
-    if (uplinkFile == null) {
-      return new Throttle(disk, null, null);
+  /**
+   * For a runner: shares the budgets that its worker has created.
+   *
+   * @param uplinkFile if there is none, the worker knows only its own part of the uplink's traffic
+   */
+  public static Throttle open(Path ownFile, List<Path> disks, @Nullable Path uplinkFile)
+      throws IOException {
+    ByteBuffer own = map(ownFile, fileBytes(disks));
+    Map<Path, Budget> budgets = new HashMap<>();
+    for (int i = 0; i < disks.size(); i++) {
+      budgets.put(disks.get(i), budget(own, FIRST_DISK + i));
     }
-    ByteBuffer uplink = map(uplinkFile);
+    ByteBuffer uplink = uplinkFile == null ? own : map(uplinkFile, FILE_BYTES);
     return new Throttle(
-        disk, new Budget(uplink), new Budget(uplink.slice(Budget.BYTES, Budget.BYTES)));
+        budgets, budgets.get(disks.getFirst()), budget(uplink, 0), budget(uplink, 1));
+  }
+
+  /** The throttle of the disk on which this file or folder lies. */
+  public Throttle on(Path path) {
+    for (Map.Entry<Path, Budget> other : disks.entrySet()) {
+      if (other.getValue() != disk && path.startsWith(other.getKey())) {
+        return new Throttle(disks, other.getValue(), outbound, inbound);
+      }
+    }
+    return this;
   }
 
   /**
@@ -105,14 +138,14 @@ public final class Throttle {
     return bookTransfer(inbound, traffic, bytes);
   }
 
-  /** Whether foreground work wants the disk, so that work that can wait should. */
+  /** Whether foreground work wants any disk, so that work that can wait should. */
   public boolean diskIsWanted() {
-    return disk != null && disk.isWanted(System.nanoTime());
+    return disks.values().stream().anyMatch(budget -> budget.isWanted(System.nanoTime()));
   }
 
-  /** A running total of what foreground work has read and written. */
+  /** A running total of what foreground work has read and written, on all disks. */
   public long foregroundDiskBytes() {
-    return disk == null ? 0 : disk.foregroundBytes();
+    return disks.values().stream().mapToLong(Budget::foregroundBytes).sum();
   }
 
   /** Waits until {@link System#nanoTime} reaches the end of a booking. */
@@ -140,17 +173,25 @@ public final class Throttle {
     }
   }
 
+  private static Budget budget(ByteBuffer file, int index) {
+    return new Budget(file.slice(index * Budget.BYTES, Budget.BYTES));
+  }
+
+  private static int fileBytes(List<Path> disks) {
+    return (FIRST_DISK + disks.size()) * Budget.BYTES;
+  }
+
   /** Writes only an unused byte: others may be using the file, and a full disk must fail here. */
-  private static void allocate(Path file) throws IOException {
+  private static void allocate(Path file, int bytes) throws IOException {
     Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-      channel.write(ByteBuffer.allocate(1), FILE_BYTES - 1);
+      channel.write(ByteBuffer.allocate(1), bytes - 1);
     }
   }
 
-  private static ByteBuffer map(Path file) throws IOException {
+  private static ByteBuffer map(Path file, int bytes) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes);
     }
   }
 }

@@ -6,6 +6,7 @@ import static roost.wire.proto.Traffic.FOREGROUND;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.throttle.Throttle.Limits;
@@ -15,21 +16,35 @@ class ThrottleTest {
   private static final long AN_HOUR_OF_BYTES = 3600L << 20;
   private static final long HALF_AN_HOUR_NANOS = 1800_000_000_000L;
 
+  private static final List<Path> DISKS = List.of(Path.of("/d1"), Path.of("/d10"));
+
   @TempDir Path folder;
 
   @Test
   void aRunnerSharesItsWorkersDisk() throws IOException {
-    Throttle worker = Throttle.create(folder.resolve("disk"), null, ONE_MIB);
-    Throttle runner = Throttle.open(folder.resolve("disk"), null);
+    Throttle worker = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
+    Throttle runner = Throttle.open(folder.resolve("disk"), DISKS, null);
     worker.bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
     assertThat(isFarOff(runner.bookDisk(FOREGROUND, 2, 0, 1))).isTrue();
   }
 
   @Test
+  void eachDiskHasItsOwnBudgetInMemoryThatRunnersShare() throws IOException {
+    try (SharedMemory memory = SharedMemory.create(folder.toString())) {
+      Throttle worker = Throttle.create(memory.path(), DISKS, null, ONE_MIB);
+      Throttle runner = Throttle.open(memory.path(), DISKS, null);
+      worker.on(Path.of("/d10/a")).bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
+      Throttle second = runner.on(Path.of("/d10/b"));
+      assertThat(isFarOff(second.bookDisk(FOREGROUND, 2, 0, 1))).isTrue();
+      assertThat(isFarOff(second.on(Path.of("/d1/b")).bookDisk(FOREGROUND, 2, 0, 1))).isFalse();
+    }
+  }
+
+  @Test
   void rackMatesShareEachDirectionOfTheUplinkButNotTheirDisks() throws IOException {
-    Throttle one = Throttle.create(folder.resolve("a"), folder.resolve("uplink"), ONE_MIB);
+    Throttle one = Throttle.create(folder.resolve("a"), DISKS, folder.resolve("uplink"), ONE_MIB);
     one.bookSend(FOREGROUND, AN_HOUR_OF_BYTES);
-    Throttle two = Throttle.create(folder.resolve("b"), folder.resolve("uplink"), ONE_MIB);
+    Throttle two = Throttle.create(folder.resolve("b"), DISKS, folder.resolve("uplink"), ONE_MIB);
     assertThat(isFarOff(two.bookSend(FOREGROUND, 1))).isTrue();
     assertThat(isFarOff(two.bookReceive(FOREGROUND, 1))).isFalse();
     assertThat(isFarOff(two.bookDisk(FOREGROUND, 1, 0, 1))).isFalse();
@@ -37,14 +52,14 @@ class ThrottleTest {
 
   @Test
   void aRestartChangesTheLimits() throws IOException {
-    Throttle.create(folder.resolve("disk"), null, ONE_MIB);
-    Throttle again = Throttle.create(folder.resolve("disk"), null, Limits.OFF);
+    Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
+    Throttle again = Throttle.create(folder.resolve("disk"), DISKS, null, Limits.OFF);
     assertThat(isFarOff(again.bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES))).isFalse();
   }
 
   @Test
   void anInterruptEndsAWaitAndStaysSet() throws IOException {
-    Throttle throttle = Throttle.create(folder.resolve("disk"), null, ONE_MIB);
+    Throttle throttle = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
     Thread.currentThread().interrupt();
     throttle.disk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
     assertThat(Thread.interrupted()).isTrue();

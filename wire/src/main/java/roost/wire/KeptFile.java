@@ -50,7 +50,7 @@ public record KeptFile(Path path, long block, int form, long first, long last) {
     }
   }
 
-  /** The file for an index that has cells. */
+  /** The file for an index that has cells, on the disk that has its block. */
   public static KeptFile of(WorkerFolder folder, KeptIndex index) {
     LongSummaryStatistics offsets =
         index.getCellsList().stream().mapToLong(KeptCell::getOffset).summaryStatistics();
@@ -64,13 +64,19 @@ public record KeptFile(Path path, long block, int form, long first, long last) {
             + offsets.getMin()
             + "-"
             + offsets.getMax();
-    Path path = folder.kept(Frames.group(block)).resolve(name);
+    Path path = WorkerFolder.kept(folder.diskOf(block), Frames.group(block)).resolve(name);
     return new KeptFile(path, block, form, offsets.getMin(), offsets.getMax());
   }
 
   public static List<KeptFile> list(WorkerFolder folder, int group) {
     List<KeptFile> files = new ArrayList<>();
-    Path parent = folder.kept(group);
+    for (Path disk : folder.disks()) {
+      addFiles(WorkerFolder.kept(disk, group), group, files);
+    }
+    return files;
+  }
+
+  private static void addFiles(Path parent, int group, List<KeptFile> files) {
     for (String name : Objects.requireNonNullElse(parent.toFile().list(), new String[0])) {
       Matcher parts = NAME.matcher(name);
       if (parts.matches()) {
@@ -83,7 +89,6 @@ public record KeptFile(Path path, long block, int form, long first, long last) {
                 Long.parseLong(parts.group(4))));
       }
     }
-    return files;
   }
 
   public static int checksum(ByteString bytes) {

@@ -1,42 +1,97 @@
 package roost.wire;
 
+import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Where a worker keeps what. Its runners open block files and the disk budget directly. */
-public record WorkerFolder(Path root) {
-  public Path blocks() {
-    return root.resolve("blocks");
+/**
+ * Where a worker keeps what. Its runners open block files directly.
+ *
+ * <p>Any block may lie on any disk, and no index says which: the file system is asked. So no disk
+ * is special, and none knows anything that the others need.
+ *
+ * @param disks a folder on each disk that is in use. They stay the same for an incarnation
+ */
+public record WorkerFolder(List<Path> disks) {
+  public WorkerFolder {
+    disks = List.copyOf(disks);
   }
 
-  public Path group(int group) {
-    return blocks().resolve(Integer.toString(group));
+  public WorkerFolder(Path disk) {
+    this(List.of(disk));
+  }
+
+  public static Path blocks(Path disk) {
+    return disk.resolve("blocks");
+  }
+
+  public static Path group(Path disk, int group) {
+    return blocks(disk).resolve(Integer.toString(group));
   }
 
   /** The block's frames at their own offsets, with holes where space was given back. */
-  public Path block(long block) {
-    return group(Frames.group(block)).resolve(Frames.blockName(block));
+  public static Path block(Path disk, long block) {
+    return group(disk, Frames.group(block)).resolve(Frames.blockName(block));
   }
 
   /** What jobs have decoded from the blocks. It may be removed at any time. */
-  public Path kept() {
-    return root.resolve("kept");
+  public static Path kept(Path disk) {
+    return disk.resolve("kept");
   }
 
-  public Path kept(int group) {
-    return kept().resolve(Integer.toString(group));
+  public static Path kept(Path disk, int group) {
+    return kept(disk).resolve(Integer.toString(group));
   }
 
-  public Path diskBudget() {
-    return root.resolve("disk.budget");
+  /** Recomputable data, which is cleared at each start. */
+  public static Path scratch(Path disk) {
+    return disk.resolve("scratch");
+  }
+
+  /** The scratch folder on one of the disks. Consecutive keys take turns among them. */
+  public Path scratch(long key) {
+    return scratch(disks.get(Math.floorMod(key, disks.size())));
+  }
+
+  /** A folder of this name in each disk's scratch folder. */
+  public List<Path> scratches(String name) {
+    List<Path> folders = new ArrayList<>();
+    for (Path disk : disks) {
+      folders.add(scratch(disk).resolve(name));
+    }
+    return folders;
+  }
+
+  /** The file to read the block from, which need not exist. */
+  public Path block(long block) {
+    return block(diskOf(block), block);
+  }
+
+  /** The disk that has the block, or the first if none has. */
+  public Path diskOf(long block) {
+    Path found = disks.size() == 1 ? null : find(block);
+    return found == null ? disks.getFirst() : found;
+  }
+
+  /** The disk that has the block. Once a lost disk is back there may be two: the longer copy's. */
+  public @Nullable Path find(long block) {
+    Path found = null;
+    long longest = -1;
+    for (Path disk : disks) {
+      File file = block(disk, block).toFile();
+      long length = file.exists() ? file.length() : -1;
+      if (length > longest) {
+        found = disk;
+        longest = length;
+      }
+    }
+    return found;
   }
 
   /** How far the scrubber has got. */
   public Path scrubCursor() {
-    return root.resolve("scrub.cursor");
-  }
-
-  /** Recomputable data, which is cleared at each start. */
-  public Path scratch() {
-    return root.resolve("scratch");
+    return disks.getFirst().resolve("scrub.cursor");
   }
 }

@@ -19,6 +19,7 @@ import roost.client.RoostClient;
 import roost.shuffle.Shuffle;
 import roost.store.BlockStore;
 import roost.store.FolderClaim;
+import roost.throttle.SharedMemory;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -76,8 +77,11 @@ public final class WorkerNode implements AutoCloseable {
     WorkerFolder folder = new WorkerFolder(config.folder().toAbsolutePath());
     FolderClaim claim = FolderClaim.acquire(folder, config.name());
     parts.push(claim::close);
-    FileUtils.deleteDirectory(folder.scratch().toFile());
-    Throttle throttle = Throttle.create(folder.diskBudget(), config.uplinkFile(), config.limits());
+    FileUtils.deleteDirectory(folder.scratch(0).toFile());
+    SharedMemory budgets = SharedMemory.create(config.listen() + folder.disks());
+    parts.push(budgets);
+    Throttle throttle =
+        Throttle.create(budgets.path(), folder.disks(), config.uplinkFile(), config.limits());
     Rpc rpc = new Rpc(config.secret());
     parts.push(rpc::close);
     RpcServer server = new RpcServer(config.listen(), config.secret());
@@ -93,7 +97,7 @@ public final class WorkerNode implements AutoCloseable {
     BlockStore store = BlockStore.start(self, claim, server, meta, throttle);
     parts.push(store::close);
 
-    Path scratch = folder.scratch();
+    Path scratch = folder.scratch(0);
     long shuffleBytes = (long) (Runtime.getRuntime().maxMemory() * SHUFFLE_SHARE_OF_HEAP);
     Shuffle shuffle = new Shuffle(self, scratch.resolve("shuffle"), shuffleBytes, rpc, throttle);
     shuffle.serveOn(server);
@@ -101,7 +105,8 @@ public final class WorkerNode implements AutoCloseable {
         new StagingCache(scratch.resolve("staged"), self.getName().hashCode(), throttle);
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
     RunnerProcesses runners =
-        new RunnerProcesses(config.runnerCommand(), runnerConfig(config, self, folder), server);
+        new RunnerProcesses(
+            config.runnerCommand(), runnerConfig(config, self, folder, budgets), server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
     TaskAgent agent =
@@ -126,13 +131,14 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static RunnerConfig runnerConfig(
-      WorkerConfig config, WorkerInfo self, WorkerFolder folder) {
+      WorkerConfig config, WorkerInfo self, WorkerFolder folder, SharedMemory budgets) {
     Path uplink = config.uplinkFile();
     return RunnerConfig.newBuilder()
         .setSecret(config.secret())
         .addAllMetaAddresses(config.metaAddresses())
         .setWorker(self)
-        .setWorkerFolder(folder.root().toString())
+        .addAllDisks(folder.disks().stream().map(Path::toString).toList())
+        .setBudgetFile(budgets.path().toString())
         .setUplinkFile(uplink == null ? "" : uplink.toAbsolutePath().toString())
         .setSlots(config.slots())
         .build();

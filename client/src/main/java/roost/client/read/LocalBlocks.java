@@ -3,6 +3,7 @@ package roost.client.read;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import roost.client.ReadMeter;
@@ -35,12 +36,15 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     long block = pages.getFirst().block;
     long reached = pages.getFirst().start;
     long bytes = 0;
-    try (FileChannel file = FileChannel.open(folder.block(block))) {
-      long readyAt = book(block, reached, pages.getFirst());
+    Path path = folder.block(block);
+    Throttle disk = throttle.on(path);
+    try (FileChannel file = FileChannel.open(path)) {
+      long readyAt = book(disk, block, reached, pages.getFirst());
       for (int i = 0; i < pages.size(); i++) {
         Page page = pages.get(i);
         // Like read-ahead, the next page is asked for early, so that the disk never idles.
-        long nextAt = i + 1 < pages.size() ? book(block, page.end(), pages.get(i + 1)) : readyAt;
+        long nextAt =
+            i + 1 < pages.size() ? book(disk, block, page.end(), pages.get(i + 1)) : readyAt;
         Throttle.awaitTime(readyAt);
         readyAt = nextAt;
         reached = page.start;
@@ -65,8 +69,8 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     return true;
   }
 
-  private long book(long block, long from, Page upTo) {
-    return throttle.bookDisk(Traffic.FOREGROUND, block, from, upTo.end() - from);
+  private static long book(Throttle disk, long block, long from, Page upTo) {
+    return disk.bookDisk(Traffic.FOREGROUND, block, from, upTo.end() - from);
   }
 
   boolean holds(GroupLocation location) {

@@ -109,6 +109,7 @@ final class KeptCells {
     attempt
         .machine()
         .throttle()
+        .on(file.path())
         .disk(Traffic.FOREGROUND, file.id(), span.start, span.end - span.start);
     attempt.progress().advance();
   }

@@ -76,7 +76,7 @@ final class CachedChunk implements FrameSource {
   void send(ReadStream stream) throws IOException, InterruptedException {
     long start = stream.position();
     ReadPacer pacer =
-        new ReadPacer(site.throttle(), Traffic.FOREGROUND, fileId(), start, stream.end());
+        new ReadPacer(site.throttle().on(file), Traffic.FOREGROUND, fileId(), start, stream.end());
     boolean forOwnRack = !site.isAcrossRacksFrom(stream.request().getRack());
     stream.sendFrom(
         this,
@@ -98,7 +98,7 @@ final class CachedChunk implements FrameSource {
     if (frames == null) {
       return;
     }
-    site.throttle().disk(Traffic.FOREGROUND, fileId(), chunk.start(), frames.length);
+    site.throttle().on(file).disk(Traffic.FOREGROUND, fileId(), chunk.start(), frames.length);
     site.disk().run(() -> Files.createDirectories(file.resolveSibling("")));
     try (BlockFile out = site.disk().open(file, CREATE, WRITE)) {
       // In pieces, since each disk thread keeps a direct buffer as large as its largest write.

@@ -82,7 +82,6 @@ final class ChunkCache {
   }
 
   private final Site site;
-  private final Path folder;
   private final Map<Chunk, CachedChunk> entries = new HashMap<>();
   private final Tier memory;
   private final Tier disk;
@@ -91,7 +90,6 @@ final class ChunkCache {
 
   ChunkCache(Site site, long memoryBytes, long diskBytes) {
     this.site = site;
-    folder = site.folder().scratch().resolve("cache");
     memory = new Tier(memoryBytes, IDLE_IN_MEMORY);
     disk = new Tier(diskBytes, IDLE_ON_DISK);
   }
@@ -100,7 +98,8 @@ final class ChunkCache {
   synchronized CachedChunk get(Chunk chunk, boolean shared, Loader loader) {
     CachedChunk entry = entries.get(chunk);
     if (entry == null) {
-      CachedChunk added = new CachedChunk(site, chunk, folder.resolve("" + filesNamed++));
+      Path file = site.folder().scratch(filesNamed).resolve("cache", "" + filesNamed++);
+      CachedChunk added = new CachedChunk(site, chunk, file);
       entries.put(chunk, added);
       Thread.startVirtualThread(() -> load(added, loader));
       entry = added;

@@ -3,16 +3,23 @@ package roost.store.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** An open file whose operations run on the {@link Disk}'s threads. */
 public final class BlockFile implements FrameSource, AutoCloseable {
   private final Disk disk;
+  private final Path path;
   private final FileChannel channel;
 
-  BlockFile(Disk disk, FileChannel channel) {
+  BlockFile(Disk disk, Path path, FileChannel channel) {
     this.disk = disk;
+    this.path = path;
     this.channel = channel;
+  }
+
+  public Path path() {
+    return path;
   }
 
   public long size() throws IOException {

@@ -64,7 +64,7 @@ public class Disk {
   }
 
   public final BlockFile open(Path path, OpenOption... options) throws IOException {
-    return new BlockFile(this, call(() -> FileChannel.open(path, options)));
+    return new BlockFile(this, path, call(() -> FileChannel.open(path, options)));
   }
 
   public final <T> T call(Query<T> query) throws IOException {

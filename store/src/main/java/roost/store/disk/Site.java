@@ -1,13 +1,38 @@
 package roost.store.disk;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import roost.throttle.Throttle;
+import roost.wire.Frames;
 import roost.wire.WorkerFolder;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.WorkerInfo;
 
-/** The worker that a part of the store runs on: its labels, its folder and its disk. */
-public record Site(WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle) {
+/** The worker that a part of the store runs on: its labels, its folders and its disks. */
+public record Site(
+    WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle, Space space) {
+  public Site(WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle)
+      throws IOException {
+    this(self, folder, disk, throttle, new Space(folder));
+  }
+
+  /** The file to read a block from, which need not exist. */
+  public Path blockFile(long block) throws IOException {
+    return folder.disks().size() == 1 ? folder.block(block) : disk.call(() -> folder.block(block));
+  }
+
+  /** The file to write a block to, in a folder that exists: the one that it has, or a new one. */
+  public Path placeBlock(long block) throws IOException {
+    return disk.call(
+        () -> {
+          Path chosen = space.diskFor(block);
+          Files.createDirectories(WorkerFolder.group(chosen, Frames.group(block)));
+          return WorkerFolder.block(chosen, block);
+        });
+  }
+
   public boolean is(WorkerInfo worker) {
     return worker.getName().equals(self.getName());
   }

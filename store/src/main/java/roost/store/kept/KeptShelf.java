@@ -19,6 +19,7 @@ import roost.store.reconcile.KeptSweeper;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
 import roost.wire.KeptFile.Entry;
+import roost.wire.WorkerFolder;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptPack;
 import roost.wire.proto.Traffic;
@@ -45,7 +46,7 @@ final class KeptShelf {
 
   /** Removes about this many bytes of the chosen files, the oldest first. */
   void evict(long wanted, Predicate<KeptFile> chosen) throws IOException {
-    List<Integer> groups = GroupFolder.groupsIn(site, site.folder().kept());
+    List<Integer> groups = GroupFolder.groupsIn(site, WorkerFolder::kept);
     site.disk().run(() -> evictNow(groups, wanted, chosen));
   }
 
@@ -71,7 +72,7 @@ final class KeptShelf {
 
   /** Writes those of a pack's cells that are not here yet, if any. */
   Optional<KeptFile> add(KeptPack offered, Traffic traffic) throws IOException {
-    Set<KeptCell> present = presentCells(KeptFile.of(site.folder(), offered.getIndex()), traffic);
+    Set<KeptCell> present = presentCells(fileFor(offered), traffic);
     KeptPack.Builder fresh = KeptPack.newBuilder();
     fresh.setIndex(offered.getIndex().toBuilder().clearCells());
     for (int i = 0; i < offered.getContentsCount(); i++) {
@@ -86,18 +87,23 @@ final class KeptShelf {
       return Optional.empty();
     }
     KeptPack pack = fresh.build();
-    KeptFile file = KeptFile.of(site.folder(), pack.getIndex());
-    site.throttle().disk(traffic, file.id(), 0, pack.getSerializedSize());
+    KeptFile file = fileFor(pack);
+    site.throttle().on(file.path()).disk(traffic, file.id(), 0, pack.getSerializedSize());
     site.disk().run(() -> writeWhole(pack, file));
     bytes.addAndGet(pack.getSerializedSize());
     return Optional.of(file);
   }
 
+  private KeptFile fileFor(KeptPack pack) throws IOException {
+    return site.disk().call(() -> KeptFile.of(site.folder(), pack.getIndex()));
+  }
+
   private void writeWhole(KeptPack pack, KeptFile file) throws IOException {
-    Path unfinished = Files.createDirectories(site.folder().scratch()).resolve("kept");
+    Path disk = site.folder().diskOf(file.block());
+    Path unfinished = Files.createDirectories(WorkerFolder.scratch(disk)).resolve("kept");
     try {
       KeptFile.write(pack, unfinished);
-      Files.createDirectories(site.folder().kept(Frames.group(file.block())));
+      Files.createDirectories(file.path().resolveSibling(""));
       Files.move(unfinished, file.path(), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(unfinished);
@@ -125,7 +131,7 @@ final class KeptShelf {
     if (!entries.isEmpty()) {
       long start = entries.getFirst().position();
       long end = entries.getLast().end();
-      site.throttle().disk(Traffic.REPAIR, file.id(), start, end - start);
+      site.throttle().on(file.path()).disk(Traffic.REPAIR, file.id(), start, end - start);
       byte[] contents = site.disk().call(() -> file.read(start, end));
       for (Entry entry : entries) {
         if (entry.isSoundIn(contents, start)) {

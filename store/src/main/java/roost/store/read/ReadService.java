@@ -2,6 +2,8 @@ package roost.store.read;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.ReadPacer;
@@ -45,10 +47,15 @@ public final class ReadService {
   /** Sends the rest of the stream from this worker's copy, as far as that is good. */
   public void sendOwnCopy(ReadStream stream) throws IOException, InterruptedException {
     long block = stream.request().getBlock();
+    Path path = stream.silently(() -> site.blockFile(block));
     ReadPacer pacer =
         new ReadPacer(
-            site.throttle(), stream.request().getTraffic(), block, stream.position(), stream.end());
-    try (BlockFile file = stream.open(site.folder().block(block))) {
+            site.throttle().on(path),
+            stream.request().getTraffic(),
+            block,
+            stream.position(),
+            stream.end());
+    try (BlockFile file = stream.silently(() -> site.disk().open(path, StandardOpenOption.READ))) {
       stream.sendFrom(file, stream.end(), pacer::readyAt, ReadStream.Origin.LOCAL);
     } catch (IOException e) {
       if (!stream.readerGone()) {

@@ -2,14 +2,12 @@ package roost.store.read;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
-import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
+import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
 import roost.store.disk.Site;
 import roost.throttle.Throttle;
@@ -129,11 +127,11 @@ public final class ReadStream implements AutoCloseable {
     }
   }
 
-  /** Opens a file to send from, in silence, as for a read. */
-  BlockFile open(Path path) throws IOException {
+  /** Waits for the disk without showing life, as for a read. */
+  <T> T silently(Disk.Query<T> query) throws IOException {
     reading = true;
     try {
-      return site.disk().open(path, StandardOpenOption.READ);
+      return query.run();
     } finally {
       reading = false;
     }
@@ -145,7 +143,7 @@ public final class ReadStream implements AutoCloseable {
     send(frames, origin);
   }
 
-  /** In silence, since the budget is a mapped file on the disk, and hangs when that does. */
+  /** In silence, so that a budget that hangs is left like a disk that does. */
   private long bookDisk(LongUnaryOperator readyAt, long until) {
     reading = true;
     try {

@@ -5,10 +5,14 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,106 +20,143 @@ import roost.store.disk.Disk;
 import roost.store.disk.Site;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.wire.Frames;
+import roost.wire.WorkerFolder;
 
-/** One group's files. Names that the store doesn't make are never touched. */
+/** One group's files, on all disks. Names that the store doesn't make are never touched. */
 public final class GroupFolder {
   private static final String UNFINISHED = ".unfinished";
   private static final Pattern GROUP_NAME = Pattern.compile("[1-9][0-9]{0,8}");
 
   private final Site site;
   private final int group;
-  private final Path path;
   private final Pattern blockName;
 
   GroupFolder(Site site, int group) {
     this.site = site;
     this.group = group;
-    path = site.folder().group(group);
     blockName = Pattern.compile(group + "\\.(0|[1-9][0-9]{0,8})(\\" + UNFINISHED + ")?");
   }
 
-  /** The groups that have a folder, in rising order. */
-  public static List<Integer> groupsIn(Site site, Path parent) throws IOException {
-    return site.disk().call(() -> names(parent)).stream()
+  /** The groups that have a folder in any disk's {@code parent}, in rising order. */
+  public static List<Integer> groupsIn(Site site, UnaryOperator<Path> parent) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (Path disk : site.folder().disks()) {
+      names.addAll(site.disk().call(() -> names(parent.apply(disk))));
+    }
+    return names.stream()
         .filter(GROUP_NAME.asMatchPredicate())
         .map(Integer::valueOf)
+        .distinct()
         .sorted()
         .toList();
-  }
-
-  Path file(long block) {
-    return site.folder().block(block);
   }
 
   SortedMap<Long, Copy> list() throws IOException {
     return site.disk().call(this::listNow);
   }
 
-  /** Durably, since after a power cut a file may have its full length and lack bytes within. */
-  void markUnfinished(long block) throws IOException {
-    site.disk()
-        .run(
-            () -> {
-              Files.createDirectories(path);
-              Files.write(marker(block), new byte[0]);
-            });
-    syncEntries(block);
+  /**
+   * Durably, since after a power cut a file may have its full length and lack bytes within.
+   *
+   * @return the file to repair
+   */
+  Path markUnfinished(long block) throws IOException {
+    Path file = site.placeBlock(block);
+    site.disk().run(() -> Files.write(marker(file), new byte[0]));
+    syncEntries(file);
+    return file;
   }
 
   boolean isUnfinished(long block) throws IOException {
-    return site.disk().call(() -> Files.exists(marker(block)));
+    return site.disk().call(() -> Files.exists(marker(site.folder().block(block))));
   }
 
+  /** The copy that is read is whole, so any other can go, such as one on a disk that came back. */
   void markFinished(long block) throws IOException {
-    site.disk().run(() -> Files.deleteIfExists(marker(block)));
+    Path whole = site.blockFile(block);
+    for (Path file : files(block)) {
+      if (!file.equals(whole)) {
+        delete(file);
+      }
+    }
+    site.disk().run(() -> Files.deleteIfExists(marker(whole)));
   }
 
-  void syncEntries(long block) throws IOException {
-    Disk.await(site.disk().startSyncOfEntries(file(block)));
+  void syncEntries(Path file) throws IOException {
+    Disk.await(site.disk().startSyncOfEntries(file));
+  }
+
+  void delete(long block) throws IOException {
+    for (Path file : files(block)) {
+      delete(file);
+    }
   }
 
   /** The marker goes last: a half-copied file must never be without it. */
-  void delete(long block) throws IOException {
-    site.disk().run(() -> Files.deleteIfExists(file(block)));
-    if (isUnfinished(block)) {
-      syncEntries(block);
-      markFinished(block);
+  private void delete(Path file) throws IOException {
+    site.disk().run(() -> Files.deleteIfExists(file));
+    if (site.disk().call(() -> Files.exists(marker(file)))) {
+      syncEntries(file);
+      site.disk().run(() -> Files.deleteIfExists(marker(file)));
     }
   }
 
   void punch(Plan.Punch punch) throws IOException {
-    site.disk().run(() -> Holes.punch(file(punch.block()), punch.holes()));
-  }
-
-  void removeIfEmpty() throws IOException {
-    removeIfEmpty(site, path);
-  }
-
-  static void removeIfEmpty(Site site, Path folder) throws IOException {
-    try {
-      site.disk().run(() -> Files.deleteIfExists(folder));
-    } catch (DirectoryNotEmptyException ignored) {
-      // What is left isn't ours.
+    for (Path file : files(punch.block())) {
+      if (site.disk().call(() -> Files.exists(file))) {
+        site.disk().run(() -> Holes.punch(file, punch.holes()));
+      }
     }
   }
 
+  void removeIfEmpty() throws IOException {
+    removeIfEmpty(site, disk -> WorkerFolder.group(disk, group));
+  }
+
+  static void removeIfEmpty(Site site, UnaryOperator<Path> folder) throws IOException {
+    for (Path disk : site.folder().disks()) {
+      try {
+        site.disk().run(() -> Files.deleteIfExists(folder.apply(disk)));
+      } catch (DirectoryNotEmptyException ignored) {
+        // What is left isn't ours.
+      }
+    }
+  }
+
+  /** A block that is on two disks counts as unfinished, since one of them is old. */
   private SortedMap<Long, Copy> listNow() throws IOException {
-    Set<String> names = Set.copyOf(names(path));
     SortedMap<Long, Copy> copies = new TreeMap<>();
+    for (Path disk : site.folder().disks()) {
+      listOn(disk)
+          .forEach(
+              (block, copy) ->
+                  copies.merge(
+                      block, copy, (a, b) -> new Copy(Math.max(a.length(), b.length()), true)));
+    }
+    return copies;
+  }
+
+  private Map<Long, Copy> listOn(Path disk) throws IOException {
+    Set<String> names = Set.copyOf(names(WorkerFolder.group(disk, group)));
+    Map<Long, Copy> copies = new HashMap<>();
     for (String name : names) {
       Matcher parts = blockName.matcher(name);
       if (parts.matches()) {
         long block = Frames.blockId(group, Integer.parseInt(parts.group(1)));
         String own = Frames.blockName(block);
-        long length = names.contains(own) ? Files.size(file(block)) : 0;
+        long length = names.contains(own) ? Files.size(WorkerFolder.block(disk, block)) : 0;
         copies.put(block, new Copy(length, names.contains(own + UNFINISHED)));
       }
     }
     return copies;
   }
 
-  private Path marker(long block) {
-    return path.resolve(Frames.blockName(block) + UNFINISHED);
+  private List<Path> files(long block) {
+    return site.folder().disks().stream().map(disk -> WorkerFolder.block(disk, block)).toList();
+  }
+
+  private static Path marker(Path file) {
+    return file.resolveSibling(file.getFileName() + UNFINISHED);
   }
 
   private static List<String> names(Path folder) throws IOException {

@@ -85,7 +85,7 @@ public final class GroupState {
 
   public synchronized void report(Heartbeat.Builder heartbeat) {
     if (complete != null) {
-      heartbeat.addComplete(complete).addAllDamagedBlocks(damaged);
+      heartbeat.addComplete(complete.toBuilder().setBytes(usedBytes)).addAllDamagedBlocks(damaged);
     }
     heartbeat.setUsedBytes(heartbeat.getUsedBytes() + usedBytes);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import roost.store.disk.Site;
 import roost.wire.KeptFile;
 import roost.wire.KeptFile.Entry;
+import roost.wire.WorkerFolder;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.Traffic;
 
@@ -35,6 +36,7 @@ public final class KeptSweeper {
     try {
       List<Entry> entries = site.disk().call(file::entries);
       site.throttle()
+          .on(file.path())
           .disk(traffic, file.id(), 0, entries.isEmpty() ? 0 : entries.getFirst().position());
       return entries;
     } catch (IOException e) {
@@ -65,7 +67,7 @@ public final class KeptSweeper {
     }
     swept = sweptNow;
     if (!member) {
-      GroupFolder.removeIfEmpty(site, site.folder().kept(group));
+      GroupFolder.removeIfEmpty(site, disk -> WorkerFolder.kept(disk, group));
     }
   }
 

@@ -79,9 +79,9 @@ final class Mender {
     private final Traffic traffic;
     private final Runnable onDamage;
     private final GroupFolder folder;
-    private final WritePacer pacer;
     private final boolean trustsOwnFrames;
     private @Nullable BlockFile file;
+    private WritePacer pacer;
     private CompletableFuture<?> lastSync = CompletableFuture.completedFuture(true);
     private long lengthAtStart;
     private long position;
@@ -113,7 +113,7 @@ final class Mender {
       if (file != null || folder.isUnfinished(block)) {
         startSync(file());
         awaitSync();
-        folder.syncEntries(block);
+        folder.syncEntries(file().path());
         Throttle.awaitTime(pacer.flush());
       }
       if (unavailable != null) {
@@ -209,8 +209,8 @@ final class Mender {
 
     private BlockFile file() throws IOException {
       if (file == null) {
-        folder.markUnfinished(block);
-        file = site.disk().open(folder.file(block), CREATE, WRITE);
+        file = site.disk().open(folder.markUnfinished(block), CREATE, WRITE);
+        pacer = new WritePacer(site.throttle().on(file.path()), traffic, block);
         lengthAtStart = file.size();
       }
       return file;

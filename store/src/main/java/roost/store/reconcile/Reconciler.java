@@ -41,9 +41,8 @@ public final class Reconciler implements AutoCloseable {
 
   /** Looks after the folders on disk too, which may be of groups that this worker has left. */
   public void adoptFolders() throws IOException {
-    WorkerFolder folder = shop.site().folder();
-    GroupFolder.groupsIn(shop.site(), folder.blocks()).forEach(this::ensureKeeper);
-    GroupFolder.groupsIn(shop.site(), folder.kept()).forEach(this::ensureKeeper);
+    GroupFolder.groupsIn(shop.site(), WorkerFolder::blocks).forEach(this::ensureKeeper);
+    GroupFolder.groupsIn(shop.site(), WorkerFolder::kept).forEach(this::ensureKeeper);
   }
 
   /** Takes a heartbeat's answer. */

@@ -10,6 +10,7 @@ import roost.store.disk.Site;
 import roost.store.read.ReadService.DamageListener;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Manifest;
@@ -51,7 +52,7 @@ final class Scrubber {
   /** Goes on from where the last run stopped, to the last block. */
   void finishPass() throws IOException, InterruptedException {
     long cursor = loadCursor();
-    for (int group : GroupFolder.groupsIn(site, site.folder().blocks())) {
+    for (int group : GroupFolder.groupsIn(site, WorkerFolder::blocks)) {
       if (group >= Frames.group(cursor)) {
         scrubGroup(group, cursor);
       }

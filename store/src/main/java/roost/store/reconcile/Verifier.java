@@ -34,10 +34,10 @@ final class Verifier {
       throws InterruptedException {
     long position = start;
     ByteBuffer buffer = buffers.take();
-    try (BlockFile file = site.disk().open(site.folder().block(block), READ)) {
+    try (BlockFile file = site.disk().open(site.blockFile(block), READ)) {
       long limit = Math.min(Math.min(end, start + stride), file.size());
       if (limit > start) {
-        site.throttle().disk(traffic, block, start, limit - start);
+        site.throttle().on(file.path()).disk(traffic, block, start, limit - start);
       }
       for (boolean good = true; good && position < limit; position += buffer.remaining()) {
         file.readGoodFrames(buffer, block, position, limit);

@@ -35,7 +35,6 @@ final class Hop {
   private final ReplicateRequest place;
   private final Upstream upstream;
   private final BufferPool buffers;
-  private final WritePacer pacer;
   private final Acknowledger acknowledger;
   private volatile @Nullable Replica replica;
   private volatile @Nullable Downstream downstream;
@@ -48,7 +47,6 @@ final class Hop {
     this.place = place;
     this.upstream = upstream;
     this.buffers = buffers;
-    pacer = new WritePacer(site.throttle(), Traffic.FOREGROUND, place.getBlock());
     acknowledger = new Acknowledger(upstream, site.self().getName(), this::lookForStalls);
   }
 
@@ -106,11 +104,11 @@ final class Hop {
       forward(step, NO_FRAMES);
     } else {
       relayPayload(step, copy);
-      charge(offset, bytes);
+      charge(copy, offset, bytes);
     }
     if (sync) {
       CompletableFuture<?> durable = CompletableFuture.allOf(copy.startSync(), acked);
-      long notBefore = Math.max(pacer.flush(), uplinkBusyUntil);
+      long notBefore = Math.max(copy.pacer().flush(), uplinkBusyUntil);
       acknowledger.add(new Acknowledger.SyncPoint(copy.end(), step.getLast(), durable, notBefore));
     } else if (copy.unsyncedBytes() > WritePacer.UNIT_BYTES) {
       // Early writeback keeps the last sync short. If it fails, so does that one.
@@ -156,7 +154,7 @@ final class Hop {
   }
 
   /** Books this step and waits only for the one before, so that disks and uplinks overlap. */
-  private void charge(long offset, int bytes) {
+  private void charge(Replica copy, long offset, int bytes) {
     long previous = uplinkBusyUntil;
     Throttle throttle = site.throttle();
     Downstream next = downstream;
@@ -166,7 +164,7 @@ final class Hop {
     if (next != null && site.isAcrossRacksFrom(next.worker().getRack())) {
       uplinkBusyUntil = Math.max(uplinkBusyUntil, throttle.bookSend(Traffic.FOREGROUND, bytes));
     }
-    pacer.wrote(offset, bytes);
+    copy.pacer().wrote(offset, bytes);
     Throttle.awaitTime(previous);
   }
 

@@ -5,10 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import roost.store.disk.BlockFile;
+import roost.store.disk.WritePacer;
 
 /** This worker's copy of a block while one session appends to it. One thread appends and syncs. */
 final class Replica implements AutoCloseable {
   private final BlockFile file;
+  private final WritePacer pacer;
   private final CompletableFuture<?> entriesSynced;
   private final AtomicInteger started = new AtomicInteger();
   private final AtomicInteger finished = new AtomicInteger();
@@ -17,11 +19,17 @@ final class Replica implements AutoCloseable {
   private long syncRequestedAt;
   private int finishedAtLastLook;
 
-  Replica(BlockFile file, long end, CompletableFuture<?> entriesSynced) {
+  Replica(BlockFile file, WritePacer pacer, long end, CompletableFuture<?> entriesSynced) {
     this.file = file;
+    this.pacer = pacer;
     this.end = end;
     this.syncRequestedAt = end;
     this.entriesSynced = watched(entriesSynced);
+  }
+
+  /** Charges the disk that the copy is on. */
+  WritePacer pacer() {
+    return pacer;
   }
 
   long end() {

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,9 +12,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import roost.store.disk.BlockFile;
 import roost.store.disk.Site;
+import roost.store.disk.WritePacer;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Traffic;
 
 /**
  * Decides which copies may grow: only one that this process started, whose sessions have all ended
@@ -36,17 +37,16 @@ final class Replicas {
 
   /** Opens a copy for one session. It takes no more bytes afterwards, unless {@link #rest}s. */
   Replica open(long block, long offset) throws IOException {
-    Path path = site.folder().block(block);
     if (wake(block, offset)) {
-      return reopen(block, path, offset);
+      return reopen(block, site.blockFile(block), offset);
     }
     if (offset != 0) {
       throw refusal(block, offset);
     }
-    site.disk().run(() -> Files.createDirectories(site.folder().group(Frames.group(block))));
+    Path path = site.placeBlock(block);
     try {
       BlockFile file = site.disk().open(path, CREATE_NEW, WRITE);
-      return new Replica(file, 0, site.disk().startSyncOfEntries(path));
+      return new Replica(file, pacer(block, path), 0, site.disk().startSyncOfEntries(path));
     } catch (FileAlreadyExistsException e) {
       throw refusal(block, offset);
     }
@@ -71,7 +71,11 @@ final class Replicas {
       file.close();
       throw refusal(block, offset);
     }
-    return new Replica(file, offset, CompletableFuture.completedFuture(true));
+    return new Replica(file, pacer(block, path), offset, CompletableFuture.completedFuture(true));
+  }
+
+  private WritePacer pacer(long block, Path path) {
+    return new WritePacer(site.throttle().on(path), Traffic.FOREGROUND, block);
   }
 
   private static RoostException refusal(long block, long offset) {

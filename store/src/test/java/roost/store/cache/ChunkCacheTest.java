@@ -29,7 +29,7 @@ class ChunkCacheTest {
   private ChunkCache cache;
 
   @BeforeEach
-  void create() {
+  void create() throws IOException {
     Site site =
         new Site(
             WorkerInfo.getDefaultInstance(), new WorkerFolder(root), new Disk(), Throttle.NONE);

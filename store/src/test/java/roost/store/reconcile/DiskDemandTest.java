@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.throttle.Throttle;
@@ -15,7 +16,8 @@ class DiskDemandTest {
   @Test
   void slowReadingOfADiskWithoutALimitIsDemand(@TempDir Path folder)
       throws IOException, InterruptedException {
-    Throttle throttle = Throttle.create(folder.resolve("budget"), null, Throttle.Limits.OFF);
+    Throttle throttle =
+        Throttle.create(folder.resolve("budget"), List.of(folder), null, Throttle.Limits.OFF);
     DiskDemand demand = new DiskDemand(throttle, MIB);
     throttle.disk(Traffic.REPAIR, 1, 0, 4 * MIB);
     assertThat(demand.isPresent()).isFalse();

@@ -1,0 +1,60 @@
+package roost.store.disk;
+
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import roost.wire.WorkerFolder;
+
+/** The room on a worker's disks, and which of them takes the next block. Thread-safe. */
+public final class Space {
+  /** A disk sits out while another has this many times its room, so that all fill up together. */
+  private static final int CROWDED_FACTOR = 8;
+
+  /** Of all disks. Folders that share a file system count once. */
+  public record Room(long freeBytes, long totalBytes) {}
+
+  private final WorkerFolder folder;
+  private final Map<Path, FileStore> volumes = new HashMap<>();
+  private List<Path> roomy;
+  private long turns;
+
+  public Space(WorkerFolder folder) throws IOException {
+    this.folder = folder;
+    roomy = folder.disks();
+    for (Path disk : folder.disks()) {
+      volumes.put(disk, Files.getFileStore(disk));
+    }
+  }
+
+  /** Asks the disks, so it runs on their threads. */
+  public Room measure() throws IOException {
+    Map<FileStore, Long> free = new HashMap<>();
+    long total = 0;
+    for (FileStore volume : volumes.values()) {
+      total += free.put(volume, volume.getUsableSpace()) == null ? volume.getTotalSpace() : 0;
+    }
+    long least = Collections.max(free.values()) / CROWDED_FACTOR;
+    synchronized (this) {
+      roomy =
+          folder.disks().stream()
+              .filter(disk -> free.getOrDefault(volumes.get(disk), 0L) >= least)
+              .toList();
+    }
+    return new Room(free.values().stream().mapToLong(Long::longValue).sum(), total);
+  }
+
+  /** The disk that has the block, or else the one whose turn it is. Asks the disks. */
+  public Path diskFor(long block) {
+    Path found = folder.find(block);
+    return found == null ? next() : found;
+  }
+
+  private synchronized Path next() {
+    return roomy.get(Math.floorMod(turns++, roomy.size()));
+  }
+}
