@@ -115,7 +115,7 @@ public final class MetaState implements StateMachine {
     Jobs jobs = new Jobs(store, term, index, blocks);
     Reply.Builder reply = Reply.newBuilder();
     switch (command.getKindCase()) {
-      case CREATE_FILES -> create(command.getCreateFiles(), names, blocks);
+      case CREATE_FILES -> create(command.getCreateFiles(), store, names, blocks);
       case REMOVE ->
           names.remove(
               FilePath.parse(command.getRemove().getPath()), command.getRemove().getRecursive());
@@ -150,8 +150,11 @@ public final class MetaState implements StateMachine {
     return reply.build();
   }
 
-  private static void create(CreateFiles request, Namespace names, Blocks blocks)
+  private static void create(CreateFiles request, View state, Namespace names, Blocks blocks)
       throws RoostException {
+    if (request.getJob() != 0) {
+      new JobRecords(state).requireRunning(request.getJob());
+    }
     for (String folder : request.getFoldersList()) {
       names.makeFolder(FilePath.parse(folder));
     }

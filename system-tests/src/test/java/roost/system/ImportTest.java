@@ -2,6 +2,7 @@ package roost.system;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -164,13 +165,30 @@ class ImportTest {
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(source, "/meddled", meddler);
       importer.survey(1, (_, entry) -> entries.add(entry));
-      importer.copy(entries.iterator());
+      importer.copy(entries.iterator(), 0);
 
       assertThat(problems).singleElement().asString().contains("changed during the import");
       assertThat(client.exists("/meddled/torn")).isFalse();
     }
     cluster.ok("import", source, "/meddled");
     assertThat(stored("/meddled")).isEqualTo(contents(source));
+  }
+
+  @Test
+  void aTaskThatOutlivesItsJobSavesNothing() throws IOException {
+    file("early", 10);
+    long ended = cluster.ok("import", source, "/late", "--json").json().get("id").getAsLong();
+    file("late", 10);
+    ClientConfig config = ClientConfig.load(cluster.dir().resolve("client.conf"));
+    try (RoostClient client = RoostClient.connect(config, "r1w1")) {
+      TreeImport importer = client.importer(source, "/late", new Progress());
+      List<ImportEntry> entries = new ArrayList<>();
+      importer.survey(1, (_, entry) -> entries.add(entry));
+
+      assertThatThrownBy(() -> importer.copy(entries.iterator(), ended))
+          .hasMessageContaining("Job " + ended + " is not running");
+      assertThat(client.exists("/late/late")).isFalse();
+    }
   }
 
   @Test

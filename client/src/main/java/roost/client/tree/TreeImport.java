@@ -20,6 +20,8 @@ import roost.client.cluster.Workers;
 import roost.client.write.Batch;
 import roost.client.write.BlockWriter;
 import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
@@ -92,11 +94,15 @@ public final class TreeImport {
     }
   }
 
-  /** Saves those of a share's entries that are still missing, with this worker as their head. */
-  public void copy(Iterator<ImportEntry> share) throws IOException {
+  /**
+   * Saves those of a share's entries that are still missing, with this worker as their head. Once
+   * the job has ended, nothing more is saved. With job 0, there is no such limit.
+   */
+  public void copy(Iterator<ImportEntry> share, long job) throws IOException {
     WorkerInfo own = Objects.requireNonNull(workers.own(), "An import runs on a worker");
+    Committer.Naming naming = (batch, files, folders) -> nameUnstored(job, batch, files, folders);
     try (Batch all = writer.batch();
-        Committer committer = new Committer(writer, progress, COMMIT_EVERY, this::nameUnstored)) {
+        Committer committer = new Committer(writer, progress, COMMIT_EVERY, naming)) {
       new Intake(
               Spread.ofWholeFiles(1), new Loader(List.of(own), committer, skips, progress), LANES)
           .load(() -> nextWave(share), all);
@@ -131,14 +137,17 @@ public final class TreeImport {
   }
 
   /** Another attempt may have named some of them meanwhile. */
-  private void nameUnstored(Batch batch, List<NamedFile> synced, List<String> empty)
+  private void nameUnstored(long job, Batch batch, List<NamedFile> synced, List<String> empty)
       throws IOException {
     List<NamedFile> files = synced;
     List<String> folders = empty;
     for (int clashes = 0; !files.isEmpty() || !folders.isEmpty(); clashes++) {
       try {
         metadataCalls.incrementAndGet();
-        Committer.nameAll(batch, files, folders);
+        CreateFiles create = CreateFiles.newBuilder().addAllFolders(folders).setJob(job).build();
+        batch.commit(
+            files,
+            named -> Command.newBuilder().setCreateFiles(create.toBuilder().addAllFiles(named)));
         return;
       } catch (RoostException e) {
         if (e.code() != ErrorCode.ALREADY_EXISTS || clashes == MOST_CLASHES) {

@@ -109,7 +109,7 @@ public final class JobRecords {
         .orElse(null);
   }
 
-  RunningJob requireRunning(long id) throws RoostException {
+  public RunningJob requireRunning(long id) throws RoostException {
     RunningJob job = findRunning(id);
     if (job == null) {
       throw new RoostException(ErrorCode.FENCED, "Job " + id + " is not running");
