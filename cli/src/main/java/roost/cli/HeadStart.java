@@ -17,10 +17,10 @@ import roost.wire.rpc.Nonces;
  * parsed. Their first use is half of a short command's time. A failure here recurs at the real use,
  * and is reported there.
  */
-final class HeadStart {
+public final class HeadStart {
   private HeadStart() {}
 
-  static void begin() {
+  public static void begin() {
     List<Callable<?>> firstUses =
         List.of(
             HeadStart::annotations, HeadStart::secrets, HeadStart::messages, HeadStart::sockets);

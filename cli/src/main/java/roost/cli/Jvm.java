@@ -22,6 +22,9 @@ public final class Jvm {
     if (Files.exists(startUpCache)) {
       command.add("-XX:AOTCache=" + startUpCache);
     }
+    if (role.equals("runner")) {
+      command.add("-Xbootclasspath/a:" + Path.of(home, "lib", "boot", "vector.jar"));
+    }
     command.addAll(extra);
     command.addAll(List.of("-Droost.home=" + home, "-cp", home + "/lib/*", mainClass.getName()));
     return command;

@@ -53,13 +53,18 @@ final class Runner {
   }
 
   /** Takes orders until the session breaks. */
-  void serve() throws IOException {
+  void serve(Runnable warmUp) throws IOException {
     RunnerAttach attach = RunnerAttach.newBuilder().setRunner(id).build();
     try (Exchange session =
         machine.rpc().open(machine.workerAddress(), RunnerMethods.ATTACH, attach, FOREVER)) {
       Thread.ofPlatform().daemon().name("reporter").start(() -> report(session));
+      Thread warming = Thread.ofPlatform().daemon().name("warm-up").start(warmUp);
       while (true) {
-        obey(session.receive(RunnerOrder.parser()));
+        RunnerOrder order = session.receive(RunnerOrder.parser());
+        if (order.hasJob()) {
+          warming.interrupt();
+        }
+        obey(order);
       }
     }
   }

@@ -24,9 +24,14 @@ public final class RunnerMain {
   private RunnerMain() {}
 
   public static void main(String[] args) {
+    run(() -> {});
+  }
+
+  /** Never returns. {@code warmUp} gets a thread, which is interrupted when the first job comes. */
+  public static void run(Runnable warmUp) {
     var stderr = System.err;
     try {
-      serve();
+      serve(warmUp);
     } catch (IOException | RuntimeException | Error e) {
       e.printStackTrace(stderr);
     } finally {
@@ -34,7 +39,7 @@ public final class RunnerMain {
     }
   }
 
-  private static void serve() throws IOException {
+  private static void serve(Runnable warmUp) throws IOException {
     InputStream lifeline = System.in;
     RunnerConfig config = RunnerConfig.parseDelimitedFrom(lifeline);
     if (config == null) {
@@ -54,7 +59,7 @@ public final class RunnerMain {
                   stderr.print(runner.logs());
                   killDescendants();
                 }));
-    runner.serve();
+    runner.serve(warmUp);
   }
 
   private static Machine machine(RunnerConfig config) throws IOException {

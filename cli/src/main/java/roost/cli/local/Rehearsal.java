@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import roost.cli.HeadStart;
 import roost.cli.Main;
 import roost.cohort.Shape;
 
@@ -21,6 +22,7 @@ public final class Rehearsal {
 
   /** Takes an empty folder to work in. */
   public static void main(String[] args) throws IOException {
+    HeadStart.begin();
     Path dir = Path.of(args[0]);
     ClusterFolder folder = new ClusterFolder(dir.toRealPath().resolve("cluster"));
     // Nodes outlive their starter, so they must end after a failure or Ctrl-C too.
@@ -41,6 +43,17 @@ public final class Rehearsal {
       List<String> scan = new ArrayList<>(List.of("scan", conf, "--json", "--input=/in/vcf"));
       scan.addAll(List.of("--pheno=/in/pheno.tsv", "--output=/scan" + i));
       scan.addAll(Shape.named("demo").scanArguments().subList(0, 1 + i % 2));
+      roost(scan);
+    }
+    // Enough plain text for the parser's profile to be complete.
+    String plain = dir.resolve("small").toString();
+    roost(List.of("generate", plain, "--shape=small", "--bytes=200m", "--files=1000"));
+    roost(List.of("put", conf, plain, "/plain"));
+    for (int i = 0; i < SCANS; i++) {
+      List<String> scan = new ArrayList<>(List.of("scan", conf, "--input=/plain/vcf"));
+      scan.addAll(List.of("--pheno=/plain/pheno.tsv", "--output=/plain/scan" + i));
+      scan.addAll(i == 0 ? List.of() : List.of("--no-reuse"));
+      scan.addAll(Shape.named("small").scanArguments());
       roost(scan);
     }
     String table = "/in/pheno.tsv";
