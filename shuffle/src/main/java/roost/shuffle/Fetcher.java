@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.FetchPlan.Fetch;
-import roost.shuffle.held.HeldPiece;
 import roost.shuffle.held.Holdings;
 import roost.shuffle.held.OutputId;
 import roost.wire.RoostException;
@@ -30,17 +29,6 @@ final class Fetcher implements AutoCloseable {
   private static final int FAN_IN = 16;
   static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REEXAMINE = Duration.ofMillis(500);
-
-  /** The pieces of consecutive maps for one partition, up to but without {@code nextMap}. */
-  record Run(MapOutputs outputs, List<HeldPiece> pieces, int nextMap) {
-    boolean isLast() {
-      return nextMap == outputs.getMapDigestsCount();
-    }
-
-    OutputId outputOf(HeldPiece piece) {
-      return new OutputId(piece.map(), outputs.getMapDigests(piece.map()));
-    }
-  }
 
   private final long job;
   private final Site site;
@@ -112,12 +100,15 @@ final class Fetcher implements AutoCloseable {
     changed();
   }
 
-  /** Returns as much of a partition as is here from {@code map} on, waiting while none is. */
-  synchronized Run awaitRun(int partition, long digest, int map, Pulse reader)
+  /** Waits until the holdings have changed more often than the reader has seen. */
+  synchronized void awaitChange(long digest, int changesSeen, Pulse reader)
       throws RoostException, InterruptedException {
     RoostException earlierFailure = ownFailure;
-    Run run = run(partition, digest, map);
-    while (run.nextMap() == map && !run.isLast()) {
+    while (true) {
+      outputs(digest);
+      if (holdings.changeCount() > changesSeen) {
+        return;
+      }
       reader.check();
       if (ownFailure != null && !ownFailure.equals(earlierFailure)) {
         throw ownFailure;
@@ -128,12 +119,11 @@ final class Fetcher implements AutoCloseable {
         startFetches();
       }
       wait(REEXAMINE.toMillis());
-      run = run(partition, digest, map);
     }
-    return run;
   }
 
-  private Run run(int partition, long digest, int from) throws RoostException {
+  /** Returns the outputs that a reducer with this digest reads, unless they are out of date. */
+  synchronized MapOutputs outputs(long digest) throws RoostException {
     if (closed || outputs == null || outputs.getDigest() != digest) {
       throw new RoostException(
           ErrorCode.FENCED,
@@ -141,16 +131,7 @@ final class Fetcher implements AutoCloseable {
               ? "The job has ended"
               : "A map ran again and gave other bytes than this reducer's");
     }
-    List<HeldPiece> pieces = new ArrayList<>();
-    int map = from;
-    for (; map < outputs.getMapDigestsCount(); map++) {
-      var slice = holdings.slice(new OutputId(map, outputs.getMapDigests(map)), partition);
-      if (slice == null) {
-        break;
-      }
-      pieces.addAll(slice);
-    }
-    return new Run(outputs, pieces, map);
+    return outputs;
   }
 
   private void changed() {
@@ -206,12 +187,14 @@ final class Fetcher implements AutoCloseable {
   }
 
   /**
-   * Returns the outputs that the peer did not deliver.
+   * Returns the outputs that the peer did not deliver. A stream that breaks after some progress is
+   * not held against it: the plan will ask for the rest.
    *
    * @throws RoostException if this worker has no room, which is not the peer's fault
    */
   private List<OutputId> fetchFrom(WorkerInfo peer, Slices slices)
       throws RoostException, InterruptedException {
+    long lacking = countLacking(slices);
     var request = slices.toMessage(job, site.self().getRack());
     try (Exchange exchange =
         site.rpc().open(peer.getAddress(), ShuffleMethods.FETCH, request, SOURCE_TIMEOUT)) {
@@ -226,8 +209,14 @@ final class Fetcher implements AutoCloseable {
         throw e;
       }
       LOG.warn("Job {}: cannot fetch map output from {}: {}", job, peer.getName(), e.getMessage());
-      return slices.outputs();
+      return countLacking(slices) < lacking ? List.of() : slices.outputs();
     }
+  }
+
+  private long countLacking(Slices slices) {
+    return slices.outputs().stream()
+        .mapToLong(output -> holdings.lacking(output, slices.partitions()).cardinality())
+        .sum();
   }
 
   /** Returns the maps to report. */

@@ -9,7 +9,6 @@ import roost.shuffle.held.HeldPiece;
 import roost.shuffle.held.Holdings;
 import roost.shuffle.held.OutputId;
 import roost.shuffle.held.Parcel;
-import roost.shuffle.held.PieceReader;
 import roost.shuffle.held.PieceStore;
 import roost.wire.RoostException;
 import roost.wire.proto.Empty;
@@ -27,6 +26,7 @@ import roost.wire.rpc.Exchange;
 public final class JobShuffle implements AutoCloseable {
   private final Site site;
   private final PieceStore.Space space;
+  private final Shelves shelves = new Shelves();
   private final Holdings holdings;
   private final SliceStreams streams;
   private final Fetcher fetcher;
@@ -40,7 +40,7 @@ public final class JobShuffle implements AutoCloseable {
     this.onClose = onClose;
     space = site.store().newSpace();
     holdings = new Holdings(space);
-    streams = new SliceStreams(site, space, holdings);
+    streams = new SliceStreams(site, space, shelves, holdings);
     fetcher = new Fetcher(job, site, holdings, streams, scheduler);
     pusher = new Pusher(job, site, streams, scheduler);
   }
@@ -51,6 +51,7 @@ public final class JobShuffle implements AutoCloseable {
     allPartitions = all;
     Homes homes = Homes.of(setup.getHomesList(), site.self());
     homedHere = homes.here();
+    shelves.arrange(homes, setup.getReduces());
     fetcher.homes(homes);
     pusher.homes(homes);
   }
@@ -98,7 +99,7 @@ public final class JobShuffle implements AutoCloseable {
         byte[] payload = runner.readPayload();
         HeldPiece piece = new HeldPiece(map, header.getPartition(), header.getChecksum(), payload);
         check(piece, payload, pieces.isEmpty() ? 0 : pieces.getLast().partition());
-        space.hold(piece);
+        space.hold(piece, shelves.forMade(piece.partition()));
         pieces.add(piece);
       }
       OutputId output = new OutputId(map, header.getDigest());
@@ -121,7 +122,7 @@ public final class JobShuffle implements AutoCloseable {
               .formatted(piece.map(), piece.partition()));
     }
     if (!piece.matches(ByteBuffer.wrap(payload))) {
-      throw damaged(piece);
+      throw site.damaged(piece);
     }
   }
 
@@ -157,49 +158,11 @@ public final class JobShuffle implements AutoCloseable {
     }
   }
 
-  /** Gives a reducer its input, in map order. */
+  /** Gives a reducer its input. */
   void read(int partition, long digest, Exchange runner)
       throws RoostException, InterruptedException {
     expect(partition);
-    try (Pulse pulse = Pulse.start(runner, Piece.getDefaultInstance())) {
-      int map = 0;
-      Fetcher.Run run;
-      do {
-        run = fetcher.awaitRun(partition, digest, map, pulse);
-        map = send(run, runner);
-      } while (map < run.outputs().getMapDigestsCount());
-    }
-    runner.send(Piece.newBuilder().setLast(true).setDigest(digest).build());
-  }
-
-  /** Returns the first map that was not sent. */
-  private int send(Fetcher.Run run, Exchange runner) throws RoostException {
-    List<HeldPiece> pieces = run.pieces();
-    PieceReader reader = site.store().reader(pieces);
-    for (int i = 0; i < pieces.size(); i++) {
-      HeldPiece piece = pieces.get(i);
-      ByteBuffer payload = reader.read(i);
-      if (payload == null) {
-        holdings.discard(run.outputOf(piece), piece);
-        fetcher.holdingsChanged();
-        // Another copy may be cut into other pieces, so a slice can't be resumed midway.
-        if (i > 0 && pieces.get(i - 1).map() == piece.map()) {
-          throw damaged(piece);
-        }
-        return piece.map();
-      }
-      Piece.Builder header = Piece.newBuilder().setMap(piece.map());
-      runner.sendSoon(
-          header.setPartition(piece.partition()).setChecksum(piece.checksum()).build(), payload);
-    }
-    return run.nextMap();
-  }
-
-  private RoostException damaged(HeldPiece piece) {
-    return new RoostException(
-        ErrorCode.CORRUPT,
-        "The output of map %d for partition %d failed its checksum on %s"
-            .formatted(piece.map(), piece.partition(), site.self().getName()));
+    new PartitionFeed(partition, site, holdings, fetcher, runner).run(digest);
   }
 
   /** Drops all that is held for the job, and ends its streams. */

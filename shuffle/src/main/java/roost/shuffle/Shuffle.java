@@ -68,6 +68,11 @@ public final class Shuffle {
         job, _ -> new JobShuffle(job, site, scheduler, () -> jobs.remove(job)));
   }
 
+  /** A running total of reads from spills, each of which may cost a seek. */
+  public long spillReads() {
+    return site.store().spillReads();
+  }
+
   private void put(PutMapOutput request, Exchange runner) throws IOException, InterruptedException {
     runner.timeout(RUNNER_TIMEOUT);
     try {

@@ -1,8 +1,11 @@
 package roost.shuffle;
 
 import java.util.concurrent.Semaphore;
+import roost.shuffle.held.HeldPiece;
 import roost.shuffle.held.PieceStore;
 import roost.throttle.Throttle;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Rpc;
 
@@ -24,5 +27,12 @@ record Site(
         store,
         new Semaphore(MOST_PUSHES, true),
         new Semaphore(2 * MOST_PUSHES, true));
+  }
+
+  RoostException damaged(HeldPiece piece) {
+    return new RoostException(
+        ErrorCode.CORRUPT,
+        "The output of map %d for partition %d failed its checksum on %s"
+            .formatted(piece.map(), piece.partition(), self.getName()));
   }
 }

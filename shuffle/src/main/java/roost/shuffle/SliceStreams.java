@@ -2,12 +2,15 @@ package roost.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.shuffle.held.HeldPiece;
 import roost.shuffle.held.Holdings;
 import roost.shuffle.held.OutputId;
-import roost.shuffle.held.Parcel;
+import roost.shuffle.held.OutputPieces;
 import roost.shuffle.held.PieceReader;
 import roost.shuffle.held.PieceStore;
 import roost.throttle.Throttle;
@@ -16,23 +19,24 @@ import roost.wire.proto.PieceBatch;
 import roost.wire.proto.Traffic;
 import roost.wire.rpc.Exchange;
 
-/**
- * Both ends of a stream of one job's slices between two workers. Each end verifies every piece, and
- * the receiver keeps an output's slices only if it got as many pieces as the sender counted.
- */
+/** Both ends of a stream of one job's slices between two workers. Each end verifies every piece. */
 final class SliceStreams {
+  /** In place of a partition: all of the output's pieces have been sent. */
+  static final int END_OF_OUTPUT = -1;
+
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_PIECES = 512;
-  private static final int LACKING = -1;
 
   private final Site site;
   private final PieceStore.Space space;
+  private final Shelves shelves;
   private final Holdings holdings;
   private final AtomicLong crossRackBytes = new AtomicLong();
 
-  SliceStreams(Site site, PieceStore.Space space, Holdings holdings) {
+  SliceStreams(Site site, PieceStore.Space space, Shelves shelves, Holdings holdings) {
     this.site = site;
     this.space = space;
+    this.shelves = shelves;
     this.holdings = holdings;
   }
 
@@ -42,99 +46,61 @@ final class SliceStreams {
   }
 
   /**
-   * Sends the slices, partition by partition as they lie in spills.
+   * Sends the outputs of which it has all these slices, in the order in which they lie in spills.
    *
    * @return the last batch, for the caller to send once its {@link Pulse} has stopped
    */
   PieceBatch send(Exchange exchange, Slices slices, String peerRack) throws RoostException {
-    int[] counts = new int[slices.outputs().size()];
-    List<HeldPiece> pieces = new ArrayList<>();
-    List<Integer> owners = new ArrayList<>();
-    for (int partition : slices.partitions().stream().toArray()) {
-      for (int output = 0; output < counts.length; output++) {
-        List<HeldPiece> slice = holdings.slice(slices.outputs().get(output), partition);
-        if (slice == null) {
-          counts[output] = LACKING;
-          continue;
-        }
-        for (HeldPiece piece : slice) {
-          pieces.add(piece);
-          owners.add(output);
-        }
+    Map<OutputId, Integer> indexes = new HashMap<>();
+    List<OutputPieces> held = new ArrayList<>();
+    for (int index = 0; index < slices.outputs().size(); index++) {
+      OutputPieces pieces = holdings.slices(slices.outputs().get(index), slices.partitions());
+      if (pieces != null) {
+        indexes.put(pieces.output(), index);
+        held.add(pieces);
       }
     }
+    held.sort(OutputPieces.AS_SPILLED);
 
-    PieceReader reader = site.store().reader(pieces);
+    PieceReader reader = site.store().reader(held);
     Batch batch = new Batch(exchange, crossesRacks(peerRack));
-    for (int i = 0; i < pieces.size(); i++) {
-      int output = owners.get(i);
-      if (counts[output] != LACKING) {
-        ByteBuffer payload = reader.read(i);
-        if (payload == null) {
-          holdings.discard(slices.outputs().get(output), pieces.get(i));
-          counts[output] = LACKING;
-        } else {
-          batch.add(output, pieces.get(i), payload);
-          counts[output]++;
-        }
-      }
+    int first = 0;
+    for (OutputPieces pieces : held) {
+      send(pieces, Objects.requireNonNull(indexes.get(pieces.output())), reader, first, batch);
+      first += pieces.pieces().size();
     }
     batch.flush();
-    PieceBatch.Builder last = PieceBatch.newBuilder().setLast(true);
-    for (int count : counts) {
-      last.addPieceCounts(count);
+    return PieceBatch.newBuilder().setLast(true).build();
+  }
+
+  private void send(OutputPieces held, int index, PieceReader reader, int first, Batch batch)
+      throws RoostException {
+    for (int i = 0; i < held.pieces().size(); i++) {
+      HeldPiece piece = held.pieces().get(i);
+      ByteBuffer payload = reader.read(first + i);
+      if (payload == null) {
+        holdings.discard(held.output(), piece);
+        return;
+      }
+      batch.add(index, piece, payload);
     }
-    return last.build();
+    batch.endOutput(index);
   }
 
   /** Receives the slices into the holdings, and returns the outputs that did not arrive whole. */
   List<OutputId> receive(Exchange exchange, Slices slices, String peerRack)
       throws RoostException, InterruptedException {
-    List<List<HeldPiece>> received = new ArrayList<>();
-    slices.outputs().forEach(_ -> received.add(new ArrayList<>()));
-    try {
+    try (SliceReceiver receiver = new SliceReceiver(slices, space, shelves, holdings)) {
       PieceBatch batch = exchange.receive(PieceBatch.parser());
       for (; !batch.getLast(); batch = exchange.receive(PieceBatch.parser())) {
-        receiveBatch(exchange, batch, slices, received, crossesRacks(peerRack));
-      }
-      List<OutputId> failed = new ArrayList<>();
-      for (int i = 0; i < received.size(); i++) {
-        OutputId output = slices.outputs().get(i);
-        if (batch.getPieceCounts(i) == received.get(i).size()) {
-          List<HeldPiece> whole = List.copyOf(received.set(i, List.of()));
-          holdings.add(new Parcel(output, slices.partitions(), whole));
-        } else {
-          failed.add(output);
+        int bytes = exchange.payloadBytes();
+        receiver.receive(batch, exchange);
+        if (bytes > 0 && crossesRacks(peerRack)) {
+          crossRackBytes.addAndGet(bytes);
+          site.throttle().receiveAcrossRacks(Traffic.FOREGROUND, bytes);
         }
       }
-      return failed;
-    } finally {
-      received.forEach(space::release);
-    }
-  }
-
-  private void receiveBatch(
-      Exchange exchange,
-      PieceBatch batch,
-      Slices slices,
-      List<List<HeldPiece>> received,
-      boolean acrossRacks)
-      throws RoostException, InterruptedException {
-    int bytes = exchange.payloadBytes();
-    for (int i = 0; i < batch.getOutputsCount(); i++) {
-      byte[] payload = new byte[batch.getLengths(i)];
-      exchange.readPayload(ByteBuffer.wrap(payload));
-      int map = slices.outputs().get(batch.getOutputs(i)).map();
-      HeldPiece piece = new HeldPiece(map, batch.getPartitions(i), batch.getChecksums(i), payload);
-      // A bad piece is left out, and so its output's count falls short.
-      if (piece.matches(ByteBuffer.wrap(payload))) {
-        space.hold(piece);
-        received.get(batch.getOutputs(i)).add(piece);
-      }
-    }
-    if (acrossRacks && bytes > 0) {
-      crossRackBytes.addAndGet(bytes);
-      site.throttle().receiveAcrossRacks(Traffic.FOREGROUND, bytes);
+      return receiver.incomplete();
     }
   }
 
@@ -165,11 +131,15 @@ final class SliceStreams {
       }
     }
 
+    void endOutput(int output) {
+      header.addOutputs(output).addPartitions(END_OF_OUTPUT).addLengths(0).addChecksums(0);
+    }
+
     void flush() throws RoostException {
-      if (payloads.isEmpty()) {
+      if (header.getOutputsCount() == 0) {
         return;
       }
-      if (acrossRacks) {
+      if (acrossRacks && bytes > 0) {
         site.throttle().sendAcrossRacks(Traffic.FOREGROUND, bytes);
       }
       exchange.send(header.build(), payloads.toArray(ByteBuffer[]::new));

@@ -8,7 +8,9 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
@@ -19,10 +21,13 @@ import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.PartitionHome;
 import roost.wire.proto.Piece;
 import roost.wire.proto.PieceBatch;
+import roost.wire.proto.SliceSet;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Exchange;
@@ -32,7 +37,7 @@ class PullTest extends ShuffleFixture {
 
   @ParameterizedTest
   @ValueSource(longs = {PLENTY, SCARCE})
-  void partitionsComeInMapOrderWhateverTheMemory(long memoryBytes) throws Exception {
+  void partitionsComeWholeWhateverTheMemory(long memoryBytes) throws Exception {
     List<TestWorker> three =
         List.of(worker("a", memoryBytes), worker("a", memoryBytes), worker("b", memoryBytes));
     long[] digests = LongStream.range(100, 160).toArray();
@@ -134,12 +139,70 @@ class PullTest extends ShuffleFixture {
           (_, peer) -> {
             PieceBatch.Builder batch = PieceBatch.newBuilder().addOutputs(0).addPartitions(3);
             peer.send(batch.addLengths(5).addChecksums(1).build(), ByteBuffer.allocate(5));
-            peer.send(PieceBatch.newBuilder().setLast(true).addPieceCounts(1).build());
+            sendPiece(peer, 0, SliceStreams.END_OF_OUTPUT, new byte[0]);
+            peer.send(PieceBatch.newBuilder().setLast(true).build());
           });
       server.start();
 
       assertRecoversFrom(peer(server));
     }
+  }
+
+  @Test
+  void aBrokenFetchGoesOnFromTheSliceThatItWasInAndNoMapRunsAgain() throws Exception {
+    TestWorker reducer = worker("a", PLENTY);
+    PartitionHome.Builder home = PartitionHome.newBuilder().setWorker(reducer.info);
+    home.addAllPartitions(List.of(0, 1, 2, 3));
+    reducer.job.setUp(JobSetup.newBuilder().setReduces(PARTITIONS).addHomes(home).build());
+    List<String> requests = new CopyOnWriteArrayList<>();
+    try (RpcServer server = new RpcServer("127.0.0.1:0", TestWorker.SECRET)) {
+      server.stream(
+          ShuffleMethods.FETCH,
+          (request, peer) -> {
+            requests.add(request.getMapsList() + " " + request.getPartitionsList());
+            sendSlicesInHalves(request, peer, requests.size() == 1 ? 13 : Integer.MAX_VALUE);
+          });
+      server.start();
+      MapOutputs outputs = outputs(new long[] {1, 3}, peer(server), peer(server));
+      reducer.job.sources(outputs);
+
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        assertThat(reducer.read(partition, outputs.getDigest()))
+            .isEqualTo(expected(outputs, partition));
+      }
+    }
+    assertThat(requests).containsExactly("[0, 1] [0, 1, 2, 3]", "[1] [2, 3]");
+    assertThat(reducer.events).noneMatch(WorkerEvent::hasOutputsMissing);
+  }
+
+  /** Breaks the connection after this many halves, counting those of empty slices. */
+  private static void sendSlicesInHalves(SliceSet request, Exchange peer, int halves)
+      throws IOException {
+    for (int index = 0; index < request.getMapsCount(); index++) {
+      for (int partition : request.getPartitionsList()) {
+        byte[] slice = output(request.getDigests(index)).get(partition);
+        for (int half = 0; half < 2; half++) {
+          if (halves-- == 0) {
+            peer.close();
+            return;
+          }
+          if (slice.length > 0) {
+            int from = slice.length * half / 2;
+            int to = slice.length * (half + 1) / 2;
+            sendPiece(peer, index, partition, Arrays.copyOfRange(slice, from, to));
+          }
+        }
+      }
+      sendPiece(peer, index, SliceStreams.END_OF_OUTPUT, new byte[0]);
+    }
+    peer.send(PieceBatch.newBuilder().setLast(true).build());
+  }
+
+  private static void sendPiece(Exchange peer, int output, int partition, byte[] bytes)
+      throws IOException {
+    PieceBatch.Builder batch = PieceBatch.newBuilder().addOutputs(output).addPartitions(partition);
+    batch.addLengths(bytes.length).addChecksums(TestWorker.checksum(bytes));
+    peer.send(batch.build(), ByteBuffer.wrap(bytes));
   }
 
   @Test

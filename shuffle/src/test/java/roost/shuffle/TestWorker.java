@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,7 @@ final class TestWorker implements AutoCloseable {
   private static final int PIECE_BYTES = 10_000;
 
   final WorkerInfo info;
+  final Shuffle shuffle;
   final JobShuffle job;
   final Path folder;
   final BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
@@ -52,7 +55,7 @@ final class TestWorker implements AutoCloseable {
             .setMachine(name)
             .setAddress(server.address())
             .build();
-    Shuffle shuffle = new Shuffle(info, folder, memoryBytes, rpc, Throttle.NONE);
+    shuffle = new Shuffle(info, folder, memoryBytes, rpc, Throttle.NONE);
     shuffle.serveOn(server);
     job = shuffle.open(JOB, events::add);
     server.start();
@@ -81,19 +84,28 @@ final class TestWorker implements AutoCloseable {
     return rpc.open(info.getAddress(), RunnerMethods.PUT_MAP_OUTPUT, request, PATIENCE);
   }
 
-  /** Returns a reducer's whole input. */
+  /** Returns a reducer's whole input in map order, and checks that no slice is broken up. */
   byte[] read(int partition, long digest) throws IOException {
     var request = ReadPartition.newBuilder().setAttempt(attempt(partition)).setDigest(digest);
-    ByteArrayOutputStream input = new ByteArrayOutputStream();
+    Map<Integer, ByteArrayOutputStream> slices = new TreeMap<>();
+    int map = -1;
     try (Exchange exchange =
         rpc.open(info.getAddress(), RunnerMethods.READ_PARTITION, request.build(), PATIENCE)) {
       Piece piece = exchange.receive(Piece.parser());
       for (; !piece.getLast(); piece = exchange.receive(Piece.parser())) {
         byte[] payload = exchange.readPayload();
         assertThat(checksum(payload)).isEqualTo(piece.getChecksum());
-        input.write(payload);
+        if (payload.length > 0 && piece.getMap() != map) {
+          map = piece.getMap();
+          assertThat(slices.put(map, new ByteArrayOutputStream())).isNull();
+        }
+        if (payload.length > 0) {
+          slices.get(map).write(payload);
+        }
       }
     }
+    ByteArrayOutputStream input = new ByteArrayOutputStream();
+    slices.values().forEach(slice -> input.writeBytes(slice.toByteArray()));
     return input.toByteArray();
   }
 

@@ -9,8 +9,8 @@ import roost.api.BadInputException;
 import roost.api.Bytes;
 
 /**
- * Sorts any number of records by partition, key and order of arrival. Where it spills depends only
- * on the records and the {@link SortLimits}. Used by one thread at a time.
+ * Sorts any number of records by partition, key, origin and order of arrival. Where it spills
+ * depends only on the records and the {@link SortLimits}. Used by one thread at a time.
  */
 public final class ExternalSorter implements RecordSink, Closeable {
   /** Rewrites each run after it is sorted, as a combiner does, and keeps it in order. */
@@ -31,6 +31,15 @@ public final class ExternalSorter implements RecordSink, Closeable {
     this.space = space;
     this.filter = filter;
     buffer.clear();
+    buffer.from(0);
+  }
+
+  /**
+   * Gives the records that follow an origin, such as the number of the map that made them. Not for
+   * a sort with a filter, whose records have none.
+   */
+  public void from(int origin) {
+    buffer.from(origin);
   }
 
   /** Returns the record's size, or refuses it. */
@@ -97,7 +106,9 @@ public final class ExternalSorter implements RecordSink, Closeable {
     RecordCursor run = buffer.sort();
     spills.add(
         new SpillFile(
-            space, nextSpill++, filter == null ? run::drainTo : out -> filter.filter(run, out)));
+            space,
+            nextSpill++,
+            filter == null ? out -> out.copy(run) : out -> filter.filter(run, out)));
     buffer.clear();
   }
 
@@ -118,7 +129,7 @@ public final class ExternalSorter implements RecordSink, Closeable {
       }
       List<SpillFile> group = spills.subList(first, end);
       RecordCursor merge = new MergeCursor(open(group), space::failed);
-      SpillFile merged = new SpillFile(space, nextSpill++, merge::drainTo);
+      SpillFile merged = new SpillFile(space, nextSpill++, out -> out.copy(merge));
       delete(group);
       spills.add(first++, merged);
     }
@@ -128,10 +139,12 @@ public final class ExternalSorter implements RecordSink, Closeable {
     return files.stream().mapToLong(SpillFile::weight).sum();
   }
 
-  private static List<RecordCursor> open(List<SpillFile> files) throws IOException {
+  /** Shares the merge's spare memory out, since longer reads mean fewer seeks. */
+  private List<RecordCursor> open(List<SpillFile> files) throws IOException {
+    long spareBytes = (buffer.limits().mergeBytes() - weight(files)) / files.size();
     List<RecordCursor> cursors = new ArrayList<>();
     for (SpillFile file : files) {
-      cursors.add(file.open());
+      cursors.add(file.open(spareBytes));
     }
     return cursors;
   }

@@ -30,6 +30,10 @@ final class KeySorter {
     return (int) word & (MOST_RECORDS - 1);
   }
 
+  static long renumbered(long word, int record) {
+    return (word & -MOST_RECORDS) | record;
+  }
+
   /** The record's word for the {@code left} bytes of its key that start at {@code offset}. */
   static long word(int record, byte[] array, int offset, int left) {
     long bytes = Keys.prefix(array, offset, left) & KEY_MASK;

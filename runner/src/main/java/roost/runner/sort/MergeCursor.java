@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Merges sorted runs with a tree of losers. Of equal keys, the earlier run's come first. */
+/** Merges sorted runs with a tree of losers. Equal keys go by origin, and then by run. */
 final class MergeCursor extends RecordCursor {
   private static final int ENDED = Integer.MAX_VALUE;
 
@@ -30,6 +30,11 @@ final class MergeCursor extends RecordCursor {
     key = runs[winner].key;
     value = runs[winner].value;
     return partition != ENDED;
+  }
+
+  @Override
+  int origin() {
+    return runs[winner].origin();
   }
 
   /** Returns the winner below a node. Run r is the leaf numbered {@code runs.length + r}. */
@@ -78,6 +83,9 @@ final class MergeCursor extends RecordCursor {
       return prefixes[a] < prefixes[b];
     }
     int order = Keys.compare(runs[a].key, runs[b].key);
+    if (order == 0) {
+      order = Integer.compare(runs[a].origin(), runs[b].origin());
+    }
     return order != 0 ? order < 0 : a < b;
   }
 }

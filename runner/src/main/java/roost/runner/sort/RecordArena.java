@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import roost.api.Bytes;
 
 /** Records laid end to end in one array, each after its two lengths, and numbered as they came. */
@@ -18,6 +19,7 @@ final class RecordArena {
   private final int mostBytes;
   private byte[] data = new byte[32 << 10];
   private int[] starts = new int[512];
+  private int[] spareStarts = {};
   private int used;
   private int count;
 
@@ -48,6 +50,18 @@ final class RecordArena {
     starts[count] = used;
     used = end;
     return count++;
+  }
+
+  /** Numbers the records anew, in the order of these stretches, which must cover them all. */
+  void renumber(List<Origins.Stretch> order) {
+    int[] next = spareStarts.length == starts.length ? spareStarts : new int[starts.length];
+    int number = 0;
+    for (Origins.Stretch stretch : order) {
+      System.arraycopy(starts, stretch.from(), next, number, stretch.to() - stretch.from());
+      number += stretch.to() - stretch.from();
+    }
+    spareStarts = starts;
+    starts = next;
   }
 
   int count() {

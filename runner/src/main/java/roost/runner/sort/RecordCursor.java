@@ -27,6 +27,9 @@ public abstract class RecordCursor {
     return value;
   }
 
+  /** Orders equal keys, before their arrival does. See {@link ExternalSorter#from}. */
+  abstract int origin();
+
   public final void drainTo(RecordSink sink) throws IOException {
     while (next()) {
       sink.accept(partition, key, value);

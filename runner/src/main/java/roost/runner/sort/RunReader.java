@@ -10,6 +10,7 @@ public final class RunReader extends RecordCursor {
 
   private final Chunk.Source source;
   private final String name;
+  private final boolean hasOrigins;
   private final Head lastKey = new Head();
   private final Head lastValue = new Head();
 
@@ -22,18 +23,35 @@ public final class RunReader extends RecordCursor {
   private int position;
   private int limit;
   private int parsed;
+  private int origin;
   private boolean bufferHoldsLastRecord;
 
   /** The name says in errors what was being read. */
   public RunReader(Chunk.Source source, String name) {
+    this(source, name, false);
+  }
+
+  private RunReader(Chunk.Source source, String name, boolean hasOrigins) {
     this.source = source;
     this.name = name;
+    this.hasOrigins = hasOrigins;
+  }
+
+  /** Reads what {@link RunWriter#withOrigins} wrote. */
+  static RunReader withOrigins(Chunk.Source source, String name) {
+    return new RunReader(source, name, true);
+  }
+
+  @Override
+  int origin() {
+    return origin;
   }
 
   @Override
   public boolean next() throws IOException {
     while (true) {
       parsed = position;
+      origin = hasOrigins ? parseLength() : 0;
       int keyAndFlag = parseLength();
       int valueLength = parseLength();
       int keyLength = keyAndFlag >> 1;

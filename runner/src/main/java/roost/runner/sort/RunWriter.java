@@ -6,7 +6,7 @@ import roost.api.Bytes;
 
 /** Encodes sorted records as chunks. The same records always give the same chunks. */
 public final class RunWriter implements RecordSink {
-  static final int MOST_HEADER_BYTES = 12;
+  static final int MOST_HEADER_BYTES = 16;
 
   /**
    * A record that shares bytes must be copied to be read, so it has to be short and gain enough.
@@ -16,15 +16,34 @@ public final class RunWriter implements RecordSink {
   private static final int LEAST_SHARED = 10;
 
   private final Chunk.Sink sink;
+  private final boolean hasOrigins;
   private final Head lastKey = new Head();
   private final Head lastValue = new Head();
   private byte[] buffer = new byte[Chunk.MOST_BYTES / 16];
   private int used;
   private int partition;
+  private int origin;
   private int largestRecord;
 
   public RunWriter(Chunk.Sink sink) {
+    this(sink, false);
+  }
+
+  private RunWriter(Chunk.Sink sink, boolean hasOrigins) {
     this.sink = sink;
+    this.hasOrigins = hasOrigins;
+  }
+
+  /** For a spill, in which each record starts with its origin. */
+  static RunWriter withOrigins(Chunk.Sink sink) {
+    return new RunWriter(sink, true);
+  }
+
+  void copy(RecordCursor run) throws IOException {
+    while (run.next()) {
+      origin = run.origin();
+      accept(run.partition, run.key, run.value);
+    }
   }
 
   @Override
@@ -37,6 +56,9 @@ public final class RunWriter implements RecordSink {
     }
     if (buffer.length - used < MOST_HEADER_BYTES) {
       makeRoom();
+    }
+    if (hasOrigins) {
+      putLength(origin);
     }
     int ofKey = lastKey.sharedWith(key);
     int ofValue = lastValue.sharedWith(value);

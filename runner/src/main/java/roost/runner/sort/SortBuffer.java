@@ -1,11 +1,12 @@
 package roost.runner.sort;
 
 import java.util.Arrays;
+import java.util.List;
 import roost.api.Bytes;
 
 /**
- * Holds one run, and sorts it by partition, key and order of arrival. Its arrays grow to the limits
- * and are kept, so one buffer should serve attempt after attempt.
+ * Holds one run, and sorts it by partition, key, origin and order of arrival. Its arrays grow to
+ * the limits and are kept, so one buffer should serve attempt after attempt.
  */
 public final class SortBuffer {
   private static final int TOUCH_AHEAD = 32;
@@ -15,6 +16,7 @@ public final class SortBuffer {
   private final SortLimits limits;
   private final RecordArena arena;
   private final KeySorter sorter;
+  private final Origins origins = new Origins();
   private long[] words = new long[512];
   private int[] partitions = new int[512];
   private long[] sorted = {};
@@ -34,6 +36,10 @@ public final class SortBuffer {
     return arena.count() < limits.bufferRecords() && arena.hasRoomFor(recordBytes);
   }
 
+  void from(int origin) {
+    origins.begin(origin, arena.count());
+  }
+
   void add(int partition, Bytes key, Bytes value) {
     int record = arena.add(key, value);
     if (record == words.length) {
@@ -47,6 +53,7 @@ public final class SortBuffer {
 
   void clear() {
     arena.clear();
+    origins.clear();
     highestPartition = 0;
   }
 
@@ -65,8 +72,15 @@ public final class SortBuffer {
       bounds[partition] = start;
       start += size;
     }
-    for (int i = 0; i < count; i++) {
-      sorted[bounds[partitions[i]]++] = words[i];
+    List<Origins.Stretch> byOrigin = origins.sort(count);
+    int number = 0;
+    for (Origins.Stretch stretch : byOrigin) {
+      for (int i = stretch.from(); i < stretch.to(); i++) {
+        sorted[bounds[partitions[i]]++] = KeySorter.renumbered(words[i], number++);
+      }
+    }
+    if (byOrigin.size() > 1) {
+      arena.renumber(byOrigin);
     }
     int start = 0;
     for (int end : bounds) {
@@ -103,6 +117,11 @@ public final class SortBuffer {
       key.set(arena.data(), start, arena.keyLength(start));
       value.set(arena.data(), start + key.length(), arena.valueLength(start));
       return true;
+    }
+
+    @Override
+    int origin() {
+      return origins.of(KeySorter.record(sorted[position - 1]));
     }
 
     /** Sorted records lie far apart. Loading a batch at once lets the cache misses overlap. */

@@ -12,5 +12,5 @@ public record SortLimits(int bufferBytes, int bufferRecords, long mergeBytes) {
   public static final int RECORD_BYTES = 64 << 20;
 
   public static final SortLimits STANDARD =
-      new SortLimits(128 << 20, KeySorter.MOST_RECORDS, 64 << 20);
+      new SortLimits(128 << 20, KeySorter.MOST_RECORDS, 128 << 20);
 }

@@ -13,11 +13,14 @@ import roost.wire.proto.ErrorCode;
 
 /** A sorted run on disk: written once, then read once. */
 final class SpillFile implements Closeable {
-  private static final int IO_BYTES = 1 << 20;
+  // A disk moves about 1.5 MB in the time of a seek. Shorter reads would save a pass over the disk
+  // no more than they cost, and longer ones gain little.
+  private static final int SHORTEST_READ = 2 << 20;
+  private static final int LONGEST_ACCESS = 4 << 20;
 
   /** Passes a run's records on. */
   interface Run {
-    void writeTo(RecordSink sink) throws IOException;
+    void writeTo(RunWriter writer) throws IOException;
   }
 
   private final SpillSpace space;
@@ -29,9 +32,10 @@ final class SpillFile implements Closeable {
   SpillFile(SpillSpace space, int id, Run run) throws IOException {
     this.space = space;
     this.id = id;
-    try (var out = new DataOutputStream(new BufferedOutputStream(space.create(id), IO_BYTES))) {
+    try (var out =
+        new DataOutputStream(new BufferedOutputStream(space.create(id), LONGEST_ACCESS))) {
       RunWriter writer =
-          new RunWriter(
+          RunWriter.withOrigins(
               (chunk, bytes) -> {
                 out.writeInt(chunk.partition());
                 out.writeInt(chunk.length());
@@ -46,13 +50,15 @@ final class SpillFile implements Closeable {
     }
   }
 
-  /** The memory that reading it takes. */
+  /** The least memory that reading it takes. */
   long weight() {
-    return IO_BYTES + 2L * (Chunk.MOST_BYTES + largestRecord);
+    return SHORTEST_READ + 2L * (Chunk.MOST_BYTES + largestRecord);
   }
 
-  RecordCursor open() throws IOException {
-    DataInputStream in = new DataInputStream(new BufferedInputStream(space.open(id), IO_BYTES));
+  /** {@code spareBytes} is the memory that it may take beyond its weight. */
+  RecordCursor open(long spareBytes) throws IOException {
+    int readBytes = Math.clamp(SHORTEST_READ + spareBytes, SHORTEST_READ, LONGEST_ACCESS);
+    DataInputStream in = new DataInputStream(new BufferedInputStream(space.open(id), readBytes));
     input = in;
     Chunk.Source chunks =
         new Chunk.Source() {
@@ -75,7 +81,7 @@ final class SpillFile implements Closeable {
             }
           }
         };
-    return new RunReader(chunks, "A spill file");
+    return RunReader.withOrigins(chunks, "A spill file");
   }
 
   @Override

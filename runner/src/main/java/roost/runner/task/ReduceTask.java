@@ -11,9 +11,8 @@ import roost.runner.sort.KeyGroups;
 import roost.runner.sort.SortBuffer;
 
 /**
- * Runs the reducer over one partition. The maps' runs arrive in map order and the sort is stable,
- * so sorting them all again is a merge by (key, map, emission) whose cost does not grow with the
- * maps.
+ * Runs the reducer over one partition. The maps' runs arrive in any order. Sorting them all again,
+ * by (key, map, emission), is a merge whose cost does not grow with the maps.
  */
 final class ReduceTask<K, V> {
   private static final int VALUES_PER_REPORT = 1024;

@@ -3,6 +3,7 @@ package roost.runner.task;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import roost.runner.attempt.Attempt;
@@ -51,7 +52,10 @@ final class Shuffle {
     }
   }
 
-  /** Adds the partition's records to the sort, in map order, and returns how many there were. */
+  /**
+   * Adds the partition's records to the sort, each with its map as origin, and returns how many
+   * there were.
+   */
   static long receive(Attempt attempt, ExternalSorter sorter) throws IOException {
     Machine machine = attempt.machine();
     ReadPartition request =
@@ -65,7 +69,11 @@ final class Shuffle {
             .open(machine.workerAddress(), RunnerMethods.READ_PARTITION, request, PATIENCE)) {
       RunReader records = new RunReader(new Receiver(attempt, exchange), "A map's output");
       long count = 0;
-      for (; records.next(); count++) {
+      for (int map = -1; records.next(); count++) {
+        if (records.partition() != map) {
+          map = records.partition();
+          sorter.from(map);
+        }
         sorter.accept(0, records.key(), records.value());
       }
       exchange.finish();
@@ -128,7 +136,9 @@ final class Shuffle {
   private static final class Receiver implements Chunk.Source {
     private final Attempt attempt;
     private final Exchange exchange;
-    private int map;
+    private final BitSet mapsBegun = new BitSet();
+    private int maps;
+    private int map = -1;
 
     Receiver(Attempt attempt, Exchange exchange) {
       this.attempt = attempt;
@@ -144,15 +154,19 @@ final class Shuffle {
       if (piece.getLast()) {
         return null;
       }
-      if (piece.getMap() < map || piece.getPartition() != attempt.id().getTask()) {
+      boolean begins = piece.getMap() != map;
+      if ((begins && mapsBegun.get(piece.getMap()))
+          || piece.getPartition() != attempt.id().getTask()) {
         throw new RoostException(
             ErrorCode.CORRUPT,
             "After map %d, the shuffle delivered map %d's partition %d to reducer %d"
                 .formatted(map, piece.getMap(), piece.getPartition(), attempt.id().getTask()));
       }
       map = piece.getMap();
+      mapsBegun.set(map);
+      maps += begins ? 1 : 0;
       attempt.progress().step();
-      attempt.progress().reached(0.5 * map / Math.max(1, attempt.job().setup().getMaps()));
+      attempt.progress().reached(0.5 * maps / Math.max(1, attempt.job().setup().getMaps()));
       // Numbered by map, so that the reader notices one that ends inside a record.
       return new Chunk(map, exchange.payloadBytes(), piece.getChecksum());
     }

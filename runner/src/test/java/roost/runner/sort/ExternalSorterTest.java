@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -49,6 +50,35 @@ class ExternalSorterTest {
     assertThat(spills.created).as("spills and merges of them").isGreaterThan(45);
     assertThat(spills.mostOpen).isLessThanOrEqualTo(5);
     assertThat(spills.files).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 300, 5000, 100_000})
+  void equalKeysGoByOriginAndThenByArrivalWhereverTheSortSpills(int bufferRecords)
+      throws IOException {
+    Random random = new Random(bufferRecords);
+    List<Integer> origins = new ArrayList<>(IntStream.range(0, 40).boxed().toList());
+    List<List<Pair>> byOrigin =
+        origins.stream()
+            .map(
+                origin ->
+                    pairs(
+                        random.nextInt(Math.min(400, 2 * bufferRecords)),
+                        i -> new Pair(i % 2, "a long key " + random.nextInt(3), origin + "." + i)))
+            .toList();
+    Collections.shuffle(origins, random);
+
+    SortBuffer buffer = new SortBuffer(new SortLimits(2 << 20, bufferRecords, 8 << 20));
+    try (ExternalSorter sorter = new ExternalSorter(buffer, spills, null)) {
+      for (int origin : origins) {
+        sorter.from(origin);
+        for (Pair pair : byOrigin.get(origin)) {
+          sorter.accept(pair.partition(), Bytes.of(pair.key()), Bytes.of(pair.value()));
+        }
+      }
+      assertThat(drain(sorter.sorted()))
+          .isEqualTo(expected(byOrigin.stream().flatMap(List::stream).toList()));
+    }
   }
 
   @Test
@@ -104,7 +134,7 @@ class ExternalSorterTest {
   @Test
   void anyFlippedByteInASpillIsNoticed() throws IOException {
     List<Pair> pairs = pairs(5, i -> new Pair(i / 2, "key" + i, "value"));
-    for (int at = 0; at < 2 * 12 + 4 * 11; at++) {
+    for (int at = 0; at < 2 * 12 + 4 * 12; at++) {
       try (ExternalSorter sorter = fill(pairs, new SortLimits(1000, 4, 8 << 20), null)) {
         spills.files.get(0)[at] ^= 4;
         assertThatThrownBy(() -> drain(sorter.sorted())).hasMessageContaining("damaged");

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,7 +85,7 @@ class ShuffleTest {
   }
 
   @Test
-  void valuesOfFifteenThousandMapsArriveInMapAndEmissionOrder() {
+  void valuesOfFifteenThousandMapsArriveInMapAndEmissionOrderHoweverTheyAreDelivered() {
     int maps = 15_000;
     List<String> expected = new ArrayList<>();
     List<Held> variants = new ArrayList<>();
@@ -100,6 +101,7 @@ class ShuffleTest {
                   return new Held(one.piece().toBuilder().setMap(map).build(), one.payload());
                 })
             .toList());
+    Collections.shuffle(held, new Random(1));
     IntStream.range(0, maps).forEach(map -> expected.add("a" + map % 7));
     IntStream.range(0, maps)
         .forEach(map -> expected.addAll(List.of("b" + map % 7 + "z", "b" + map % 7 + "y")));
@@ -126,10 +128,10 @@ class ShuffleTest {
   }
 
   @Test
-  void mapsOutOfOrderAreTheClustersFault() {
+  void aMapThatComesTwiceIsTheClustersFault() {
     map(0, null, "key", "first");
     map(1, null, "key", "second");
-    Collections.swap(held, 0, 1);
+    held.add(held.getFirst());
     assertClusterFault("After map 1");
   }
 

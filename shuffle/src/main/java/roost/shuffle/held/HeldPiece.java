@@ -15,6 +15,10 @@ public final class HeldPiece {
   @Nullable SpillFile spill;
 
   long offset;
+
+  /** Its number among the pieces that its job has held here. */
+  int arrival;
+
   volatile byte @Nullable [] bytes;
 
   public HeldPiece(int map, int partition, int checksum, byte[] bytes) {

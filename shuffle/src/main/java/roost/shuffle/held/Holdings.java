@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Holdings {
   private final PieceStore.Space space;
   private final Map<OutputId, List<Parcel>> parcels = new HashMap<>();
+  private final List<OutputId> changes = new ArrayList<>();
 
   public Holdings(PieceStore.Space space) {
     this.space = space;
@@ -26,7 +27,18 @@ public final class Holdings {
       space.release(parcel.pieces());
     } else {
       parcels.computeIfAbsent(parcel.output(), _ -> new ArrayList<>(1)).add(parcel);
+      changes.add(parcel.output());
     }
+  }
+
+  /** How often a parcel has been added or dropped. */
+  public synchronized int changeCount() {
+    return changes.size();
+  }
+
+  /** Returns the output of each later change, so that a reader need not look at all maps again. */
+  public synchronized List<OutputId> changesAfter(int count) {
+    return List.copyOf(changes.subList(count, changes.size()));
   }
 
   /** Returns the slice's pieces in order: none if it is empty, and null if it is not here. */
@@ -37,6 +49,19 @@ public final class Holdings {
       }
     }
     return null;
+  }
+
+  /** Returns the output's slices for the partitions, in order, or null if any is not here. */
+  public synchronized @Nullable OutputPieces slices(OutputId output, BitSet partitions) {
+    List<HeldPiece> pieces = new ArrayList<>();
+    for (int partition : partitions.stream().toArray()) {
+      List<HeldPiece> slice = slice(output, partition);
+      if (slice == null) {
+        return null;
+      }
+      pieces.addAll(slice);
+    }
+    return new OutputPieces(output, pieces);
   }
 
   /** Returns those of the partitions whose slice of this output is not here. */
@@ -51,6 +76,7 @@ public final class Holdings {
     for (Parcel parcel : List.copyOf(parcelsOf(output))) {
       if (parcel.slice(damaged.partition()).contains(damaged)) {
         parcelsOf(output).remove(parcel);
+        changes.add(output);
         space.release(parcel.pieces());
       }
     }

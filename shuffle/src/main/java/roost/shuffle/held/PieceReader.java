@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,11 @@ public final class PieceReader {
   private final List<HeldPiece> pieces;
   private final Throttle throttle;
   private final int windowBytes;
+  private final LongAdder reads;
   private final Map<HeldPiece, ByteBuffer> window = new HashMap<>();
 
-  PieceReader(List<HeldPiece> pieces, Throttle throttle, int windowBytes) {
+  PieceReader(List<HeldPiece> pieces, Throttle throttle, int windowBytes, LongAdder reads) {
+    this.reads = reads;
     this.pieces = pieces;
     this.throttle = throttle;
     this.windowBytes = windowBytes;
@@ -79,6 +82,7 @@ public final class PieceReader {
     long start = run.getFirst().offset;
     byte[] bytes = new byte[(int) (end(run.getLast()) - start)];
     throttle.disk(Traffic.FOREGROUND, spill.id(), start, bytes.length);
+    reads.increment();
     file.seek(start);
     file.readFully(bytes);
     for (HeldPiece piece : run) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,22 +27,24 @@ import roost.wire.proto.Traffic;
  * Keeps all jobs' pieces within one memory budget. Thread-safe.
  *
  * <p>When the budget is three quarters used, everything that the largest job has in memory goes to
- * one file, by partition and then by map, so that a reader finds many maps' slices side by side.
- * Memory comes back as the file is written, and whoever finds none left waits for it.
+ * one file, shelf by shelf, so that a reader finds many maps' slices side by side. Memory comes
+ * back as the file is written, and whoever finds none left waits for it.
  */
 public final class PieceStore {
   private static final Logger LOG = LoggerFactory.getLogger(PieceStore.class);
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int INDEX_BYTES_PER_PIECE = 48;
-  private static final int WRITE_BYTES = 2 << 20;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(500);
-  private static final Comparator<HeldPiece> SPILL_ORDER =
-      Comparator.comparingInt(HeldPiece::partition).thenComparingInt(HeldPiece::map);
 
   private final Path folder;
   private final Throttle throttle;
   private final long budgetBytes;
+
+  /** The size of one read or write: long beside a seek, and small beside the budget. */
+  private final int accessBytes;
+
   private final List<Space> spaces = new ArrayList<>();
+  private final LongAdder reads = new LongAdder();
   private long usedBytes;
   private long indexedPieces;
   private long spills;
@@ -53,6 +56,15 @@ public final class PieceStore {
     this.folder = Files.createDirectories(folder);
     this.throttle = throttle;
     this.budgetBytes = budgetBytes;
+    accessBytes = Math.clamp(budgetBytes / 32, 1 << 18, 16 << 20);
+  }
+
+  public long budgetBytes() {
+    return budgetBytes;
+  }
+
+  public long spillReads() {
+    return reads.sum();
   }
 
   public synchronized Space newSpace() {
@@ -61,26 +73,30 @@ public final class PieceStore {
     return space;
   }
 
-  /** Returns a reader for pieces that will be read in the order given. */
-  public PieceReader reader(List<HeldPiece> pieces) {
-    return new PieceReader(pieces, throttle, Math.clamp(budgetBytes / 32, 1 << 18, 16 << 20));
+  /** Returns a reader for all these pieces, numbered and read in the order given. */
+  public PieceReader reader(List<OutputPieces> outputs) {
+    List<HeldPiece> pieces = new ArrayList<>();
+    outputs.forEach(output -> pieces.addAll(output.pieces()));
+    return new PieceReader(pieces, throttle, accessBytes, reads);
   }
 
   /** One job's share of the store. Its state is guarded by the store's lock. */
   public final class Space implements AutoCloseable {
     private final List<SpillFile> files = new ArrayList<>();
-    private List<HeldPiece> unspilled = new ArrayList<>();
+    private Unspilled unspilled = new Unspilled();
+    private int arrivals;
     private long memoryBytes;
     private long pieces;
     private boolean closed;
 
     /**
-     * Takes charge of a piece, once there is room for it.
+     * Takes charge of a piece, once there is room for it. A shelf's pieces are spilled side by
+     * side.
      *
      * @throws RoostException UNAVAILABLE if there is no room for now, or the job has ended; INVALID
      *     if the job is too large for this worker
      */
-    public void hold(HeldPiece piece) throws RoostException, InterruptedException {
+    public void hold(HeldPiece piece, int shelf) throws RoostException, InterruptedException {
       synchronized (PieceStore.this) {
         IOException earlierFailure = lastFailure;
         while (!closed && usedBytes > 0 && usedBytes + cost(piece) > budgetBytes) {
@@ -101,7 +117,8 @@ public final class PieceStore {
               "This worker's memory can index no more than %d pieces of map output. Use fewer maps or reduces, or give workers more memory"
                   .formatted(indexedPieces));
         }
-        unspilled.add(piece);
+        piece.arrival = arrivals++;
+        unspilled.add(piece, shelf);
         account(cost(piece), 1);
         if (usedBytes > budgetBytes / 4 * 3) {
           startSpill();
@@ -130,7 +147,7 @@ public final class PieceStore {
       synchronized (PieceStore.this) {
         account(-memoryBytes, -pieces);
         closed = true;
-        unspilled = new ArrayList<>();
+        unspilled = new Unspilled();
         spaces.remove(this);
         garbage = List.copyOf(files);
       }
@@ -152,8 +169,8 @@ public final class PieceStore {
     if (!spilling) {
       spilling = true;
       Space largest = Collections.max(spaces, Comparator.comparingLong(s -> s.memoryBytes));
-      List<HeldPiece> pieces = largest.unspilled;
-      largest.unspilled = new ArrayList<>();
+      Unspilled pieces = largest.unspilled;
+      largest.unspilled = new Unspilled();
       spills++;
       // Block ids are positive, so this can't be mistaken for one.
       SpillFile file = new SpillFile(folder.resolve(spills + ".spill"), -spills);
@@ -161,8 +178,8 @@ public final class PieceStore {
     }
   }
 
-  private void spill(Space space, List<HeldPiece> pieces, SpillFile file) {
-    pieces.sort(SPILL_ORDER);
+  private void spill(Space space, Unspilled taken, SpillFile file) {
+    List<HeldPiece> pieces = taken.inSpillOrder();
     int written = 0;
     try (FileChannel channel = FileChannel.open(file.path(), CREATE_NEW, WRITE)) {
       boolean wanted = true;
@@ -180,19 +197,19 @@ public final class PieceStore {
         lastFailure = e;
       }
     }
-    if (!endSpill(space, pieces.subList(written, pieces.size()), written > 0 ? file : null)) {
+    if (!endSpill(space, taken, written > 0 ? file : null)) {
       delete(file);
     }
   }
 
   /** Writes the first few pieces, but for those released meanwhile, and returns them. */
-  private static List<HeldPiece> writeSome(List<HeldPiece> pieces, FileChannel channel)
+  private List<HeldPiece> writeSome(List<HeldPiece> pieces, FileChannel channel)
       throws IOException {
     List<ByteBuffer> buffers = new ArrayList<>();
     long start = channel.position();
     long bytes = 0;
     int count = 0;
-    while (count < pieces.size() && bytes < WRITE_BYTES) {
+    while (count < pieces.size() && bytes < accessBytes) {
       HeldPiece piece = pieces.get(count++);
       byte[] payload = piece.bytes;
       if (payload != null) {
@@ -226,14 +243,13 @@ public final class PieceStore {
   }
 
   /** Returns whether the job keeps the file. */
-  private synchronized boolean endSpill(
-      Space space, List<HeldPiece> unwritten, @Nullable SpillFile file) {
+  private synchronized boolean endSpill(Space space, Unspilled taken, @Nullable SpillFile file) {
     spilling = false;
     notifyAll();
     if (space.closed) {
       return false;
     }
-    space.unspilled.addAll(0, unwritten);
+    space.unspilled.restore(taken);
     return file != null && space.files.add(file);
   }
 

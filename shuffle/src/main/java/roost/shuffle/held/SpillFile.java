@@ -3,7 +3,7 @@ package roost.shuffle.held;
 import java.nio.file.Path;
 
 /**
- * Pieces end to end, by partition and then by map. Its index is in memory only.
+ * Pieces end to end, shelf by shelf. Its index is in memory only.
  *
  * @param id stands for the file at the throttle, which tells seeks from sequential access
  */
