@@ -8,6 +8,11 @@ package roost.api;
  * {@link #read} must have no other effect, since it may be skipped. A failed read is never kept.
  */
 public interface ReusableFormat<R> extends InputFormat<R> {
+  /** The name under which a format's records are kept. */
+  static String formOf(ReusableFormat<?> format) {
+    return format.getClass().getName() + " " + format.version();
+  }
+
   /** Must change whenever the records or their encoding would, by new code or by an argument. */
   String version();
 

@@ -159,6 +159,7 @@ public final class BlockStore implements AutoCloseable {
     heartbeatThread.start();
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
+    repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::sweepCache);
     repeat(Duration.ZERO, BETWEEN_COUNTS, kept::count);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, kept::write);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, kept::spread);

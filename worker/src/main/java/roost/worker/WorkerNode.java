@@ -21,6 +21,7 @@ import roost.store.BlockStore;
 import roost.store.FolderClaim;
 import roost.throttle.SharedMemory;
 import roost.throttle.Throttle;
+import roost.wire.KeptSurvey;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
@@ -117,6 +118,7 @@ public final class WorkerNode implements AutoCloseable {
             cache,
             (file, locations, position, into) ->
                 readShared(client, file, locations, position, into),
+            question -> KeptSurvey.answer(folder, question),
             runners::start);
     parts.push(agent::close);
 

@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
+import roost.api.ReusableFormat;
 import roost.cli.Connection;
 import roost.client.RoostClient;
 import roost.wire.proto.JobSpec;
@@ -109,6 +110,9 @@ public final class JobOptions {
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
             .setHasFinisher(pipeline.finisher() != null)
             .setTaskTimeoutSeconds(atLeast(0, taskTimeoutSeconds, "--task-timeout"));
+    if (!noReuse && pipeline.input() instanceof ReusableFormat<?> reusable) {
+      spec.setKeptForm(ReusableFormat.formOf(reusable));
+    }
     if (maps != null) {
       spec.setMaps(atLeast(1, maps, "--maps"));
     }

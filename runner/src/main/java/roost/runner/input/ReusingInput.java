@@ -49,7 +49,7 @@ final class ReusingInput<R> implements TaskInput<R> {
         attempt.splits().stream()
             .flatMap(split -> Cell.of(split, format.splittable()).stream())
             .toList();
-    String form = format.getClass().getName() + " " + format.version();
+    String form = ReusableFormat.formOf(format);
     sender = new PackSender(attempt, form);
     kept = new KeptCells(attempt);
     if (enabled) {

@@ -105,7 +105,7 @@ final class MapTask {
             };
         attempt.reading(split.getFile().getPath());
         FileReader reader = scan.reader(i);
-        input.read(i, new StoredSplit(split, reader, attempt.faults(), listener), records);
+        input.read(i, new StoredSplit(split, reader::read, attempt.faults(), listener), records);
         done += length(split);
         progress.reached(done / total);
       }

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Set;
 import roost.api.Mapper;
 import roost.api.Pipeline;
-import roost.client.FileReader;
+import roost.client.RoostClient;
 import roost.runner.attempt.Attempt;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
 import roost.wire.proto.InputSplit;
 
 /** Runs the mapper on small windows of the input, to learn which keys it emits. One per window. */
@@ -19,11 +21,13 @@ final class SampleTask<R, K, V> implements UnpartitionedEmitter<K, V> {
 
   private final Attempt attempt;
   private final Pipeline<R, K, V> pipeline;
+  private final InputSplit window;
   private final KeySample sample = new KeySample();
   private long bytesRead;
   private boolean cutShort;
 
-  private SampleTask(Attempt attempt, Pipeline<R, K, V> pipeline) {
+  private SampleTask(Attempt attempt, Pipeline<R, K, V> pipeline, InputSplit window) {
+    this.window = window;
     this.attempt = attempt;
     this.pipeline = pipeline;
   }
@@ -33,35 +37,39 @@ final class SampleTask<R, K, V> implements UnpartitionedEmitter<K, V> {
     if (accepted.isEmpty()) {
       attempt.create(pipeline.mapper()); // If that fails, it does so before any map has started.
     }
+    SampledFile file = null;
+    long fileIndex = 0;
     for (InputSplit window : attempt.launch().getSplitsList()) {
       List<ByteString> keys = List.of();
       if (accepted.contains(window.getFile().getPath())) {
-        keys = new SampleTask<>(attempt, pipeline).sample(window);
+        if (file == null || fileIndex != window.getFileIndex()) {
+          file = open(attempt, window.getFile().getData());
+          fileIndex = window.getFileIndex();
+        }
+        keys = new SampleTask<>(attempt, pipeline, window).sample(file);
         if (keys.isEmpty() && window.getStart() > 0) {
           // Plain gzip can be read only from its start.
           long length = window.getEnd() - window.getStart();
           InputSplit atStart = window.toBuilder().setStart(0).setEnd(length).build();
-          keys = new SampleTask<>(attempt, pipeline).sample(atStart);
+          keys = new SampleTask<>(attempt, pipeline, atStart).sample(file);
         }
       }
       attempt.result().addAllSampledKeys(keys).addKeysPerSplit(keys.size());
     }
   }
 
-  private List<ByteString> sample(InputSplit window) throws IOException {
+  private static SampledFile open(Attempt attempt, FileData data) {
+    RoostClient client = attempt.machine().client();
+    List<GroupLocation> locations = attempt.launch().getLocationsList();
+    return new SampledFile(
+        data.getSize(), () -> client.reader(data, locations, attempt.inputBytes(), false));
+  }
+
+  private List<ByteString> sample(SampledFile file) throws IOException {
     attempt.reading(window.getFile().getPath());
-    FileReader reader =
-        attempt
-            .machine()
-            .client()
-            .reader(
-                window.getFile().getData(),
-                attempt.launch().getLocationsList(),
-                attempt.inputBytes(),
-                false);
     Mapper<R, K, V> mapper = attempt.create(pipeline.mapper());
     try {
-      StoredSplit split = new StoredSplit(window, reader, attempt.faults(), this::afterRead);
+      StoredSplit split = new StoredSplit(window, file::read, attempt.faults(), this::beforeRead);
       pipeline.input().read(split, record -> mapper.map(record, this));
     } catch (IOException | RuntimeException e) {
       if (!cutShort) {
@@ -72,12 +80,15 @@ final class SampleTask<R, K, V> implements UnpartitionedEmitter<K, V> {
       mapper.finish(this);
     }
     attempt.closeJobObjects();
+    file.endWindow();
     return sample.keys();
   }
 
-  private void afterRead(long position, int bytes) throws IOException {
+  private void beforeRead(long position, int bytes) throws IOException {
     attempt.progress().step();
-    if (bytesRead > (sample.isEmpty() ? MOST_BYTES : ENOUGH_BYTES)) {
+    if (sample.isEmpty()
+        ? bytesRead > MOST_BYTES
+        : bytesRead > ENOUGH_BYTES || position >= window.getEnd() - 1) {
       cutShort = true;
       throw new IOException("The sample is complete at byte " + position);
     }

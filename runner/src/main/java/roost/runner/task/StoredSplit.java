@@ -3,15 +3,19 @@ package roost.runner.task;
 import java.io.IOException;
 import java.util.Objects;
 import roost.api.Split;
-import roost.client.FileReader;
 import roost.runner.attempt.ClusterFaults;
 import roost.wire.proto.InputSplit;
 
 /** A split whose bytes come from the block store. */
-record StoredSplit(InputSplit split, FileReader reader, ClusterFaults faults, Listener listener)
+record StoredSplit(InputSplit split, Source source, ClusterFaults faults, Listener listener)
     implements Split {
 
-  /** Hears of each read. */
+  /** Reads as {@link Split#read} does. */
+  interface Source {
+    int read(long position, byte[] into, int offset, int length) throws IOException;
+  }
+
+  /** Hears of each read before it is made. */
   interface Listener {
     void read(long position, int bytes) throws IOException;
   }
@@ -47,8 +51,7 @@ record StoredSplit(InputSplit split, FileReader reader, ClusterFaults faults, Li
     if (position < 0) {
       throw new IllegalArgumentException("Cannot read " + path() + " at position " + position);
     }
-    int read = faults.call(() -> reader.read(position, into, offset, length));
-    listener.read(position, read);
-    return read;
+    listener.read(position, length);
+    return faults.call(() -> source.read(position, into, offset, length));
   }
 }

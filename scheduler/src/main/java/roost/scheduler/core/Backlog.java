@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stage's waiting tasks. Each is earmarked for the least busy of its holders, which tells how
  * much every worker has ahead of it. Another holder takes it if that evens the two out, so load
- * flows away from slow workers from the start. A choice looks only at the chooser's own sites.
+ * flows away from slow workers from the start. A holder that lacks a map's kept form counts as
+ * busier by the time to decode it. A choice looks only at the chooser's own sites.
  */
 final class Backlog {
   private static final List<String> ANYWHERE = List.of();
@@ -66,7 +67,7 @@ final class Backlog {
     String holder =
         live.stream()
             .filter(task::suits)
-            .min(Comparator.comparingDouble(this::ahead))
+            .min(Comparator.comparingDouble(each -> ahead(each) + task.detour(each.name())))
             .map(Worker::name)
             .orElse(site.holders.isEmpty() ? NO_ONE : site.holders.getFirst());
     if (site.tasks.isEmpty()) {
@@ -113,7 +114,8 @@ final class Backlog {
           own = own == null || task.cost > own.cost ? task : own;
         } else if (task != null) {
           Worker other = roster.find(holder);
-          double gap = other == null ? Double.MAX_VALUE : ahead(other) - ahead - task.cost;
+          double cost = task.cost + task.detour(worker.name()) - task.detour(holder);
+          double gap = other == null ? Double.MAX_VALUE : ahead(other) - ahead - cost;
           if (gap >= widestGap) {
             relief = task;
             widestGap = gap;
@@ -174,6 +176,14 @@ final class Backlog {
       if (site.holders.isEmpty() || site.holders.contains(worker.name())) {
         refile(site);
       }
+    }
+  }
+
+  /** Earmarks a task anew, if it is waiting. */
+  void refile(Task task) {
+    if (filings.containsKey(task)) {
+      remove(task);
+      add(task);
     }
   }
 

@@ -113,6 +113,7 @@ final class Jobs {
     }
     if (roster.gathered() || job.partsDone() || holdersAttached(job)) {
       job.start();
+      KeptInput.ask(context, roster, job);
     }
   }
 

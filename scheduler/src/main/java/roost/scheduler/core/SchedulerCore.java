@@ -118,6 +118,9 @@ public final class SchedulerCore {
         jobs.updateOncePlanned(
             pushed.getJob(), worker, job -> job.sources.notePushed(worker, pushed));
       }
+      case KEPT ->
+          jobs.update(
+              event.getKept().getJob(), job -> KeptInput.answered(job, worker, event.getKept()));
       case KIND_NOT_SET -> {}
     }
   }

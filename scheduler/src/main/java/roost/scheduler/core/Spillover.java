@@ -57,7 +57,7 @@ final class Spillover {
     if (pace > 0 && wait * pace < SHORTEST_WAIT_NANOS) {
       return null;
     }
-    double lengths = wait / task.cost;
+    double lengths = wait / task.cost / (1 + task.kept.longestDetour());
     boolean reduce = task.phase == Phase.REDUCE;
     Lane lane = job.laneOf(task);
     Worker inRack =

@@ -34,6 +34,10 @@ final class Stage {
   private final Chronicle chronicle;
   private final Set<Attempt> running = new LinkedHashSet<>();
   private final Map<Task, BackOff> backingOff = new LinkedHashMap<>();
+
+  /** Until then, its attempts' slowness is no fault of their workers. */
+  long backUpsPausedUntil;
+
   private boolean open;
   private long openedAt;
   private int done;

@@ -16,6 +16,7 @@ final class Stragglers {
   private static final double SLOWNESS = 1.5;
   private static final int TASKS_PER_BACKUP = 8;
   private static final int FEWEST_BACKUPS = 4;
+  private static final int WORKERS_PER_STRAGGLER = 8;
 
   private final Context context;
   private final Roster roster;
@@ -39,6 +40,9 @@ final class Stragglers {
     double pace = byProgress ? medianPace(stage, now) : stage.nanosPerCost();
     // Tasks that fetch or write may be waiting for a quiet worker, as their backups would.
     boolean heldUp = job.records(stage) && roster.live().stream().anyMatch(roster::isQuiet);
+    if (stage.equals(job.reduces) && manyAreReceiving(stage)) {
+      stage.backUpsPausedUntil = now + (long) (pace * stage.tasks.getFirst().cost);
+    }
     List<Attempt> slow = new ArrayList<>();
     int doubled = 0;
     for (Attempt attempt : List.copyOf(stage.running())) {
@@ -49,7 +53,7 @@ final class Stragglers {
           stage.kill(attempt);
         }
       } else if (pace > 0
-          && (!heldUp || roster.isQuiet(attempt.worker))
+          && ((!heldUp && now >= stage.backUpsPausedUntil) || roster.isQuiet(attempt.worker))
           && attempt.elapsed(now) > YOUNGEST_NANOS
           && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS) {
         slow.add(attempt);
@@ -64,6 +68,20 @@ final class Stragglers {
         room--;
       }
     }
+  }
+
+  /**
+   * A reducer's first half is receiving. If many workers are at it, they wait for the senders or
+   * the network, and a backup would only add to what those must carry.
+   */
+  private boolean manyAreReceiving(Stage reduces) {
+    long receivers =
+        reduces.running().stream()
+            .filter(attempt -> 2 * attempt.costLeft() > attempt.task.cost)
+            .map(attempt -> attempt.worker)
+            .distinct()
+            .count();
+    return receivers > Math.max(1, roster.live().size() / WORKERS_PER_STRAGGLER);
   }
 
   private static @Nullable Worker freeWorker(Job job, Task task, IdleWorkers idle) {

@@ -20,6 +20,7 @@ final class Task {
   final int index;
   final long cost;
   final @Nullable PlannedTask input;
+  final KeptInput kept = new KeptInput();
   final List<Attempt> attempts = new ArrayList<>();
 
   /** Names of workers on which it failed, and which it keeps off while it has a choice. */
@@ -45,6 +46,11 @@ final class Task {
 
   int group() {
     return input == null ? PlannedTask.NO_GROUP : input.group();
+  }
+
+  /** What it costs on a worker beyond its cost, for lack of what another holder has kept. */
+  double detour(String worker) {
+    return (double) cost * kept.detour(worker);
   }
 
   /** Whether a new attempt belongs on this worker. */

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import roost.wire.Frames;
+import roost.wire.KeptSurvey;
 import roost.wire.proto.Extent;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.NamedFile;
@@ -62,6 +64,21 @@ record Piece(
 
   long cost() {
     return bytes() + files * FILE_COST;
+  }
+
+  /** About where one of its bytes lies in its group's blocks. */
+  long placeOf(long position) throws IOException {
+    if (files > 1) {
+      return KeptSurvey.place(block, offset + position);
+    }
+    long within = position;
+    for (Extent extent : NamedFile.parseFrom(packed).getData().getExtentsList()) {
+      if (within < extent.getLength() && Frames.group(extent.getBlock()) == Frames.group(block)) {
+        return KeptSurvey.place(extent.getBlock(), Frames.frameOffset(extent, Math.max(0, within)));
+      }
+      within -= extent.getLength();
+    }
+    return KeptSurvey.place(block, offset);
   }
 
   Piece range(long from, long to) {

@@ -62,9 +62,13 @@ final class Sampler {
     return (long) ((stretch + new SplittableRandom(stretch).nextDouble()) * stride);
   }
 
-  /** Windows lie on a grid, so that none overlap and each file's start can be drawn. */
+  /**
+   * Windows lie on a grid, so that none overlap and each file's start can be drawn. A format looks
+   * at the byte before its split, so the later ones start one byte into their frame.
+   */
   private static Piece window(Piece piece, long position) {
-    long start = piece.start() + position / WINDOW_BYTES * WINDOW_BYTES;
+    long frame = piece.start() + position / WINDOW_BYTES * WINDOW_BYTES;
+    long start = frame == 0 ? 0 : Math.min(frame + 1, piece.end() - 1);
     return piece.range(start, Math.min(piece.end(), start + WINDOW_BYTES));
   }
 }

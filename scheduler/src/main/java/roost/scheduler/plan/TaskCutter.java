@@ -3,6 +3,8 @@ package roost.scheduler.plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.MapStretch;
 
 /** Packs a run of one group's pieces into tasks, each small enough for one launch message. */
 final class TaskCutter {
@@ -22,6 +24,8 @@ final class TaskCutter {
   // The open task.
   private final PackedPieces packed = new PackedPieces();
   private final List<String> firstPaths = new ArrayList<>();
+  private long from;
+  private @Nullable Piece last;
   private int files;
   private long weight;
   private long cost;
@@ -87,6 +91,10 @@ final class TaskCutter {
     if (files < NAMED_FILES) {
       piece.firstFiles(NAMED_FILES - files).forEach(file -> firstPaths.add(file.getPath()));
     }
+    if (files == 0) {
+      from = piece.placeOf(piece.start());
+    }
+    last = piece;
     packed.add(piece);
     files += piece.files();
     weight += piece.weight();
@@ -99,12 +107,19 @@ final class TaskCutter {
   }
 
   private void endTask() throws IOException {
-    if (files > 0) {
+    if (last != null) {
+      MapStretch stretch =
+          MapStretch.newBuilder()
+              .setGroup(group)
+              .setFrom(from)
+              .setTo(last.placeOf(last.end() - 1) + 1)
+              .build();
       String others = files > NAMED_FILES ? " and " + (files - NAMED_FILES) + " more" : "";
       String label = String.join(", ", firstPaths) + others;
-      tasks.add(new PlannedTask(group, cost, label, spool.add(packed.drain())));
+      tasks.add(new PlannedTask(stretch, cost, label, spool.add(packed.drain())));
       endedCost += cost;
       firstPaths.clear();
+      last = null;
       files = 0;
       weight = 0;
       cost = 0;

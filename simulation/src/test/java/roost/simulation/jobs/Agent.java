@@ -81,7 +81,7 @@ final class Agent implements SchedulerLink.Party {
         jobs.remove(order.getForgetJob());
         supervisor.forget(order.getForgetJob());
       }
-      case KIND_NOT_SET -> {}
+      case KEPT, KIND_NOT_SET -> {}
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Semaphore;
@@ -108,6 +109,10 @@ final class ChunkCache {
     memory.touch(entry);
     disk.touch(entry);
     return entry;
+  }
+
+  synchronized List<CachedChunk> onDisk() {
+    return List.copyOf(disk.chunks);
   }
 
   void discard(CachedChunk entry) {

@@ -21,9 +21,11 @@ import roost.store.read.ReadStream;
 import roost.store.read.ReadStream.Origin;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.ReadRequest;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
@@ -47,6 +49,7 @@ public final class FetchService {
   private final HolderReader holders;
   private final Routes routes;
   private final ChunkCache cache;
+  private final CacheSweeper sweeper;
   private final Semaphore fetches = new Semaphore(CONCURRENT_FETCHES, true);
 
   public FetchService(Site site, MetaClient meta, ReadService reads, HolderReader holders) {
@@ -56,6 +59,12 @@ public final class FetchService {
     this.holders = holders;
     routes = new Routes(site, meta, holders);
     cache = new ChunkCache(site, CACHE_MEMORY_BYTES, CACHE_DISK_BYTES);
+    sweeper =
+        new CacheSweeper(
+            cache,
+            group ->
+                meta.call(
+                    MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(group).build()));
   }
 
   public void serveOn(RpcServer server) {
@@ -71,6 +80,11 @@ public final class FetchService {
 
   public void trimCache() {
     cache.trim(System.nanoTime());
+  }
+
+  /** Call once a second. */
+  public void sweepCache() throws IOException {
+    sweeper.sweepOneGroup(System.nanoTime());
   }
 
   private void fetch(ReadRequest request, Exchange exchange)

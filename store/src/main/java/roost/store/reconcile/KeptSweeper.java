@@ -46,12 +46,7 @@ public final class KeptSweeper {
   }
 
   void sweep(Manifest manifest, boolean member) throws IOException {
-    Map<Long, List<Range>> liveByBlock = new HashMap<>();
-    if (member) {
-      manifest
-          .getBlocksList()
-          .forEach(block -> liveByBlock.put(block.getBlock(), Range.live(block)));
-    }
+    Map<Long, List<Range>> liveByBlock = member ? Range.liveByBlock(manifest) : Map.of();
     Map<Version, List<Range>> sweptNow = new HashMap<>();
     for (KeptFile file : site.disk().call(() -> KeptFile.list(site.folder(), group))) {
       List<Range> whole = List.of(new Range(file.first(), file.last() + 1));

@@ -1,8 +1,11 @@
 package roost.store.reconcile;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import roost.wire.proto.BlockState;
+import roost.wire.proto.Manifest;
 
 /** Offsets in a block from {@code start} up to {@code end}. Lists are sorted and don't overlap. */
 public record Range(long start, long end) {
@@ -12,6 +15,12 @@ public record Range(long start, long end) {
       ranges.add(new Range(block.getLive(i), block.getLive(i + 1)));
     }
     return ranges;
+  }
+
+  public static Map<Long, List<Range>> liveByBlock(Manifest manifest) {
+    Map<Long, List<Range>> byBlock = new HashMap<>();
+    manifest.getBlocksList().forEach(block -> byBlock.put(block.getBlock(), live(block)));
+    return byBlock;
   }
 
   /** What the ranges leave uncovered of a file of this length. */
@@ -45,7 +54,7 @@ public record Range(long start, long end) {
     return ranges.stream().mapToLong(range -> range.end - range.start).sum();
   }
 
-  boolean contains(long offset) {
+  public boolean contains(long offset) {
     return start <= offset && offset < end;
   }
 

@@ -19,6 +19,8 @@ import roost.store.read.ReadStream.Origin;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.WorkerFolder;
+import roost.wire.proto.BlockState;
+import roost.wire.proto.Manifest;
 import roost.wire.proto.WorkerInfo;
 
 class ChunkCacheTest {
@@ -76,6 +78,21 @@ class ChunkCacheTest {
 
     trimAfter(Duration.ofHours(1));
     assertThat(root.resolve("scratch/cache")).isEmptyDirectory();
+  }
+
+  @Test
+  void aRemovedFileLeavesTheDiskAndItsNeighbourStays() throws IOException {
+    get(0);
+    get(1);
+    trimAfter(Duration.ofMinutes(1));
+    BlockState.Builder block = BlockState.newBuilder().setBlock(1).addLive(SIZE).addLive(2L * SIZE);
+    CacheSweeper sweeper =
+        new CacheSweeper(cache, _ -> Manifest.newBuilder().addBlocks(block).build());
+
+    sweeper.sweepOneGroup(0);
+    assertThat(root.resolve("scratch/cache").toFile().list()).hasSize(2);
+    sweeper.sweepOneGroup(CacheSweeper.BETWEEN_LOOKS.toNanos());
+    assertThat(root.resolve("scratch/cache").toFile().list()).containsExactly("1");
   }
 
   @Test

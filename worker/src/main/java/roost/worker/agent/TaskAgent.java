@@ -23,6 +23,8 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.JobUsage;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.KeptQuestion;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder;
@@ -52,6 +54,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private final Shuffle shuffle;
   private final StagingCache cache;
   private final SharedReader reader;
+  private final Function<KeptQuestion, KeptAnswer> survey;
   private final Supervisor supervisor;
   private final Map<Long, HostedJob> jobs = new ConcurrentSkipListMap<>();
   private final List<HostedJob> toRemove = new ArrayList<>();
@@ -66,12 +69,14 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
+      Function<KeptQuestion, KeptAnswer> survey,
       Function<Runner.Listener, Runner> runners) {
     this.identity = identity;
     this.jobsFolder = jobsFolder;
     this.shuffle = shuffle;
     this.cache = cache;
     this.reader = reader;
+    this.survey = survey;
     supervisor = new Supervisor(identity.getSlots(), () -> runners.apply(this), this::onEnded);
   }
 
@@ -110,7 +115,15 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       case MAP_OUTPUTS ->
           job(order.getMapOutputs().getJob()).shuffle.sources(order.getMapOutputs());
       case FORGET_JOB -> forget(order.getForgetJob());
+      case KEPT -> Thread.startVirtualThread(() -> answer(order.getKept()));
       case KIND_NOT_SET -> {}
+    }
+  }
+
+  private void answer(KeptQuestion question) {
+    KeptAnswer answer = survey.apply(question);
+    if (answer.getBytesByMapCount() > 0) {
+      send(WorkerEvent.newBuilder().setKept(answer).build());
     }
   }
 

@@ -28,6 +28,7 @@ import roost.wire.proto.AttemptId;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobSetup;
+import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerOrder;
@@ -84,6 +85,7 @@ class TaskAgentTest {
             new Shuffle(WorkerInfo.getDefaultInstance(), folder, 1 << 20, rpc, Throttle.NONE),
             new StagingCache(folder.resolve("staged"), 0, Throttle.NONE),
             this::readReference,
+            _ -> KeptAnswer.getDefaultInstance(),
             _ -> runner);
     link = new SchedulerLink(rpc, List.of(paused.address(), scheduler.address()), agent);
     accept(3);
