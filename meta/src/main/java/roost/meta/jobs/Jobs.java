@@ -138,7 +138,7 @@ public final class Jobs {
       save(job.toBuilder().setReport(progress.getReport()));
     }
     if (job.getState() == JobState.RUNNING || records.latestEnded().contains(job.getId())) {
-      Timelines.append(store, job, index, request.getMarksList(), timeMillis);
+      Timelines.append(store, job, index, request, timeMillis);
     }
   }
 

@@ -1,13 +1,13 @@
 package roost.meta.jobs;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Mark;
+import roost.wire.proto.RecordResults;
 import roost.wire.proto.Timeline;
 import roost.wire.proto.TimelineRequest;
 
@@ -33,12 +33,14 @@ public final class Timelines {
 
   /** Adds the marks of log entry {@code index}, whose times count from {@code timeMillis}. */
   static void append(
-      Transaction store, JobRecord job, long index, List<Mark> marks, long timeMillis) {
+      Transaction store, JobRecord job, long index, RecordResults entry, long timeMillis) {
     long age = timeMillis - job.getSubmittedMillis();
     Timeline.Builder part = Timeline.newBuilder();
-    marks.forEach(
-        mark -> part.addMarks(mark.toBuilder().setMillis(Math.max(0, age + mark.getMillis()))));
-    if (!marks.isEmpty()) {
+    for (Mark mark : entry.getMarksList()) {
+      long millis = Math.max(0, age + mark.getMillis());
+      part.addMarks(mark.toBuilder().setMillis(millis).setScheduler((int) entry.getEpoch()));
+    }
+    if (part.getMarksCount() > 0) {
       store.put(Table.TIMELINES.key(job.getId(), suffix(index)), part.build().toByteArray());
     }
   }

@@ -77,6 +77,16 @@ public final class Tree {
     }
   }
 
+  /** Visits up to {@code most} of a folder's entries, from the name {@code from} on. */
+  public void page(FilePath folder, String from, int most, Visitor visitor) throws IOException {
+    Link top = get(folder);
+    if (top.hasFile()) {
+      throw new RoostException(ErrorCode.INVALID, folder + " is a file, not a folder");
+    }
+    new Walk(this, false, visitor, most)
+        .run(Span.all(top.getFolder(), folder.toString()).resumed(from.getBytes(UTF_8)));
+  }
+
   @Nullable Link child(long folder, String name) {
     byte[] bytes = name.getBytes(UTF_8);
     Link live = Values.find(view, Table.LINKS.key(folder, bytes), Link.parser());
