@@ -2,6 +2,7 @@ package roost.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import roost.client.ClientConfig;
@@ -15,15 +16,23 @@ public class ConfOption {
   @Nullable Path conf;
 
   public ClientConfig config() throws IOException {
+    return ClientConfig.load(file());
+  }
+
+  public Path file() {
     if (conf != null) {
-      return ClientConfig.load(conf);
+      return conf;
     }
+    return fromEnvironment()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "No cluster is named. Set ROOST_CONF to its client file, or give --conf. "
+                        + "'roost cluster start --dir DIR' writes DIR/client.conf."));
+  }
+
+  public static Optional<Path> fromEnvironment() {
     String named = System.getenv("ROOST_CONF");
-    if (named == null || named.isEmpty()) {
-      throw new IllegalArgumentException(
-          "No cluster is named. Set ROOST_CONF to its client file, or give --conf. "
-              + "'roost cluster start --dir DIR' writes DIR/client.conf.");
-    }
-    return ClientConfig.load(Path.of(named));
+    return named == null || named.isEmpty() ? Optional.empty() : Optional.of(Path.of(named));
   }
 }

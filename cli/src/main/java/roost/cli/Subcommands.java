@@ -2,6 +2,8 @@ package roost.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import roost.cli.access.CredentialCommand;
+import roost.cli.access.InitCommand;
 import roost.cli.cohorts.DemoCommand;
 import roost.cli.cohorts.GenerateCommand;
 import roost.cli.cohorts.VerifyCommand;
@@ -31,6 +33,8 @@ final class Subcommands {
       List.of(
           "demo",
           "cluster",
+          "init",
+          "credential",
           "meta",
           "worker",
           "status",
@@ -66,6 +70,8 @@ final class Subcommands {
     return switch (name) {
       case "demo" -> DemoCommand.class;
       case "cluster" -> ClusterCommand.class;
+      case "init" -> InitCommand.class;
+      case "credential" -> CredentialCommand.class;
       case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;

@@ -1,83 +1,82 @@
 package roost.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.Reader;
-import java.io.Writer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
-import java.util.Set;
 import roost.wire.RoostException;
-import roost.wire.proto.ErrorCode;
+import roost.wire.access.Credential;
+import roost.wire.access.Tls;
+import roost.wire.rpc.Addresses;
+import roost.wire.rpc.Rpc;
 
 /**
- * How to reach a cluster. On disk it is a properties file with the keys {@code meta} and {@code
- * secret}.
+ * How to reach a cluster. On disk it is a {@link ConfigFile}.
  *
  * @param metaAddresses the metadata nodes, each as {@code host:port}
+ * @param secret a {@link Credential} as text
+ * @param tls whether traffic that leaves this machine must be encrypted
  */
-public record ClientConfig(List<String> metaAddresses, String secret) {
-  private static final String META = "meta";
-  private static final String SECRET = "secret";
-
+public record ClientConfig(List<String> metaAddresses, String secret, boolean tls) {
   public ClientConfig {
     metaAddresses = List.copyOf(metaAddresses);
     if (metaAddresses.isEmpty() || secret.isEmpty()) {
       throw new IllegalArgumentException("it needs both 'meta' addresses and a 'secret'");
     }
-    for (String address : metaAddresses) {
-      if (!address.matches(".+:[0-9]{1,5}")) {
-        throw new IllegalArgumentException("'" + address + "' is not of the form host:port");
-      }
+    metaAddresses.forEach(Addresses::parse);
+  }
+
+  public ClientConfig(List<String> metaAddresses, String secret) {
+    this(metaAddresses, secret, true);
+  }
+
+  /** Reads a client's file, or the part of a node's that a client needs. */
+  public static ClientConfig load(Path path) throws IOException {
+    ConfigFile file = ConfigFile.read(path);
+    file.checkKeys(ConfigFile.KEYS, key -> key.startsWith("meta.") || key.startsWith("worker."));
+    return from(file);
+  }
+
+  public static ClientConfig from(ConfigFile file) throws RoostException {
+    String tls = file.get("tls").orElse("on");
+    if (!tls.equals("on") && !tls.equals("off")) {
+      throw file.invalid("'tls' must be on or off");
+    }
+    try {
+      return new ClientConfig(file.list("meta"), file.get("secret").orElse(""), tls.equals("on"));
+    } catch (IllegalArgumentException e) {
+      throw file.invalid(String.valueOf(e.getMessage()));
     }
   }
 
-  public static ClientConfig load(Path file) throws IOException {
-    try (Reader reader = Files.newBufferedReader(file, UTF_8)) {
-      Properties properties = new Properties();
-      properties.load(reader);
-      return parse(properties);
-    } catch (NoSuchFileException e) {
-      throw new RoostException(
-          ErrorCode.INVALID,
-          "There is no client file " + file + ". `roost cluster start` writes DIR/client.conf.",
-          e);
-    } catch (IOException | IllegalArgumentException e) {
-      String reason = e instanceof IOException ? e.toString() : e.getMessage();
-      throw new RoostException(
-          ErrorCode.INVALID, "Cannot use the client file " + file + ": " + reason, e);
-    }
+  public Credential credential() {
+    return Credential.parse(secret);
   }
 
-  private static ClientConfig parse(Properties properties) {
-    for (String key : properties.stringPropertyNames()) {
-      if (!Set.of(META, SECRET).contains(key)) {
-        throw new IllegalArgumentException("it may hold only the keys 'meta' and 'secret'");
-      }
-    }
-    List<String> addresses = new ArrayList<>();
-    for (String address : properties.getProperty(META, "").split(",", -1)) {
-      if (!address.isBlank()) {
-        addresses.add(address.strip());
-      }
-    }
-    return new ClientConfig(addresses, properties.getProperty(SECRET, "").strip());
+  /** The same cluster, for the holder of another credential. */
+  public ClientConfig with(Credential credential) {
+    return new ClientConfig(metaAddresses, credential.secretText(), tls);
+  }
+
+  public Rpc rpc() {
+    return new Rpc(credential(), Tls.of(tls));
+  }
+
+  /** The file's content, secret included. */
+  public String secretText() {
+    return "meta=%s\nsecret=%s\n%s"
+        .formatted(
+            String.join(",", metaAddresses),
+            secret.replace("\\", "\\\\").replace("\n", "\\n"),
+            tls ? "" : "tls=off\n");
   }
 
   /** Replaces the file in one step, with one that only its owner can read. */
   public void save(Path file) throws IOException {
     // A temporary file has mode 600 from its first byte on.
     Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), "client", ".tmp");
-    try (Writer writer = Files.newBufferedWriter(draft, UTF_8)) {
-      writer.write(META + "=" + String.join(",", metaAddresses) + "\n");
-      writer.write(SECRET + "=" + secret.replace("\\", "\\\\").replace("\n", "\\n") + "\n");
-    }
+    Files.writeString(draft, secretText());
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 

@@ -40,7 +40,6 @@ import roost.wire.proto.Move;
 import roost.wire.proto.Remove;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.WorkerInfo;
-import roost.wire.rpc.Rpc;
 
 /**
  * Roost's files, for Java programs. Thread-safe: one client serves a whole process.
@@ -81,7 +80,7 @@ public final class RoostClient implements AutoCloseable {
    * @param node the worker to read and write through, or null for the one on this host, if any
    */
   public static RoostClient connect(ClientConfig config, @Nullable String node) {
-    MetaClient meta = new MetaClient(new Rpc(config.secret()), config.metaAddresses());
+    MetaClient meta = new MetaClient(config.rpc(), config.metaAddresses());
     return new RoostClient(meta, Workers.near(meta, node), null);
   }
 

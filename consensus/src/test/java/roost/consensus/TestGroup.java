@@ -46,7 +46,7 @@ final class TestGroup implements AutoCloseable {
   private final Map<String, TestNode> running = new ConcurrentHashMap<>();
   private final Map<String, Relay> relays = new HashMap<>();
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
-  private final Rpc rpc = new Rpc(TestNode.SECRET);
+  private final Rpc rpc = new Rpc(TestNode.SECURITY);
 
   TestGroup(Path root, int size, Limits limits) {
     this.root = root;

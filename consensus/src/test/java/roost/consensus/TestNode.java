@@ -14,13 +14,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import roost.consensus.raft.Limits;
 import roost.consensus.raft.Member;
 import roost.wire.RoostException;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
 import roost.wire.proto.MemberStatus;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
 /** A real member whose state is the list of its commands. A command "fail" throws. */
 final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoCloseable {
-  static final String SECRET = "test";
+  /** Members talk through relays, which would call for TLS. */
+  static final Security SECURITY = new Security("test", Tls.OFF, List.of());
 
   private static final byte[] FIRST_KEY = {1};
   private static final byte[] PAST_KEYS = {2};
@@ -31,12 +34,12 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
   final List<String> roles = new CopyOnWriteArrayList<>();
   final AtomicInteger reloads = new AtomicInteger();
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  private final Rpc rpc = new Rpc(SECRET);
+  private final Rpc rpc = new Rpc(SECURITY);
 
   TestNode(MemberConfig config, Limits limits) throws IOException {
     name = config.name();
     member = new Member(config, rpc, this, this, limits, failure::complete);
-    server = new RpcServer("127.0.0.1:0", SECRET);
+    server = new RpcServer("127.0.0.1:0", SECURITY);
     member.start(server);
     server.start();
   }

@@ -3,6 +3,7 @@ package roost.meta;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SortedMap;
+import roost.wire.access.Security;
 
 /**
  * The settings of one metadata node.
@@ -17,7 +18,7 @@ public record MetaConfig(
     Path folder,
     String listen,
     SortedMap<String, String> addressesByName,
-    String secret,
+    Security security,
     long blockSize,
     Duration repairDelay,
     Duration deleteDelay) {

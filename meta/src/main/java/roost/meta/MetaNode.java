@@ -35,7 +35,7 @@ public final class MetaNode implements AutoCloseable {
 
   private MetaNode(MetaConfig config, RpcServer server) throws IOException {
     this.server = server;
-    rpc = new Rpc(config.secret());
+    rpc = new Rpc(config.security());
     CompletableFuture<Services> ready = new CompletableFuture<>();
     MetaState state =
         new MetaState(
@@ -60,7 +60,7 @@ public final class MetaNode implements AutoCloseable {
   /** Returns once the node listens. It serves when it has caught up with the other members. */
   public static MetaNode start(MetaConfig config) throws IOException {
     LOG.info("Starting metadata node {}", config);
-    RpcServer server = new RpcServer(config.listen(), config.secret());
+    RpcServer server = new RpcServer(config.listen(), config.security());
     try {
       return new MetaNode(config, server);
     } catch (IOException | RuntimeException e) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
+import roost.wire.access.Security;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
@@ -66,7 +67,7 @@ class MetaNodeTest {
             folder,
             address,
             new TreeMap<>(Map.of("m1", address)),
-            SECRET,
+            Security.of(SECRET),
             8 << 20,
             Duration.ofMinutes(1),
             Duration.ofSeconds(7));

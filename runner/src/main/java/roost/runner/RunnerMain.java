@@ -14,6 +14,8 @@ import roost.runner.attempt.Machine;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.WorkerFolder;
+import roost.wire.access.Credential;
+import roost.wire.access.Tls;
 import roost.wire.proto.RunnerConfig;
 import roost.wire.rpc.Rpc;
 
@@ -70,7 +72,7 @@ public final class RunnerMain {
             Path.of(config.getBudgetFile()),
             folder.disks(),
             uplink.isEmpty() ? null : Path.of(uplink));
-    Rpc rpc = new Rpc(config.getSecret());
+    Rpc rpc = new Rpc(Credential.parse(config.getSecret()), Tls.of(config.getTls()));
     MetaClient meta = new MetaClient(rpc, config.getMetaAddressesList());
     RoostClient client = RoostClient.onWorker(meta, config.getWorker(), folder, throttle);
     return new Machine(client, rpc, config.getWorker().getAddress(), folder, throttle);

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.throttle.Throttle;
+import roost.wire.access.Security;
 
 /**
  * What a worker needs in order to start.
@@ -22,7 +23,7 @@ public record WorkerConfig(
     String listen,
     String advertise,
     List<String> metaAddresses,
-    String secret,
+    Security security,
     int slots,
     Throttle.Limits limits,
     @Nullable Path uplinkFile,

@@ -83,9 +83,9 @@ public final class WorkerNode implements AutoCloseable {
     parts.push(budgets);
     Throttle throttle =
         Throttle.create(budgets.path(), folder.disks(), config.uplinkFile(), config.limits());
-    Rpc rpc = new Rpc(config.secret());
+    Rpc rpc = new Rpc(config.security());
     parts.push(rpc::close);
-    RpcServer server = new RpcServer(config.listen(), config.secret());
+    RpcServer server = new RpcServer(config.listen(), config.security());
     parts.push(server::close);
     WorkerInfo self =
         WorkerInfo.newBuilder()
@@ -136,7 +136,8 @@ public final class WorkerNode implements AutoCloseable {
       WorkerConfig config, WorkerInfo self, WorkerFolder folder, SharedMemory budgets) {
     Path uplink = config.uplinkFile();
     return RunnerConfig.newBuilder()
-        .setSecret(config.secret())
+        .setSecret(config.security().taskCredential().secretText())
+        .setTls(config.security().tls().on())
         .addAllMetaAddresses(config.metaAddresses())
         .setWorker(self)
         .addAllDisks(folder.disks().stream().map(Path::toString).toList())

@@ -19,9 +19,10 @@ import roost.meta.MetaNode;
 /** {@code roost meta}. */
 @Command(
     name = "meta",
+    preprocessor = FlagsFromFile.class,
     description = "Run one of the five metadata nodes in the foreground.",
     subcommands = {MetaRecoverCommand.class, MetaReplaceCommand.class},
-    footer = "%nExample:%n  roost meta --conf client.conf --name meta1 --dir /var/lib/roost/meta")
+    footer = "%nExample:%n  roost meta --conf node.conf --name meta1 --dir /var/lib/roost/meta")
 public final class MetaCommand implements Callable<Integer> {
 
   @Mixin ConfOption conf = new ConfOption();
@@ -29,7 +30,7 @@ public final class MetaCommand implements Callable<Integer> {
 
   @Option(
       names = "--name",
-      description = "meta1 to meta5: its place among the client file's five addresses.")
+      description = "meta1 to meta5: its place among the file's five addresses.")
   @Nullable String name;
 
   @Option(names = "--dir", description = "The node's own folder.")
@@ -38,7 +39,7 @@ public final class MetaCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description = "Where to listen. Default: its address in the client file.")
+      description = "Where to listen. Default: its address in the file.")
   @Nullable String listen;
 
   /** The members' addresses by name. A member's name is its place in the client file. */
@@ -47,7 +48,7 @@ public final class MetaCommand implements Callable<Integer> {
     if (addresses.size() != ClusterSettings.MEMBERS
         || addresses.stream().distinct().count() != ClusterSettings.MEMBERS) {
       throw new IllegalArgumentException(
-          "The client file must list five different metadata addresses, not " + addresses);
+          "A cluster needs five different metadata addresses, not " + addresses);
     }
     SortedMap<String, String> members = new TreeMap<>();
     addresses.forEach(address -> members.put("meta" + (members.size() + 1), address));
@@ -60,8 +61,8 @@ public final class MetaCommand implements Callable<Integer> {
       throw new IllegalArgumentException("roost meta needs --name and --dir");
     }
     settings.check();
-    ClientConfig config = conf.config();
-    SortedMap<String, String> members = members(config);
+    NodeFile file = NodeFile.load(conf.file());
+    SortedMap<String, String> members = members(file.cluster());
     String address = members.get(name);
     if (address == null) {
       throw new IllegalArgumentException("--name must be one of " + members.keySet());
@@ -72,7 +73,7 @@ public final class MetaCommand implements Callable<Integer> {
             dir.toAbsolutePath(),
             listen == null ? address : listen,
             members,
-            config.secret(),
+            file.security(),
             settings.blockSize,
             settings.repairDelay(),
             settings.deleteDelay()));

@@ -32,7 +32,7 @@ public final class MetaRecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClientConfig config = conf.config();
     RecoverReply reply;
-    try (Rpc rpc = new Rpc(config.secret())) {
+    try (Rpc rpc = config.rpc()) {
       reply =
           new MetaClient(rpc, config.metaAddresses(), PATIENCE)
               .retry(

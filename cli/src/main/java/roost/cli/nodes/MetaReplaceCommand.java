@@ -32,7 +32,7 @@ public final class MetaReplaceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClientConfig config = conf.config();
-    try (Rpc rpc = new Rpc(config.secret())) {
+    try (Rpc rpc = config.rpc()) {
       new MetaClient(rpc, config.metaAddresses())
           .call(
               MemberMethods.REPLACE,

@@ -45,7 +45,7 @@ public final class StatusCommand implements Callable<Integer> {
     ClientConfig config = conf.config();
     Map<String, String> addresses = MetaCommand.members(config);
     Census census;
-    try (Rpc rpc = new Rpc(config.secret())) {
+    try (Rpc rpc = config.rpc()) {
       census = Census.take(addresses, rpc);
     }
     List<Row> rows = new ArrayList<>();

@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.Jvm;
 import roost.cli.SizeConverter;
-import roost.client.ClientConfig;
 import roost.runner.RunnerMain;
 import roost.worker.WorkerConfig;
 import roost.worker.WorkerNode;
@@ -20,9 +19,10 @@ import roost.worker.WorkerNode;
 /** {@code roost worker}. */
 @Command(
     name = "worker",
+    preprocessor = FlagsFromFile.class,
     description = "Run one worker in the foreground.",
     footer =
-        "%nExample:%n  roost worker --conf client.conf --dir /data/roost --rack r7 --address host42:7100")
+        "%nExample:%n  roost worker --conf node.conf --dir /data/roost --rack r7 --address host42:7100")
 public final class WorkerCommand implements Callable<Integer> {
   @Mixin ConfOption conf = new ConfOption();
   @Mixin ThrottleOptions throttles = new ThrottleOptions();
@@ -78,7 +78,7 @@ public final class WorkerCommand implements Callable<Integer> {
     if (throttles.uplinkMibS > 0 && uplinkFile == null) {
       throw new IllegalArgumentException("--uplink-mib-s needs --uplink-file");
     }
-    ClientConfig config = conf.config();
+    NodeFile file = NodeFile.load(conf.file());
     String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
     String nodeName = name == null ? machineLabel : name;
     List<String> runnerOptions =
@@ -92,8 +92,8 @@ public final class WorkerCommand implements Callable<Integer> {
                 dir.toAbsolutePath(),
                 listen == null ? address : listen,
                 address,
-                config.metaAddresses(),
-                config.secret(),
+                file.cluster().metaAddresses(),
+                file.security(),
                 slots,
                 throttles.limits(),
                 uplinkFile,

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,10 +53,14 @@ public final class Cluster implements AutoCloseable {
         """,
         CLIENTS_IP);
     List<String> metas = IntStream.range(0, 5).mapToObj(i -> ip(i) + ":" + Machine.PORT).toList();
-    ClientConfig config = new ClientConfig(metas, UUID.randomUUID().toString());
+    Path keys = cli.conf().resolveSibling("keys");
+    List<String> init =
+        cli.command(List.of("init", "" + keys, "--meta=" + String.join(",", metas)));
+    Shell.run("\"$@\"", init.toArray());
+    ClientConfig config = ClientConfig.load(keys.resolve("admin.conf"));
     config.save(cli.conf());
     client = RoostClient.connect(config, null);
-    String conf = "--conf=" + cli.conf();
+    String conf = "--conf=" + keys.resolve("node/node.conf");
     for (int i = 0; i < metas.size(); i++) {
       List<String> args =
           List.of("meta", conf, "--block-size=256k", "--repair-delay=4", "--delete-delay=3");

@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JoinRequest;
 import roost.wire.proto.LogPosition;
@@ -14,33 +15,33 @@ import roost.wire.rpc.Method;
 /** What a metadata node serves as a member of the Raft group. Ids 20 to 39. */
 public final class MemberMethods {
   public static final Method<Empty, MemberStatus> STATUS =
-      new Method<>(20, Empty::parser, MemberStatus::parser);
+      new Method<>(20, Role.ANALYST, Empty::parser, MemberStatus::parser);
 
   /** Goes on without the members that don't answer. Any running member serves it. */
   public static final Method<Empty, RecoverReply> RECOVER =
-      new Method<>(21, Empty::parser, RecoverReply::parser);
+      new Method<>(21, Role.ADMIN, Empty::parser, RecoverReply::parser);
 
   /** Gives a lost member's place to a node at a new address. The leader serves it. */
   public static final Method<ReplaceRequest, Empty> REPLACE =
-      new Method<>(22, ReplaceRequest::parser, Empty::parser);
+      new Method<>(22, Role.ADMIN, ReplaceRequest::parser, Empty::parser);
 
   public static final Method<RaftCall, RaftAnswer> VOTE =
-      new Method<>(23, RaftCall::parser, RaftAnswer::parser);
+      new Method<>(23, Role.NODE, RaftCall::parser, RaftAnswer::parser);
 
   public static final Method<RaftCall, RaftAnswer> APPEND =
-      new Method<>(24, RaftCall::parser, RaftAnswer::parser);
+      new Method<>(24, Role.NODE, RaftCall::parser, RaftAnswer::parser);
 
   /** A stream: the caller sends SnapshotChunks, and gets one reply once they are installed. */
   public static final Method<MemberRoute, Empty> SNAPSHOT =
-      new Method<>(25, MemberRoute::parser, Empty::parser);
+      new Method<>(25, Role.NODE, MemberRoute::parser, Empty::parser);
 
   /** The leader's commit point, once a quorum has confirmed that it still leads. */
   public static final Method<MemberRoute, LogPosition> READ_INDEX =
-      new Method<>(26, MemberRoute::parser, LogPosition::parser);
+      new Method<>(26, Role.NODE, MemberRoute::parser, LogPosition::parser);
 
   /** Logs an admission. The caller is a voter once it has applied the position in the reply. */
   public static final Method<JoinRequest, LogPosition> JOIN =
-      new Method<>(27, JoinRequest::parser, LogPosition::parser);
+      new Method<>(27, Role.NODE, JoinRequest::parser, LogPosition::parser);
 
   private MemberMethods() {}
 }

@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import roost.wire.access.Role;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Health;
@@ -24,39 +25,40 @@ import roost.wire.rpc.Method;
 public final class MetaMethods {
   /** Leader only. A refusal comes in the reply, so that it is known to be final. */
   public static final Method<Command, Reply> MUTATE =
-      new Method<>(1, Command::parser, Reply::parser);
+      new Method<>(1, Role.TASK, Command::parser, Reply::parser, CommandRoles::needed);
 
   public static final Method<StatRequest, StatReply> STAT =
-      new Method<>(2, StatRequest::parser, StatReply::parser);
+      new Method<>(2, Role.TASK, StatRequest::parser, StatReply::parser);
 
   /** A stream. */
   public static final Method<ListRequest, ListPage> LIST =
-      new Method<>(3, ListRequest::parser, ListPage::parser);
+      new Method<>(3, Role.TASK, ListRequest::parser, ListPage::parser);
 
   public static final Method<LocateRequest, Locations> LOCATE =
-      new Method<>(4, LocateRequest::parser, Locations::parser);
+      new Method<>(4, Role.TASK, LocateRequest::parser, Locations::parser);
 
   /** Leader only. */
   public static final Method<Empty, WorkerList> WORKERS =
-      new Method<>(5, Empty::parser, WorkerList::parser);
+      new Method<>(5, Role.TASK, Empty::parser, WorkerList::parser);
 
   /** Leader only. */
   public static final Method<KeepBlocks, Empty> KEEP_BLOCKS =
-      new Method<>(6, KeepBlocks::parser, Empty::parser);
+      new Method<>(6, Role.TASK, KeepBlocks::parser, Empty::parser);
 
   /** Leader only. */
   public static final Method<Heartbeat, HeartbeatReply> HEARTBEAT =
-      new Method<>(7, Heartbeat::parser, HeartbeatReply::parser);
+      new Method<>(7, Role.NODE, Heartbeat::parser, HeartbeatReply::parser);
 
   /** Leader only. */
   public static final Method<ManifestRequest, Manifest> MANIFEST =
-      new Method<>(8, ManifestRequest::parser, Manifest::parser);
+      new Method<>(8, Role.NODE, ManifestRequest::parser, Manifest::parser);
 
   /** Leader only. */
-  public static final Method<Empty, Health> HEALTH = new Method<>(9, Empty::parser, Health::parser);
+  public static final Method<Empty, Health> HEALTH =
+      new Method<>(9, Role.ANALYST, Empty::parser, Health::parser);
 
   public static final Method<Paths, Occupants> OCCUPANTS =
-      new Method<>(10, Paths::parser, Occupants::parser);
+      new Method<>(10, Role.TASK, Paths::parser, Occupants::parser);
 
   private MetaMethods() {}
 }

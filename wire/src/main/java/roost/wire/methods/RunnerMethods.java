@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Piece;
 import roost.wire.proto.PutMapOutput;
@@ -12,15 +13,15 @@ import roost.wire.rpc.Method;
 public final class RunnerMethods {
   /** A stream. */
   public static final Method<RunnerAttach, RunnerOrder> ATTACH =
-      new Method<>(70, RunnerAttach::parser, RunnerOrder::parser);
+      new Method<>(70, Role.RUNNER, RunnerAttach::parser, RunnerOrder::parser);
 
   /** A stream. */
   public static final Method<PutMapOutput, Empty> PUT_MAP_OUTPUT =
-      new Method<>(71, PutMapOutput::parser, Empty::parser);
+      new Method<>(71, Role.RUNNER, PutMapOutput::parser, Empty::parser);
 
   /** A stream. */
   public static final Method<ReadPartition, Piece> READ_PARTITION =
-      new Method<>(72, ReadPartition::parser, Piece::parser);
+      new Method<>(72, Role.RUNNER, ReadPartition::parser, Piece::parser);
 
   private RunnerMethods() {}
 }

@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import roost.wire.access.Role;
 import roost.wire.proto.Attach;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JobList;
@@ -12,13 +13,13 @@ import roost.wire.rpc.Method;
 public final class SchedulerMethods {
   /** A stream. */
   public static final Method<Attach, SchedulerOrder> ATTACH =
-      new Method<>(40, Attach::parser, SchedulerOrder::parser);
+      new Method<>(40, Role.NODE, Attach::parser, SchedulerOrder::parser);
 
   public static final Method<JobStatusRequest, JobRecord> JOB_STATUS =
-      new Method<>(41, JobStatusRequest::parser, JobRecord::parser);
+      new Method<>(41, Role.ANALYST, JobStatusRequest::parser, JobRecord::parser);
 
   public static final Method<Empty, JobList> LIST_JOBS =
-      new Method<>(42, Empty::parser, JobList::parser);
+      new Method<>(42, Role.ANALYST, Empty::parser, JobList::parser);
 
   private SchedulerMethods() {}
 }

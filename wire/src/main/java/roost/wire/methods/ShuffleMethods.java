@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import roost.wire.access.Role;
 import roost.wire.proto.PieceBatch;
 import roost.wire.proto.PushOffer;
 import roost.wire.proto.PushReply;
@@ -10,11 +11,11 @@ import roost.wire.rpc.Method;
 public final class ShuffleMethods {
   /** A stream. */
   public static final Method<SliceSet, PieceBatch> FETCH =
-      new Method<>(80, SliceSet::parser, PieceBatch::parser);
+      new Method<>(80, Role.NODE, SliceSet::parser, PieceBatch::parser);
 
   /** A stream. */
   public static final Method<PushOffer, PushReply> PUSH =
-      new Method<>(81, PushOffer::parser, PushReply::parser);
+      new Method<>(81, Role.NODE, PushOffer::parser, PushReply::parser);
 
   private ShuffleMethods() {}
 }

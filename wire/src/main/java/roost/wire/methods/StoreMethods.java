@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import roost.wire.access.Role;
 import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
 import roost.wire.proto.KeptPack;
@@ -14,40 +15,40 @@ import roost.wire.rpc.Method;
 public final class StoreMethods {
   /** A stream. */
   public static final Method<WriteRequest, WriteAck> WRITE =
-      new Method<>(50, WriteRequest::parser, WriteAck::parser);
+      new Method<>(50, Role.TASK, WriteRequest::parser, WriteAck::parser);
 
   /** A stream from the worker's own copy. */
   public static final Method<ReadRequest, ReadChunk> READ =
-      new Method<>(51, ReadRequest::parser, ReadChunk::parser);
+      new Method<>(51, Role.TASK, ReadRequest::parser, ReadChunk::parser);
 
   /**
    * A stream from the nearest good copy, by way of the rack's cache where that saves the uplink.
    */
   public static final Method<ReadRequest, ReadChunk> FETCH =
-      new Method<>(52, ReadRequest::parser, ReadChunk::parser);
+      new Method<>(52, Role.TASK, ReadRequest::parser, ReadChunk::parser);
 
   public static final Method<DamageReport, Empty> REPORT_DAMAGE =
-      new Method<>(53, DamageReport::parser, Empty::parser);
+      new Method<>(53, Role.RUNNER, DamageReport::parser, Empty::parser);
 
   /** A stream between the members of a pipeline. */
   public static final Method<ReplicateRequest, WriteAck> REPLICATE =
-      new Method<>(54, ReplicateRequest::parser, WriteAck::parser);
+      new Method<>(54, Role.NODE, ReplicateRequest::parser, WriteAck::parser);
 
   /** Like READ, but UNAVAILABLE for a range that many have just asked for: use a cache instead. */
   public static final Method<ReadRequest, ReadChunk> READ_UNLESS_HOT =
-      new Method<>(55, ReadRequest::parser, ReadChunk::parser);
+      new Method<>(55, Role.NODE, ReadRequest::parser, ReadChunk::parser);
 
   /** A stream from the worker's cache, for a range within one chunk, which it loads if need be. */
   public static final Method<ReadRequest, ReadChunk> READ_CACHED =
-      new Method<>(56, ReadRequest::parser, ReadChunk::parser);
+      new Method<>(56, Role.NODE, ReadRequest::parser, ReadChunk::parser);
 
   /** Starts loading the chunk at the request's offset, without waiting for it. */
   public static final Method<ReadRequest, Empty> WARM_CACHE =
-      new Method<>(57, ReadRequest::parser, Empty::parser);
+      new Method<>(57, Role.NODE, ReadRequest::parser, Empty::parser);
 
   /** Answers before the pack is written. UNAVAILABLE to another worker while this one is busy. */
   public static final Method<KeptPack, Empty> KEEP =
-      new Method<>(58, KeptPack::parser, Empty::parser);
+      new Method<>(58, Role.RUNNER, KeptPack::parser, Empty::parser);
 
   private StoreMethods() {}
 }

@@ -32,15 +32,17 @@ public final class Exchange implements AutoCloseable {
 
   private final Link link;
   private final Consumer<Link> reuse;
+  private final Allowance.Share memory;
   private final ReentrantLock sending = new ReentrantLock();
   private final AtomicBoolean over = new AtomicBoolean();
   private ByteBuffer held = ByteBuffer.allocate(0);
+  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private int kind;
-  private byte[] body = {};
   private int payloadLeft;
   private boolean peerFailed;
 
-  Exchange(Link link, Consumer<Link> reuse) {
+  Exchange(Link link, Consumer<Link> reuse, Allowance.Share memory) {
+    this.memory = memory;
     this.link = link;
     this.reuse = reuse;
   }
@@ -89,11 +91,14 @@ public final class Exchange implements AutoCloseable {
    * @throws RoostException with the peer's own failure, or with CONNECTION_LOST
    */
   public <M extends Message> M receive(Parser<M> parser) throws RoostException {
-    if (readMessage() == FAILURE) {
+    if (readHeader() == FAILURE) {
+      Failure failure = readBody(Failure.parser());
       peerFailed = true;
-      throw new RoostException(parse(Failure.parser()));
+      throw new RoostException(failure);
     }
-    return parse(parser);
+    M message = readBody(parser);
+    memory.giveBack();
+    return message;
   }
 
   /** The unread bytes of the last message's payload. */
@@ -144,27 +149,42 @@ public final class Exchange implements AutoCloseable {
   }
 
   /** Returns the kind of the next message, which for a request is its method's id. */
-  int readMessage() throws RoostException {
+  int readHeader() throws RoostException {
     if (payloadLeft != 0) {
       throw new IllegalStateException(payloadLeft + " payload bytes were not read");
     }
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    link.read(header);
+    link.read(header.clear());
     kind = header.getInt(0);
     int length = header.getInt(4);
     payloadLeft = header.getInt(8);
     if (length < 0 || length > MAX_BYTES || payloadLeft < 0 || payloadLeft > MAX_BYTES) {
       throw garbled("an oversized message");
     }
-    body = new byte[length];
+    return kind;
+  }
+
+  /** Passes over the message whose header was read last, without keeping any of it. */
+  void skipMessage() throws RoostException {
+    ByteBuffer waste = ByteBuffer.allocate(4096);
+    for (int left = header.getInt(4) + payloadLeft; left > 0; left -= waste.limit()) {
+      link.read(waste.clear().limit(Math.min(left, waste.capacity())));
+    }
+    payloadLeft = 0;
+  }
+
+  <M extends Message> M readBody(Parser<M> parser) throws RoostException {
+    int length = header.getInt(4);
+    try {
+      memory.take(length, payloadLeft);
+    } catch (RoostException refusal) {
+      skipMessage();
+      throw refusal;
+    }
+    byte[] body = new byte[length];
     link.read(ByteBuffer.wrap(body));
     if (header.getInt(12) != checksum(header, body)) {
       throw garbled("a message with a bad checksum");
     }
-    return kind;
-  }
-
-  <M extends Message> M parse(Parser<M> parser) throws RoostException {
     try {
       return parser.parseFrom(body);
     } catch (InvalidProtocolBufferException e) {

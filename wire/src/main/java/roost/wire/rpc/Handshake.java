@@ -2,82 +2,101 @@ package roost.wire.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import java.util.Arrays;
+import java.util.Optional;
 import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.access.Role;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
 import roost.wire.proto.ErrorCode;
 
-/** Both ends agree on the protocol version and prove that they know the secret, unsent. */
+/**
+ * Opens a connection: greetings, then TLS if it is called for, then each end proves that it knows
+ * the caller's key, which is never sent. The proofs cover the greetings and the TLS session, so
+ * they are worthless on any other connection. Outside TLS, every part has a fixed size.
+ */
 final class Handshake {
-  private static final int MAGIC = 0x526F6F73;
-  private static final int VERSION = 1;
-  private static final String ALGORITHM = "HmacSHA256";
   private static final int PROOF_BYTES = 32;
-  private static final byte CLIENT = 1;
-  private static final byte SERVER = 2;
+  private static final byte[] PLAIN = {};
 
-  private final SecretKeySpec key;
+  private Handshake() {}
 
-  Handshake(String secret) {
-    key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
-  }
-
-  void asClient(Link link) throws RoostException {
-    byte[] ours = Nonces.next();
-    byte[] theirs = greet(link, ours);
-    link.write(ByteBuffer.wrap(proof(CLIENT, ours, theirs)));
-    if (!proves(link, proof(SERVER, ours, theirs))) {
-      throw denied(link);
+  static void asClient(Link link, Credential credential, Tls tls) throws RoostException {
+    InetSocketAddress server = link.remoteAddress();
+    Greeting ours = greet(link, tls, server);
+    Greeting theirs = Greeting.read(link);
+    byte[] binding = PLAIN;
+    if (!ours.allowsPlainWith(theirs)) {
+      requireKey(theirs, link);
+      binding = link.encrypt(Tls.clientEngine(server.getHostString(), server.getPort()));
     }
-  }
-
-  void asServer(Link link) throws RoostException {
-    byte[] ours = Nonces.next();
-    byte[] theirs = greet(link, ours);
-    if (!proves(link, proof(CLIENT, theirs, ours))) {
-      link.write(ByteBuffer.allocate(PROOF_BYTES));
-      throw denied(link);
-    }
-    link.write(ByteBuffer.wrap(proof(SERVER, theirs, ours)));
-  }
-
-  private static byte[] greet(Link link, byte[] nonce) throws RoostException {
-    ByteBuffer greeting = ByteBuffer.allocate(8 + Nonces.BYTES);
-    link.write(greeting.putInt(MAGIC).putInt(VERSION).put(nonce).flip());
-    link.read(greeting.clear());
-    if (greeting.getInt(0) != MAGIC || greeting.getInt(4) != VERSION) {
+    byte[] transcript = transcript(ours, theirs, binding);
+    byte[] identity =
+        Arrays.copyOf(credential.identity().getBytes(UTF_8), Credential.MOST_IDENTITY_BYTES);
+    link.write(ByteBuffer.wrap(identity), ByteBuffer.wrap(credential.sign("client", transcript)));
+    if (!MessageDigest.isEqual(credential.sign("server", transcript), read(link, PROOF_BYTES))) {
       throw new RoostException(
           ErrorCode.DENIED,
-          link.peer() + " does not speak version " + VERSION + " of Roost's protocol");
-    }
-    byte[] theirs = new byte[Nonces.BYTES];
-    greeting.get(8, theirs);
-    return theirs;
-  }
-
-  private static boolean proves(Link link, byte[] expected) throws RoostException {
-    byte[] given = new byte[PROOF_BYTES];
-    link.read(ByteBuffer.wrap(given));
-    return MessageDigest.isEqual(expected, given);
-  }
-
-  private byte[] proof(byte role, byte[] clientNonce, byte[] serverNonce) {
-    try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(key);
-      mac.update(role);
-      mac.update(clientNonce);
-      return mac.doFinal(serverNonce);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("Every JDK has " + ALGORITHM, e);
+          ("%s does not accept the credential of '%s'. It is another cluster's, was withdrawn, or"
+                  + " is from before a change of keys. Ask an admin for a new client file.")
+              .formatted(link.peer(), credential));
     }
   }
 
-  private static RoostException denied(Link link) {
-    return new RoostException(
-        ErrorCode.DENIED, link.peer() + " has another secret: it belongs to another cluster");
+  static Role asServer(Link link, Security node) throws RoostException {
+    Greeting ours = greet(link, node.tls(), link.localAddress());
+    Greeting theirs = Greeting.read(link);
+    byte[] binding = PLAIN;
+    if (!ours.allowsPlainWith(theirs)) {
+      requireKey(ours, link);
+      binding = link.encrypt(node.tls().serverEngine());
+    }
+    byte[] transcript = transcript(theirs, ours, binding);
+    String identity = new String(read(link, Credential.MOST_IDENTITY_BYTES), UTF_8).trim();
+    byte[] proof = read(link, PROOF_BYTES);
+    Optional<Credential> caller =
+        node.expected(identity)
+            .filter(known -> MessageDigest.isEqual(known.sign("client", transcript), proof));
+    if (caller.isEmpty()) {
+      link.write(ByteBuffer.allocate(PROOF_BYTES));
+      throw new RoostException(ErrorCode.DENIED, link.peer() + " has no valid credential");
+    }
+    link.write(ByteBuffer.wrap(caller.get().sign("server", transcript)));
+    return node.roleOf(caller.get());
+  }
+
+  private static Greeting greet(Link link, Tls tls, InetSocketAddress server)
+      throws RoostException {
+    Greeting greeting =
+        Greeting.of(
+            tls, link.localAddress().getAddress(), link.remoteAddress().getAddress(), server);
+    link.write(greeting.bytes());
+    return greeting;
+  }
+
+  private static void requireKey(Greeting server, Link link) throws RoostException {
+    if (!server.hasKey()) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "The connection with "
+              + link.peer()
+              + " needs TLS, and the node has no key. Give it a 'tls-key', or put tls=off in the"
+              + " files of both ends.");
+    }
+  }
+
+  private static byte[] transcript(Greeting client, Greeting server, byte[] binding) {
+    ByteBuffer all = ByteBuffer.allocate(2 * Greeting.BYTES + binding.length);
+    return all.put(client.bytes()).put(server.bytes()).put(binding).array();
+  }
+
+  private static byte[] read(Link link, int length) throws RoostException {
+    byte[] bytes = new byte[length];
+    link.read(ByteBuffer.wrap(bytes));
+    return bytes;
   }
 }

@@ -2,6 +2,7 @@ package roost.wire.rpc;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -9,7 +10,9 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLEngine;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -34,7 +37,9 @@ final class Link implements AutoCloseable {
 
   private final SocketChannel socket;
   private final String peer;
-  private final ByteBuffer buffered = ByteBuffer.allocate(BUFFER_BYTES).flip();
+  private ByteBuffer buffered = ByteBuffer.allocate(BUFFER_BYTES).flip();
+  private @Nullable TlsRecords tls;
+  private volatile long lastTick = NEVER;
   private volatile long timeoutTicks;
   private volatile long readDeadline = NEVER;
   private volatile long writeDeadline = NEVER;
@@ -77,8 +82,41 @@ final class Link implements AutoCloseable {
     return peer;
   }
 
+  InetSocketAddress localAddress() {
+    return new InetSocketAddress(socket.socket().getLocalAddress(), socket.socket().getLocalPort());
+  }
+
+  InetSocketAddress remoteAddress() {
+    return new InetSocketAddress(socket.socket().getInetAddress(), socket.socket().getPort());
+  }
+
   void timeout(Duration timeout) {
-    timeoutTicks = Math.ceilDiv(timeout.toNanos(), TICK_NANOS) + 1;
+    timeoutTicks = toTicks(timeout);
+  }
+
+  /** Closes the link after {@code time}, even if the peer keeps sending a little. */
+  void limit(Duration time) {
+    lastTick = ticks + toTicks(time);
+  }
+
+  void liftLimit() {
+    lastTick = NEVER;
+  }
+
+  private static long toTicks(Duration time) {
+    return Math.ceilDiv(time.toNanos(), TICK_NANOS) + 1;
+  }
+
+  /** Encrypts all that follows. Returns a value that only the two ends of this TLS session know. */
+  byte[] encrypt(SSLEngine engine) throws RoostException {
+    try {
+      TlsRecords records = new TlsRecords(engine, buffered, this::readSocket, this::writeSocket);
+      buffered = ByteBuffer.allocate(TlsRecords.RECORD_BYTES).flip();
+      tls = records;
+      return records.shakeHands();
+    } catch (IOException e) {
+      throw broken(e);
+    }
   }
 
   /** Fills the buffer's remaining bytes. */
@@ -89,7 +127,7 @@ final class Link implements AutoCloseable {
           int length = Math.min(buffered.remaining(), into.remaining());
           into.put(buffered.slice(buffered.position(), length));
           buffered.position(buffered.position() + length);
-        } else if (into.remaining() >= BUFFER_BYTES) {
+        } else if (into.remaining() >= buffered.capacity()) {
           readSome(into);
         } else {
           readSome(buffered.clear());
@@ -99,33 +137,52 @@ final class Link implements AutoCloseable {
     } catch (IOException e) {
       buffered.limit(0);
       throw broken(e);
-    } finally {
-      readDeadline = NEVER;
     }
   }
 
   private void readSome(ByteBuffer into) throws IOException {
+    if (tls == null) {
+      readSocket(into);
+    } else {
+      tls.read(into);
+    }
+  }
+
+  private void readSocket(ByteBuffer into) throws IOException {
     readDeadline = ticks + timeoutTicks;
-    if (socket.read(into) < 0) {
+    int length = socket.read(into);
+    readDeadline = NEVER;
+    if (length < 0) {
       throw new EOFException("closed by the peer");
     }
   }
 
   void write(ByteBuffer... buffers) throws RoostException {
-    long left = 0;
-    for (ByteBuffer buffer : buffers) {
-      left += buffer.remaining();
-    }
     try {
-      while (left > 0) {
-        writeDeadline = ticks + timeoutTicks;
-        left -= socket.write(buffers);
+      if (tls == null) {
+        writeSocket(buffers);
+      } else {
+        tls.write(buffers);
       }
     } catch (IOException e) {
       throw broken(e);
-    } finally {
-      writeDeadline = NEVER;
     }
+  }
+
+  private void writeSocket(ByteBuffer... buffers) throws IOException {
+    for (long left = remaining(buffers); left > 0; ) {
+      writeDeadline = ticks + timeoutTicks;
+      left -= socket.write(buffers);
+    }
+    writeDeadline = NEVER;
+  }
+
+  static long remaining(ByteBuffer[] buffers) {
+    long bytes = 0;
+    for (ByteBuffer buffer : buffers) {
+      bytes += buffer.remaining();
+    }
+    return bytes;
   }
 
   /** Leaves an unused link to the watchdog, which closes it after {@code lifetime}. */
@@ -169,7 +226,7 @@ final class Link implements AutoCloseable {
       LockSupport.parkNanos(TICK_NANOS);
       ticks = now;
       for (Link link : OPEN) {
-        if (now >= Math.min(link.readDeadline, link.writeDeadline)) {
+        if (now >= Math.min(link.lastTick, Math.min(link.readDeadline, link.writeDeadline))) {
           link.stalled = true;
           link.close();
         }

@@ -8,6 +8,9 @@ import java.util.Deque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
 import roost.wire.proto.ErrorCode;
 
 /**
@@ -21,12 +24,23 @@ public final class Rpc implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final int MOST_IDLE = 192;
 
-  private final Handshake handshake;
+  private final Credential credential;
+  private final Tls tls;
   private final Deque<Link> idle = new ArrayDeque<>();
   private boolean closed;
 
+  /** Calls with a credential in its text form, by TLS wherever traffic leaves this machine. */
   public Rpc(String secret) {
-    handshake = new Handshake(secret);
+    this(Credential.parse(secret), Tls.ON);
+  }
+
+  public Rpc(Security node) {
+    this(node.credential(), node.tls());
+  }
+
+  public Rpc(Credential credential, Tls tls) {
+    this.credential = credential;
+    this.tls = tls;
   }
 
   public <Q extends Message, R extends Message> R call(
@@ -48,7 +62,7 @@ public final class Rpc implements AutoCloseable {
   /** Starts a stream. Call {@link Exchange#finish} after its last message, and always close it. */
   public <Q extends Message> Exchange open(
       String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    Exchange exchange = new Exchange(link(address, timeout), this::release);
+    Exchange exchange = new Exchange(link(address, timeout), this::release, Allowance.UNLIMITED);
     exchange.timeout(timeout);
     try {
       exchange.sendRequest(method.id(), request);
@@ -57,6 +71,11 @@ public final class Rpc implements AutoCloseable {
       throw e;
     }
     return exchange;
+  }
+
+  /** Opens a connection for a later call to use. */
+  public void connect(String address, Duration timeout) throws RoostException {
+    release(link(address, timeout));
   }
 
   private Link link(String address, Duration timeout) throws RoostException {
@@ -70,7 +89,7 @@ public final class Rpc implements AutoCloseable {
     try {
       link =
           Link.connect(address, timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT);
-      handshake.asClient(link);
+      Handshake.asClient(link, credential, tls);
       return link;
     } catch (IOException e) {
       if (link != null) {

@@ -15,10 +15,14 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
+import roost.wire.access.Role;
+import roost.wire.access.Security;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
 
-/** Serves RPC methods to peers that know the secret, on a virtual thread for each connection. */
+/**
+ * Serves RPC methods to callers whose role allows them, on a virtual thread for each connection.
+ */
 public final class RpcServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
   private static final int MOST_CONNECTIONS = 12_000;
@@ -36,22 +40,35 @@ public final class RpcServer implements AutoCloseable {
   }
 
   private interface Service {
-    void serve(Exchange exchange) throws IOException, InterruptedException;
+    void serve(Exchange exchange, Role caller, Allowance.Share memory)
+        throws IOException, InterruptedException;
   }
 
-  private record Route(Service service, boolean stream) {}
+  private record Route(Method<?, ?> method, Service service, boolean stream) {}
 
-  private final Handshake handshake;
+  private final Security security;
+  private final Lobby lobby = new Lobby();
+  private final Allowance allowance = new Allowance();
   private final ServerSocketChannel listener;
   private final String address;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private final Semaphore room = new Semaphore(MOST_CONNECTIONS);
 
-  /** Binds {@code host:port}, where port 0 is any free one. Callers wait until {@link #start}. */
+  /** A server for this machine only. */
   public RpcServer(String bindAddress, String secret) throws IOException {
+    this(bindAddress, Security.of(secret));
+  }
+
+  /** Binds {@code host:port}, where port 0 is any free one. Callers wait until {@link #start}. */
+  public RpcServer(String bindAddress, Security security) throws IOException {
     InetSocketAddress local = Addresses.resolve(bindAddress);
-    handshake = new Handshake(secret);
+    if (local.isUnresolved()) {
+      throw new IOException("Cannot listen on " + bindAddress + ": the host name is unknown");
+    }
+    // Fails now, not at each connection, if the address needs a key and there is none.
+    var _ = security.tls().serverContext(local.getAddress());
+    this.security = security;
     listener = ServerSocketChannel.open();
     try {
       listener.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(local, BACKLOG);
@@ -68,19 +85,46 @@ public final class RpcServer implements AutoCloseable {
 
   public <Q extends Message, R extends Message> void handle(
       Method<Q, R> method, Handler<Q, R> handler) {
-    Service service = call -> call.send(handler.handle(call.parse(method.request().get())));
-    add(method, new Route(service, false));
+    Service service = (call, caller, _) -> call.send(handler.handle(request(method, call, caller)));
+    add(new Route(method, service, false));
   }
 
   public <Q extends Message> void stream(Method<Q, ?> method, StreamHandler<Q> handler) {
-    Service service = call -> handler.handle(call.parse(method.request().get()), call);
-    add(method, new Route(service, true));
+    Service service =
+        (call, caller, memory) -> {
+          Q request = request(method, call, caller);
+          memory.giveBack();
+          handler.handle(request, call);
+        };
+    add(new Route(method, service, true));
   }
 
-  private void add(Method<?, ?> method, Route route) {
-    if (routes.putIfAbsent(method.id(), route) != null) {
-      throw new IllegalStateException("Method " + method.id() + " has two handlers");
+  private void add(Route route) {
+    if (routes.putIfAbsent(route.method().id(), route) != null) {
+      throw new IllegalStateException("Method " + route.method().id() + " has two handlers");
     }
+  }
+
+  /** The one way to a handler, so no method goes unchecked. */
+  private static <Q extends Message> Q request(Method<Q, ?> method, Exchange call, Role caller)
+      throws RoostException {
+    if (!caller.covers(method.least())) {
+      call.skipMessage();
+      throw denied(caller, method.least());
+    }
+    Q request = call.readBody(method.request().get());
+    Role needed = method.roleFor().apply(request);
+    if (!caller.covers(needed)) {
+      throw denied(caller, needed);
+    }
+    return request;
+  }
+
+  private static RoostException denied(Role caller, Role needed) {
+    return new RoostException(
+        ErrorCode.DENIED,
+        "This takes a credential of role '%s', and yours is of role '%s'. Nothing was changed."
+            .formatted(needed, caller));
   }
 
   public void start() {
@@ -92,7 +136,10 @@ public final class RpcServer implements AutoCloseable {
       room.acquireUninterruptibly();
       try {
         SocketChannel socket = listener.accept();
-        Thread.startVirtualThread(() -> converse(socket));
+        String peer = "" + socket.socket().getRemoteSocketAddress();
+        Link link = new Link(socket, peer, STALL_TIMEOUT);
+        lobby.enter(link);
+        Thread.startVirtualThread(() -> converse(socket, link));
       } catch (IOException e) {
         room.release();
         if (listener.isOpen()) {
@@ -103,45 +150,50 @@ public final class RpcServer implements AutoCloseable {
     }
   }
 
-  private void converse(SocketChannel socket) {
-    Link link = new Link(socket, "" + socket.socket().getRemoteSocketAddress(), STALL_TIMEOUT);
+  private void converse(SocketChannel socket, Link link) {
     links.add(link);
     try (link) {
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      handshake.asServer(link);
-      boolean usable = listener.isOpen();
-      while (usable) {
-        usable = serveOne(link);
+      Role caller = Handshake.asServer(link, security);
+      lobby.leave(link);
+      try (Allowance.Share memory = allowance.shareFor(caller, link)) {
+        boolean usable = listener.isOpen();
+        while (usable) {
+          usable = serveOne(link, caller, memory);
+          memory.giveBack();
+        }
       }
     } catch (IOException e) {
       LOG.debug("Connection ended: {}", e.getMessage());
     } finally {
+      lobby.leave(link);
       links.remove(link);
       room.release();
     }
   }
 
   /** Returns whether the connection can take another request. */
-  private boolean serveOne(Link link) throws RoostException {
-    Exchange exchange = new Exchange(link, _ -> {});
+  private boolean serveOne(Link link, Role caller, Allowance.Share memory) throws RoostException {
+    Exchange exchange = new Exchange(link, _ -> {}, memory);
     // Longer than the client's, so that a request never meets a closing connection.
     link.timeout(Rpc.IDLE_LIFETIME.multipliedBy(2));
-    int method = exchange.readMessage();
+    int method = exchange.readHeader();
     link.timeout(STALL_TIMEOUT);
     Route route = routes.get(method);
     try {
       if (route == null) {
+        exchange.skipMessage();
         throw new RoostException(ErrorCode.INVALID, address + " does not serve method " + method);
       }
-      route.service().serve(exchange);
-      return true;
+      route.service().serve(exchange, caller, memory);
+      return exchange.payloadBytes() == 0;
     } catch (RoostException e) {
       exchange.sendFailure(e.failure());
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("Method {} failed", method, e);
       exchange.sendFailure(Failure.newBuilder().setMessage(address + ": " + e).build());
     }
-    return route != null && !route.stream();
+    return route != null && !route.stream() && exchange.payloadBytes() == 0;
   }
 
   @Override

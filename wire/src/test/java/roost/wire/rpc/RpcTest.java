@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import roost.wire.RoostException;
+import roost.wire.access.Role;
 import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
 
@@ -34,7 +35,7 @@ class RpcTest {
   private RpcServer server;
 
   private static Method<Counter, Counter> method(int id) {
-    return new Method<>(id, Counter::parser, Counter::parser);
+    return new Method<>(id, Role.NODE, Counter::parser, Counter::parser);
   }
 
   @BeforeEach

@@ -1,0 +1,66 @@
+package roost.wire.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** A node's keys, and whom it lets in. Thread-safe. */
+public final class Security {
+  private final Credential secret;
+  private final Tls tls;
+  private final Set<String> withdrawn;
+  private final String ownTasks = Credential.task(UUID.randomUUID().toString());
+
+  /** {@code withdrawn} names the analysts whose credentials no longer count. */
+  public Security(String secret, Tls tls, Collection<String> withdrawn) {
+    this.secret = Credential.parse(secret);
+    if (this.secret.role() != Role.NODE) {
+      throw new IllegalArgumentException(
+          "A node needs the cluster's secret, and this is the credential of '%s'. Use node.conf."
+              .formatted(this.secret));
+    }
+    this.tls = tls;
+    this.withdrawn = withdrawn.stream().map(Credential::analyst).collect(Collectors.toSet());
+  }
+
+  /** For a node that serves only its own machine. */
+  public static Security of(String secret) {
+    return new Security(secret, Tls.ON, Set.of());
+  }
+
+  public Credential credential() {
+    return secret;
+  }
+
+  public Tls tls() {
+    return tls;
+  }
+
+  /** What this node's runners get. Only here, and until it restarts, does it count as RUNNER. */
+  public Credential taskCredential() {
+    return secret.issue(ownTasks).orElseThrow();
+  }
+
+  /** The credential that a caller must hold to pass for {@code identity}, if anyone may. */
+  public Optional<Credential> expected(String identity) {
+    return withdrawn.contains(identity) ? Optional.empty() : secret.issue(identity);
+  }
+
+  /** The role of a caller that has proved to hold {@code credential}. */
+  public Role roleOf(Credential credential) {
+    return credential.identity().equals(ownTasks) ? Role.RUNNER : credential.role();
+  }
+
+  /** Checks a credential that was sent whole, as a browser sends a password. */
+  public Optional<Role> roleOf(String password) {
+    byte[] given = password.getBytes(UTF_8);
+    return expected(Credential.parse(password).identity())
+        .filter(known -> MessageDigest.isEqual(given, known.secretText().getBytes(UTF_8)))
+        .map(this::roleOf);
+  }
+}

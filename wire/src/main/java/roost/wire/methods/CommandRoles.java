@@ -1,0 +1,22 @@
+package roost.wire.methods;
+
+import roost.wire.access.Role;
+import roost.wire.proto.Command;
+import roost.wire.proto.JobState;
+
+/** Who may put what in the log. The switch has no default, so a new kind can't be overlooked. */
+final class CommandRoles {
+  private CommandRoles() {}
+
+  static Role needed(Command command) {
+    return switch (command.getKindCase()) {
+      case CREATE_FILES -> Role.TASK;
+      case REMOVE, MOVE, SUBMIT_JOB -> Role.ANALYST;
+      case END_JOB ->
+          command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;
+      case OPEN_BLOCK, REGISTER_WORKER, SET_BOUNDARIES, RECORD_RESULTS, UPKEEP -> Role.NODE;
+      // A kind from a later version, which the leader refuses in its own words.
+      case KIND_NOT_SET -> Role.ANALYST;
+    };
+  }
+}

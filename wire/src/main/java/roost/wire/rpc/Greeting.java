@@ -1,0 +1,75 @@
+package roost.wire.rpc;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import roost.wire.RoostException;
+import roost.wire.access.Tls;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * What each end says first, in the clear: the protocol's version, a challenge, how it stands to
+ * TLS, and the server's address as this end sees it. The proofs cover both greetings.
+ */
+final class Greeting {
+  static final int BYTES = 8 + Nonces.BYTES + 1 + 18;
+  private static final int MAGIC = 0x526F6F73;
+  private static final int VERSION = 2;
+  private static final int FLAGS_AT = 8 + Nonces.BYTES;
+  private static final int TLS_OFF = 1;
+  private static final int SAME_MACHINE = 2;
+  private static final int HAS_KEY = 4;
+
+  private final byte[] bytes;
+
+  private Greeting(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  static Greeting of(Tls tls, InetAddress self, InetAddress peer, InetSocketAddress server) {
+    boolean sameMachine = peer.isLoopbackAddress() || peer.equals(self);
+    int flags =
+        (tls.on() ? 0 : TLS_OFF) | (sameMachine ? SAME_MACHINE : 0) | (tls.hasKey() ? HAS_KEY : 0);
+    ByteBuffer buffer = ByteBuffer.allocate(BYTES).putInt(MAGIC).putInt(VERSION);
+    buffer.put(Nonces.next()).put((byte) flags);
+    buffer.putShort((short) server.getPort()).put(server.getAddress().getAddress());
+    return new Greeting(buffer.array());
+  }
+
+  static Greeting read(Link link) throws RoostException {
+    ByteBuffer buffer = ByteBuffer.allocate(BYTES);
+    link.read(buffer.limit(8));
+    if (buffer.getInt(0) != MAGIC || buffer.getInt(4) != VERSION) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          link.peer() + " does not speak version " + VERSION + " of Roost's protocol");
+    }
+    link.read(buffer.limit(BYTES));
+    return new Greeting(buffer.array());
+  }
+
+  /**
+   * Plain traffic takes both ends' consent, so neither can talk the other out of TLS. Ends that
+   * name different servers have a relay between them, which could take over a plain connection.
+   */
+  boolean allowsPlainWith(Greeting other) {
+    int from = FLAGS_AT + 1;
+    return (says(TLS_OFF) && other.says(TLS_OFF))
+        || (says(SAME_MACHINE)
+            && other.says(SAME_MACHINE)
+            && Arrays.equals(bytes, from, BYTES, other.bytes, from, BYTES));
+  }
+
+  boolean hasKey() {
+    return says(HAS_KEY);
+  }
+
+  ByteBuffer bytes() {
+    return ByteBuffer.wrap(bytes);
+  }
+
+  private boolean says(int flag) {
+    return (bytes[FLAGS_AT] & flag) != 0;
+  }
+}

@@ -1,0 +1,158 @@
+package roost.wire.rpc;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the JDK's TLS engine over a blocking socket. One thread may read while another writes.
+ *
+ * <p>Unlike an SSLSocket, it moves several records in a system call, works straight on the caller's
+ * buffers, and holds large buffers only while bytes flow.
+ */
+final class TlsRecords {
+  /** Room for the largest record, encrypted or not. */
+  static final int RECORD_BYTES = 17 << 10;
+
+  private static final int BATCH_BYTES = 5 * RECORD_BYTES;
+  private static final int QUIET_BYTES = 1 << 10;
+  private static final int BINDING_BYTES = 32;
+  private static final BlockingQueue<ByteBuffer> SPARE_BATCHES = new ArrayBlockingQueue<>(64);
+
+  /** Reads at least one byte, or writes all. */
+  interface Transfer {
+    void move(ByteBuffer buffer) throws IOException;
+  }
+
+  private final SSLEngine engine;
+  private final Transfer receive;
+  private final Transfer send;
+  private final ReentrantLock writing = new ReentrantLock();
+
+  /** What a connection waits with, so that thousands of quiet ones cost little. */
+  private final ByteBuffer quiet = ByteBuffer.allocate(QUIET_BYTES).flip();
+
+  private @Nullable ByteBuffer batch;
+
+  /** {@code early} holds what was read ahead from the socket. */
+  TlsRecords(SSLEngine engine, ByteBuffer early, Transfer receive, Transfer send) {
+    this.engine = engine;
+    this.receive = receive;
+    this.send = send;
+    batch = borrow().put(early).flip();
+  }
+
+  /** Returns the session's channel binding, as RFC 9266 defines it. */
+  byte[] shakeHands() throws IOException {
+    engine.beginHandshake();
+    ByteBuffer nothing = ByteBuffer.allocate(0);
+    for (oblige(); engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING; oblige()) {
+      unwrap(nothing);
+    }
+    return ((ExtendedSSLSession) engine.getSession())
+        .exportKeyingMaterialData("EXPORTER-Channel-Binding", new byte[0], BINDING_BYTES);
+  }
+
+  /** Reads one record, which may be empty, into a buffer with room for {@link #RECORD_BYTES}. */
+  void read(ByteBuffer into) throws IOException {
+    if (unwrap(into) != HandshakeStatus.NOT_HANDSHAKING) {
+      oblige();
+    }
+  }
+
+  /** Does what the protocol itself asks for, in a handshake or a renewal of keys. */
+  private void oblige() throws IOException {
+    while (true) {
+      switch (engine.getHandshakeStatus()) {
+        case NEED_TASK -> runTasks();
+        case NEED_WRAP -> write();
+        default -> {
+          return;
+        }
+      }
+    }
+  }
+
+  private void runTasks() {
+    for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
+      task.run();
+    }
+  }
+
+  private HandshakeStatus unwrap(ByteBuffer into) throws IOException {
+    while (true) {
+      ByteBuffer incoming = batch == null ? quiet : batch;
+      if (incoming.hasRemaining()) {
+        SSLEngineResult result = engine.unwrap(incoming, into);
+        if (result.getStatus() != SSLEngineResult.Status.BUFFER_UNDERFLOW) {
+          check(result);
+          returnEmptyBatch();
+          return result.getHandshakeStatus();
+        }
+      }
+      receiveMore();
+    }
+  }
+
+  private void receiveMore() throws IOException {
+    returnEmptyBatch();
+    if (batch == null && quiet.hasRemaining()) {
+      batch = borrow().put(quiet).flip();
+    }
+    ByteBuffer incoming = batch == null ? quiet : batch;
+    receive.move(incoming.compact());
+    incoming.flip();
+  }
+
+  private void returnEmptyBatch() {
+    if (batch != null && !batch.hasRemaining()) {
+      var _ = SPARE_BATCHES.offer(batch);
+      batch = null;
+    }
+  }
+
+  void write(ByteBuffer... buffers) throws IOException {
+    writing.lock();
+    try {
+      ByteBuffer outgoing = borrow();
+      boolean more;
+      do {
+        SSLEngineResult result = check(engine.wrap(buffers, outgoing));
+        if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
+          runTasks();
+        }
+        more =
+            Link.remaining(buffers) > 0 || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
+        if (!more || outgoing.remaining() < RECORD_BYTES) {
+          send.move(outgoing.flip());
+          outgoing.clear();
+        }
+      } while (more);
+      var _ = SPARE_BATCHES.offer(outgoing);
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  private static SSLEngineResult check(SSLEngineResult result) throws IOException {
+    return switch (result.getStatus()) {
+      case OK -> result;
+      case CLOSED -> throw new EOFException("closed by the peer");
+      case BUFFER_OVERFLOW, BUFFER_UNDERFLOW -> throw new SSLException("a record is out of place");
+    };
+  }
+
+  private static ByteBuffer borrow() {
+    ByteBuffer spare = SPARE_BATCHES.poll();
+    return spare == null ? ByteBuffer.allocate(BATCH_BYTES) : spare.clear();
+  }
+}
