@@ -2,26 +2,21 @@ package roost.scheduler.core;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Amendments;
 import roost.wire.Frames;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.SchedulerOrder;
 
-/** Keeps the workers that take part in a job up to date on its setup and its map outputs. */
+/**
+ * Keeps the workers that take part in a job up to date on its setup and its map outputs. Each gets
+ * the whole lists once in a session, and then {@link Amendments}.
+ */
 final class Briefings {
-  /** The list is large and goes to every reducing worker, so small changes are gathered. */
+  /** Every reducing worker makes new plans from each change, so small ones are gathered. */
   private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-
-  /**
-   * At full size one round of news is over 100 MB. If each loss sent one, that would silence more
-   * workers. So a first loss is told at once, and later ones are gathered to keep to this rate.
-   */
-  private static final long NEWS_BYTES_PER_SECOND = 24 << 20;
-
-  private static final long BURST_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Context context;
   private final Job job;
@@ -30,13 +25,11 @@ final class Briefings {
   private @Nullable JobSetup setup;
   private @Nullable MapOutputs outputs;
   private long outputsSentAt;
-  private boolean homesChanged;
-  private long paidOffAt;
+  private boolean lossToTell;
 
   Briefings(Context context, Job job) {
     this.context = context;
     this.job = job;
-    paidOffAt = context.now();
   }
 
   /** From now on the worker hears of the job's setup. */
@@ -79,51 +72,56 @@ final class Briefings {
     setup = next.build();
     involved.addAll(job.homes.workers());
     involved.forEach(this::sendSetup);
-    homesChanged = false;
-    charge(setup.getSerializedSize(), involved.size());
   }
 
-  /** Homes only steer pushes, so this news can wait. */
   void announceHomes() {
-    homesChanged = true;
-    if (canAffordNews()) {
-      announceSetup();
+    if (setup == null) {
+      return;
+    }
+    JobSetup old = setup;
+    setup = old.toBuilder().clearHomes().addAllHomes(job.homes.toList()).build();
+    if (!setup.equals(old)) {
+      tell(involved, SchedulerOrder.newBuilder().setHomesChanged(Amendments.between(old, setup)));
+      job.homes.workers().forEach(this::involve);
     }
   }
 
   void announceOutputs() {
-    // No reducer can start without the digest.
-    boolean urgent =
-        outputs == null || !job.sources.digest().equals(OptionalLong.of(outputs.getDigest()));
-    if (job.sources.hasNews() && (urgent || canAffordNews())) {
-      outputs = job.sources.publish();
-      outputsSentAt = context.now();
-      reducing.forEach(this::sendOutputs);
-      charge(outputs.getSerializedSize(), reducing.size());
+    if (!job.sources.hasNews()) {
+      return;
     }
+    MapOutputs old = outputs;
+    outputs = job.sources.publish();
+    outputsSentAt = context.now();
+    SchedulerOrder.Builder order = SchedulerOrder.newBuilder();
+    tell(
+        reducing,
+        old != null && old.getDigest() == outputs.getDigest()
+            ? order.setSourcesChanged(Amendments.between(old, outputs))
+            : order.setMapOutputs(outputs));
+  }
+
+  /** The workers lost in one tick are told of together, at its end. */
+  void noteLoss() {
+    lossToTell = true;
   }
 
   void announceWhatIsDue() {
-    if (context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS) {
-      announceOutputs();
-    }
-    if (homesChanged) {
+    if (lossToTell) {
       announceHomes();
     }
+    if (lossToTell || context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS) {
+      announceOutputs();
+    }
+    lossToTell = false;
   }
 
   void dismissAll() {
-    involved.forEach(
-        worker -> context.send(worker, SchedulerOrder.newBuilder().setForgetJob(job.id)));
+    tell(involved, SchedulerOrder.newBuilder().setForgetJob(job.id));
   }
 
-  private boolean canAffordNews() {
-    return paidOffAt - context.now() <= BURST_NANOS;
-  }
-
-  private void charge(long bytes, int receivers) {
-    long owed = Math.max(0, paidOffAt - context.now());
-    paidOffAt = context.now() + owed + (long) (1e9 * bytes * receivers / NEWS_BYTES_PER_SECOND);
+  private void tell(Set<Worker> workers, SchedulerOrder.Builder order) {
+    workers.forEach(worker -> context.send(worker, order));
   }
 
   private void sendSetup(Worker worker) {

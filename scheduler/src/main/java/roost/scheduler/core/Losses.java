@@ -24,8 +24,8 @@ final class Losses {
 
   /** All of a worker's attempts, outputs and partitions go together, in one round of reruns. */
   void workerLost(Worker worker) {
-    if (job.started() && job.homes.repair()) {
-      job.briefings.announceHomes();
+    if (job.started()) {
+      job.homes.repair();
     }
     for (Attempt attempt : worker.attempts()) {
       if (attempt.id.getJob() == job.id) {
@@ -35,7 +35,7 @@ final class Losses {
     job.sources.mapsOn(worker).forEach(this::outputGone);
     job.reduces.restartClocks();
     job.stages.forEach(stage -> stage.backlog.refileWithout(worker));
-    job.briefings.announceOutputs();
+    job.briefings.noteLoss();
   }
 
   /** A map's source no longer has its output. It runs again unless it was pushed elsewhere. */

@@ -44,7 +44,7 @@ class LossTest {
   }
 
   @Test
-  void aLargeJobTellsOfManyLossesInFewRounds() {
+  void aLargeJobTellsOfEachLossAtOnceAndInFewBytes() {
     String[] workers =
         IntStream.range(0, 600)
             .mapToObj(i -> "ab".charAt(i % 2) + "" + i / 2)
@@ -53,16 +53,18 @@ class LossTest {
     large.submit(spec().clearInput().setMaps(15_000).setReduces(2000));
     large.finishAll(Phase.MAP);
     large.pass(Duration.ofSeconds(10));
-    large.ordersTo("a1").clear();
+    int before = large.ordersTo("a1").size();
 
     for (int i = 100; i < 120; i++) {
       large.disconnect("b" + i);
       large.pass(Duration.ofMillis(100));
     }
-    large.pass(Duration.ofSeconds(20));
+    large.pass(Duration.ofMillis(500));
 
-    assertThat(large.ordersTo("a1").stream().filter(o -> o.hasSetup() || o.hasMapOutputs()))
-        .hasSizeLessThan(8);
+    // The whole lists are 180 kB.
+    assertThat(
+            large.ordersTo("a1").stream().skip(before).mapToInt(o -> o.getSerializedSize()).sum())
+        .isLessThan(20_000);
     assertThat(large.lastOrder("a1", KindCase.SETUP).getSetup().getHomesList()).hasSize(580);
     assertThat(large.lastOrder("a1", KindCase.MAP_OUTPUTS).getMapOutputs().getWorkersList())
         .hasSize(580);

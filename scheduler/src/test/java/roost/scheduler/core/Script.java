@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import roost.scheduler.Inputs;
+import roost.wire.Amendments;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -108,6 +109,7 @@ final class Script {
 
   SchedulerOrder lastOrder(String worker, SchedulerOrder.KindCase kind) {
     return ordersTo(worker).stream()
+        .map(new Amendments()::expand)
         .filter(order -> order.getKindCase() == kind)
         .toList()
         .getLast();

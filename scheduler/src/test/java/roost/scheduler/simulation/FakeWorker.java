@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import roost.scheduler.plan.PlannedTask;
+import roost.wire.Amendments;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -42,6 +43,7 @@ final class FakeWorker {
   private final Map<Long, MapOutputs> outputs = new HashMap<>();
   private final Set<Long> setUpInSession = new HashSet<>();
   private final List<AttemptEnded> toRepeat = new ArrayList<>();
+  private Amendments amendments = new Amendments();
   private double bytesPerSecond;
   private boolean running = true;
   private long session = -1;
@@ -96,6 +98,7 @@ final class FakeWorker {
             .addAllRunning(attempts.keySet());
     toRepeat.forEach(ended -> attach.addRunning(ended.getAttempt()));
     setUpInSession.clear();
+    amendments = new Amendments();
     session = world.connect(this, attach.build());
     toRepeat.forEach(ended -> send(WorkerEvent.newBuilder().setEnded(ended)));
   }
@@ -121,11 +124,12 @@ final class FakeWorker {
     }
   }
 
-  void obey(SchedulerOrder order, PlannedTask input) {
+  void obey(SchedulerOrder sent, PlannedTask input) {
     if (!running) {
       world.disconnectQuietly(session);
       return;
     }
+    SchedulerOrder order = amendments.expand(sent);
     assertThat(order.getEpoch()).isGreaterThanOrEqualTo(epoch);
     epoch = order.getEpoch();
     change(

@@ -11,6 +11,7 @@ import roost.simulation.meta.SchedulerLink;
 import roost.simulation.store.Machines;
 import roost.simulation.world.Node;
 import roost.simulation.world.RarePath;
+import roost.wire.Amendments;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptId;
@@ -34,6 +35,7 @@ final class Agent implements SchedulerLink.Party {
   final Supervisor supervisor;
   final Map<Long, HostedJob> jobs = new TreeMap<>();
   private final Attach identity;
+  private Amendments amendments = new Amendments();
   private long runners;
 
   Agent(Agents agents, Machines machines, MetaCaller meta, Attach identity) {
@@ -60,6 +62,7 @@ final class Agent implements SchedulerLink.Party {
 
   @Override
   public void attached() {
+    amendments = new Amendments();
     for (HostedJob job : jobs.values()) {
       job.outcomes.forNewSession().forEach(this::report);
       job.outcomes.takeUnsent();
@@ -68,7 +71,8 @@ final class Agent implements SchedulerLink.Party {
   }
 
   @Override
-  public void obey(SchedulerOrder order) {
+  public void obey(SchedulerOrder sent) {
+    SchedulerOrder order = amendments.expand(sent);
     if (order.getKindCase() != SchedulerOrder.KindCase.KIND_NOT_SET) {
       node.world.note(() -> node.name + " gets " + brief(order));
     }
@@ -81,7 +85,7 @@ final class Agent implements SchedulerLink.Party {
         jobs.remove(order.getForgetJob());
         supervisor.forget(order.getForgetJob());
       }
-      case KEPT, KIND_NOT_SET -> {}
+      default -> {}
     }
   }
 

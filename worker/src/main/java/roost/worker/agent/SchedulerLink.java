@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.wire.Amendments;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
@@ -31,6 +32,7 @@ public final class SchedulerLink implements AutoCloseable {
 
     void attached(Outbox<WorkerEvent> session);
 
+    /** Gets whole lists of homes and map outputs, never changes to them. */
     void onOrder(SchedulerOrder order);
 
     void detached();
@@ -85,11 +87,12 @@ public final class SchedulerLink implements AutoCloseable {
       exchange.timeout(SILENCE_TIMEOUT);
       events.drainTo(exchange);
       agent.attached(events);
+      Amendments amendments = new Amendments();
       for (SchedulerOrder order = first;
           order.getEpoch() >= epoch;
           order = exchange.receive(SchedulerOrder.parser())) {
         epoch = order.getEpoch();
-        agent.onOrder(order);
+        agent.onOrder(amendments.expand(order));
       }
     } catch (RoostException e) {
       LOG.info("Lost the scheduler: {}", e.getMessage());

@@ -116,7 +116,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
           job(order.getMapOutputs().getJob()).shuffle.sources(order.getMapOutputs());
       case FORGET_JOB -> forget(order.getForgetJob());
       case KEPT -> Thread.startVirtualThread(() -> answer(order.getKept()));
-      case KIND_NOT_SET -> {}
+      case HOMES_CHANGED, SOURCES_CHANGED, KIND_NOT_SET -> {}
     }
   }
 

@@ -1,0 +1,119 @@
+package roost.wire;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.HomesChanged;
+import roost.wire.proto.JobSetup;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.PartitionHome;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.SourcesChanged;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * A job's homes and map outputs are long lists that go to every worker, so a session carries each
+ * whole once, and then only what changes. The scheduler finds the changes with {@code between}. An
+ * instance puts the lists together again for one session, and is not thread-safe.
+ */
+public final class Amendments {
+  private final Map<Long, JobSetup> setups = new HashMap<>();
+  private final Map<Long, MapOutputs> outputs = new HashMap<>();
+
+  /** The two may differ only in their homes. */
+  public static HomesChanged between(JobSetup old, JobSetup latest) {
+    HomesChanged.Builder change = HomesChanged.newBuilder().setJob(latest.getJob().getId());
+    Map<String, PartitionHome> unmatched = homesByName(old);
+    for (PartitionHome home : latest.getHomesList()) {
+      if (!home.equals(unmatched.remove(home.getWorker().getName()))) {
+        change.addHomes(home);
+      }
+    }
+    return change.addAllGone(unmatched.keySet()).build();
+  }
+
+  /** The two must have the same digest. */
+  public static SourcesChanged between(MapOutputs old, MapOutputs latest) {
+    SourcesChanged.Builder change = SourcesChanged.newBuilder().setJob(latest.getJob());
+    Map<WorkerInfo, Integer> named = new LinkedHashMap<>();
+    for (int map = 0; map < latest.getSourcesCount(); map++) {
+      WorkerInfo source = at(latest.getWorkersList(), latest.getSources(map));
+      if (!Objects.equals(source, at(old.getWorkersList(), old.getSources(map)))) {
+        change.addMaps(map).addSources(indexOf(source, named));
+      }
+    }
+    return change.addAllWorkers(named.keySet()).build();
+  }
+
+  /** Takes each of the session's orders in turn. A change becomes the whole list. */
+  public SchedulerOrder expand(SchedulerOrder order) {
+    switch (order.getKindCase()) {
+      case SETUP -> setups.put(order.getSetup().getJob().getId(), order.getSetup());
+      case MAP_OUTPUTS -> outputs.put(order.getMapOutputs().getJob(), order.getMapOutputs());
+      case HOMES_CHANGED -> {
+        return expand(order.toBuilder().setSetup(apply(order.getHomesChanged())).build());
+      }
+      case SOURCES_CHANGED -> {
+        return expand(order.toBuilder().setMapOutputs(apply(order.getSourcesChanged())).build());
+      }
+      case FORGET_JOB -> {
+        setups.remove(order.getForgetJob());
+        outputs.remove(order.getForgetJob());
+      }
+      default -> {}
+    }
+    return order;
+  }
+
+  private JobSetup apply(HomesChanged change) {
+    JobSetup old = earlier(setups, change.getJob());
+    Map<String, PartitionHome> homes = homesByName(old);
+    change.getGoneList().forEach(homes::remove);
+    change.getHomesList().forEach(home -> homes.put(home.getWorker().getName(), home));
+    List<PartitionHome> inOrder = new ArrayList<>(homes.values());
+    inOrder.sort(Comparator.comparingInt(home -> home.getPartitions(0)));
+    return old.toBuilder().clearHomes().addAllHomes(inOrder).build();
+  }
+
+  private MapOutputs apply(SourcesChanged change) {
+    MapOutputs old = earlier(outputs, change.getJob());
+    MapOutputs.Builder latest = old.toBuilder().clearSources().clearWorkers();
+    Map<WorkerInfo, Integer> named = new LinkedHashMap<>();
+    for (int map = 0, next = 0; map < old.getSourcesCount(); map++) {
+      WorkerInfo source =
+          next < change.getMapsCount() && change.getMaps(next) == map
+              ? at(change.getWorkersList(), change.getSources(next++))
+              : at(old.getWorkersList(), old.getSources(map));
+      latest.addSources(indexOf(source, named));
+    }
+    return latest.addAllWorkers(named.keySet()).build();
+  }
+
+  /** Failing breaks the session, and the next one starts with whole lists. */
+  private static <T> T earlier(Map<Long, T> lists, long job) {
+    T list = lists.get(job);
+    if (list == null) {
+      throw new IllegalStateException("A change for job " + job + " came before the whole list");
+    }
+    return list;
+  }
+
+  private static Map<String, PartitionHome> homesByName(JobSetup setup) {
+    Map<String, PartitionHome> homes = new LinkedHashMap<>();
+    setup.getHomesList().forEach(home -> homes.put(home.getWorker().getName(), home));
+    return homes;
+  }
+
+  private static @Nullable WorkerInfo at(List<WorkerInfo> workers, int index) {
+    return index < 0 ? null : workers.get(index);
+  }
+
+  private static int indexOf(@Nullable WorkerInfo source, Map<WorkerInfo, Integer> named) {
+    return source == null ? -1 : named.computeIfAbsent(source, _ -> named.size());
+  }
+}
