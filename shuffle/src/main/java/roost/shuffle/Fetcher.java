@@ -177,9 +177,12 @@ final class Fetcher implements AutoCloseable {
    */
   private List<OutputId> fetchFromHomes(Slices slices, WorkerInfo source)
       throws RoostException, InterruptedException {
+    if (slices.outputs().isEmpty()) {
+      return List.of();
+    }
     List<OutputId> failed = new ArrayList<>(slices.outputs());
     for (var home : homes.split(slices.partitions()).entrySet()) {
-      if (!slices.outputs().isEmpty() && !home.getKey().getName().equals(source.getName())) {
+      if (!home.getKey().getName().equals(source.getName())) {
         failed.retainAll(fetchFrom(home.getKey(), new Slices(slices.outputs(), home.getValue())));
       }
     }

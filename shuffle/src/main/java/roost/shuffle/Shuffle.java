@@ -3,6 +3,7 @@ package roost.shuffle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -41,12 +42,12 @@ public final class Shuffle {
   /**
    * Makes a service that is idle until {@link #serveOn}.
    *
-   * @param folder for spills
+   * @param folders for spills, one on each disk
    * @param memoryBytes how much map output to keep in memory
    */
-  public Shuffle(WorkerInfo self, Path folder, long memoryBytes, Rpc rpc, Throttle throttle)
+  public Shuffle(WorkerInfo self, List<Path> folders, long memoryBytes, Rpc rpc, Throttle throttle)
       throws IOException {
-    site = new Site(self, rpc, throttle, new PieceStore(folder, throttle, memoryBytes));
+    site = new Site(self, rpc, throttle, new PieceStore(folders, throttle, memoryBytes));
   }
 
   public void serveOn(RpcServer server) {

@@ -10,6 +10,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.PartitionHome;
@@ -28,8 +30,10 @@ class SeekTest extends ShuffleFixture {
 
   SeekTest() throws IOException {}
 
-  @Test
-  void aSenderSeeksOnceInEachSpillForAllOfAHomesPartitions() throws Exception {
+  /** A reducer away from its home wants one partition, and the home all of its 40. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSenderSeeksOnceInEachSpill(boolean atHome) throws Exception {
     int maps = 100;
     int partitions = 120;
     int sliceBytes = 1000;
@@ -37,11 +41,13 @@ class SeekTest extends ShuffleFixture {
     TestWorker home = worker("a", PLENTY);
     // Homes that can't be pushed to, so that everything is read back from the disk.
     source.job.setUp(dealt(partitions, unreachable("x"), unreachable("y"), unreachable("z")));
-    home.job.setUp(dealt(partitions, home.info, unreachable("y"), unreachable("z")));
+    home.job.setUp(
+        dealt(
+            partitions, atHome ? home.info : unreachable("x"), unreachable("y"), unreachable("z")));
     MapOutputs outputs = putShuffled(source, maps, partitions, sliceBytes);
     home.job.sources(outputs);
 
-    for (int partition = 0; partition < partitions; partition += 3) {
+    for (int partition = 0; partition < (atHome ? partitions : 1); partition += 3) {
       assertThat(home.read(partition, outputs.getDigest())).hasSize(maps * sliceBytes);
     }
 

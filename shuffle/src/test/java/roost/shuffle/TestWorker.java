@@ -55,7 +55,7 @@ final class TestWorker implements AutoCloseable {
             .setMachine(name)
             .setAddress(server.address())
             .build();
-    shuffle = new Shuffle(info, folder, memoryBytes, rpc, Throttle.NONE);
+    shuffle = new Shuffle(info, List.of(folder), memoryBytes, rpc, Throttle.NONE);
     shuffle.serveOn(server);
     job = shuffle.open(JOB, events::add);
     server.start();

@@ -100,7 +100,7 @@ public final class WorkerNode implements AutoCloseable {
 
     Path scratch = folder.scratch(0);
     long shuffleBytes = (long) (Runtime.getRuntime().maxMemory() * SHUFFLE_SHARE_OF_HEAP);
-    Shuffle shuffle = new Shuffle(self, scratch.resolve("shuffle"), shuffleBytes, rpc, throttle);
+    Shuffle shuffle = new Shuffle(self, folder.scratches("shuffle"), shuffleBytes, rpc, throttle);
     shuffle.serveOn(server);
     StagingCache cache =
         new StagingCache(scratch.resolve("staged"), self.getName().hashCode(), throttle);

@@ -12,7 +12,12 @@ import java.util.List;
 public record Parcel(OutputId output, BitSet covered, List<HeldPiece> pieces) {
 
   List<HeldPiece> slice(int partition) {
-    return pieces.subList(firstFrom(partition), firstFrom(partition + 1));
+    int first = firstFrom(partition);
+    int end = first;
+    while (end < pieces.size() && pieces.get(end).partition() == partition) {
+      end++;
+    }
+    return pieces.subList(first, end);
   }
 
   private int firstFrom(int partition) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,10 +19,13 @@ import roost.wire.proto.Traffic;
 
 /**
  * Reads a list of pieces in order, on one thread. It looks ahead in the list, so that pieces that
- * lie side by side in a spill cost one read even where the list alternates between spills.
+ * lie close together in a spill cost one read even where the list alternates between spills.
  */
 public final class PieceReader {
   private static final Logger LOG = LoggerFactory.getLogger(PieceReader.class);
+
+  /** Reading this much costs less than a seek. Gaps arise where only part of a shelf is wanted. */
+  private static final int LONGEST_GAP = 256 << 10;
 
   private final List<HeldPiece> pieces;
   private final Throttle throttle;
@@ -66,7 +70,7 @@ public final class PieceReader {
     try (RandomAccessFile file = new RandomAccessFile(spill.path().toFile(), "r")) {
       int first = 0;
       for (int i = 1; i <= wanted.size(); i++) {
-        if (i == wanted.size() || wanted.get(i).offset != end(wanted.get(i - 1))) {
+        if (i == wanted.size() || !joins(wanted.get(first), wanted.get(i - 1), wanted.get(i))) {
           loadRun(spill, file, wanted.subList(first, i));
           first = i;
         }
@@ -77,16 +81,27 @@ public final class PieceReader {
     }
   }
 
+  /** Gaps don't count towards the window, so they must not make one read longer than it. */
+  private boolean joins(HeldPiece first, HeldPiece last, HeldPiece next) {
+    return next.offset - end(last) <= LONGEST_GAP && next.offset - first.offset < windowBytes;
+  }
+
   private void loadRun(SpillFile spill, RandomAccessFile file, List<HeldPiece> run)
       throws IOException {
     long start = run.getFirst().offset;
     byte[] bytes = new byte[(int) (end(run.getLast()) - start)];
-    throttle.disk(Traffic.FOREGROUND, spill.id(), start, bytes.length);
+    throttle.on(spill.path()).disk(Traffic.FOREGROUND, spill.id(), start, bytes.length);
     reads.increment();
     file.seek(start);
     file.readFully(bytes);
+    boolean hasGaps = run.stream().mapToInt(HeldPiece::length).sum() < bytes.length;
     for (HeldPiece piece : run) {
-      window.put(piece, ByteBuffer.wrap(bytes, (int) (piece.offset - start), piece.length()));
+      int from = (int) (piece.offset - start);
+      window.put(
+          piece,
+          hasGaps
+              ? ByteBuffer.wrap(Arrays.copyOfRange(bytes, from, from + piece.length()))
+              : ByteBuffer.wrap(bytes, from, piece.length()));
     }
   }
 

@@ -36,7 +36,7 @@ public final class PieceStore {
   private static final int INDEX_BYTES_PER_PIECE = 48;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(500);
 
-  private final Path folder;
+  private final List<Path> folders;
   private final Throttle throttle;
   private final long budgetBytes;
 
@@ -51,9 +51,15 @@ public final class PieceStore {
   private boolean spilling;
   private @Nullable IOException lastFailure;
 
-  /** The index of pieces may take half as much again as {@code budgetBytes}. */
-  public PieceStore(Path folder, Throttle throttle, long budgetBytes) throws IOException {
-    this.folder = Files.createDirectories(folder);
+  /**
+   * Spills go to the folders in turn. The index of pieces may take half as much again as {@code
+   * budgetBytes}.
+   */
+  public PieceStore(List<Path> folders, Throttle throttle, long budgetBytes) throws IOException {
+    for (Path folder : folders) {
+      Files.createDirectories(folder);
+    }
+    this.folders = List.copyOf(folders);
     this.throttle = throttle;
     this.budgetBytes = budgetBytes;
     accessBytes = Math.clamp(budgetBytes / 32, 1 << 18, 16 << 20);
@@ -101,7 +107,7 @@ public final class PieceStore {
         IOException earlierFailure = lastFailure;
         while (!closed && usedBytes > 0 && usedBytes + cost(piece) > budgetBytes) {
           if (lastFailure != null && !lastFailure.equals(earlierFailure)) {
-            throw refusal("Cannot spill map output to " + folder + ": " + lastFailure);
+            throw refusal("Cannot spill map output: " + lastFailure);
           }
           startSpill();
           PieceStore.this.wait();
@@ -172,6 +178,7 @@ public final class PieceStore {
       Unspilled pieces = largest.unspilled;
       largest.unspilled = new Unspilled();
       spills++;
+      Path folder = folders.get((int) (spills % folders.size()));
       // Block ids are positive, so this can't be mistaken for one.
       SpillFile file = new SpillFile(folder.resolve(spills + ".spill"), -spills);
       Thread.ofPlatform().daemon().name("shuffle-spill").start(() -> spill(largest, pieces, file));
@@ -186,7 +193,9 @@ public final class PieceStore {
       while (wanted && written < pieces.size()) {
         long offset = channel.position();
         List<HeldPiece> batch = writeSome(pieces.subList(written, pieces.size()), channel);
-        throttle.disk(Traffic.FOREGROUND, file.id(), offset, channel.position() - offset);
+        throttle
+            .on(file.path())
+            .disk(Traffic.FOREGROUND, file.id(), offset, channel.position() - offset);
         wanted = moveToSpill(space, batch, file);
         written += batch.size();
       }

@@ -82,7 +82,8 @@ class TaskAgentTest {
         new TaskAgent(
             Attach.newBuilder().setSlots(2).build(),
             folder.resolve("jobs"),
-            new Shuffle(WorkerInfo.getDefaultInstance(), folder, 1 << 20, rpc, Throttle.NONE),
+            new Shuffle(
+                WorkerInfo.getDefaultInstance(), List.of(folder), 1 << 20, rpc, Throttle.NONE),
             new StagingCache(folder.resolve("staged"), 0, Throttle.NONE),
             this::readReference,
             _ -> KeptAnswer.getDefaultInstance(),
