@@ -14,9 +14,14 @@ import roost.wire.proto.WorkerInfo;
  * @param here the partitions whose home is this worker
  * @param others the other homes' partitions
  * @param mate keeps what this worker makes for partitions that would otherwise stay on its machine
+ * @param secondMate the mate's mate, if the three are on three machines of one rack
  */
-record Homes(BitSet here, Map<WorkerInfo, BitSet> others, @Nullable WorkerInfo mate) {
-  static final Homes NONE = new Homes(new BitSet(), Map.of(), null);
+record Homes(
+    BitSet here,
+    Map<WorkerInfo, BitSet> others,
+    @Nullable WorkerInfo mate,
+    @Nullable WorkerInfo secondMate) {
+  static final Homes NONE = new Homes(new BitSet(), Map.of(), null, null);
 
   static Homes of(List<PartitionHome> homes, WorkerInfo self) {
     BitSet here = new BitSet();
@@ -32,7 +37,19 @@ record Homes(BitSet here, Map<WorkerInfo, BitSet> others, @Nullable WorkerInfo m
         others.put(home.getWorker(), partitions);
       }
     }
-    return new Homes(here, others, mate);
+    return new Homes(here, others, mate, secondMate(homes, self, mate));
+  }
+
+  private static @Nullable WorkerInfo secondMate(
+      List<PartitionHome> homes, WorkerInfo self, @Nullable WorkerInfo mate) {
+    return homes.stream()
+        .filter(home -> home.getWorker().equals(mate) && home.hasMate())
+        .filter(home -> home.getWorker().getRack().equals(self.getRack()))
+        .map(PartitionHome::getMate)
+        .filter(second -> second.getRack().equals(self.getRack()))
+        .filter(second -> !second.getMachine().equals(self.getMachine()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Splits partitions by their home, leaving out those whose home is here. */
@@ -64,5 +81,25 @@ record Homes(BitSet here, Map<WorkerInfo, BitSet> others, @Nullable WorkerInfo m
     }
     destinations.values().removeIf(BitSet::isEmpty);
     return destinations;
+  }
+
+  /**
+   * Where third copies go, none of which leaves the rack. The mate gets what it lacks, and the
+   * second mate what only the mate has.
+   */
+  Map<WorkerInfo, BitSet> spareDestinations(WorkerInfo self) {
+    Map<WorkerInfo, BitSet> spares = new LinkedHashMap<>();
+    if (mate != null && mate.getRack().equals(self.getRack())) {
+      BitSet atMate = destinations(self.getMachine()).getOrDefault(mate, new BitSet());
+      BitSet rest = new BitSet();
+      others.values().forEach(rest::or);
+      rest.andNot(atMate);
+      spares.put(mate, rest);
+      if (secondMate != null) {
+        spares.put(secondMate, atMate);
+      }
+    }
+    spares.values().removeIf(BitSet::isEmpty);
+    return spares;
   }
 }

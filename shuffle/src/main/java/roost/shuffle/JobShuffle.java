@@ -106,7 +106,7 @@ public final class JobShuffle implements AutoCloseable {
       holdings.add(new Parcel(output, allPartitions, List.copyOf(pieces)));
       long bytes = pieces.stream().mapToLong(HeldPiece::length).sum();
       pieces.clear();
-      pusher.made(output, bytes / Math.max(1, allPartitions.length()));
+      pusher.made(output, bytes, allPartitions.length());
     } finally {
       space.release(pieces);
     }

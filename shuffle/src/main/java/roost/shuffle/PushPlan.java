@@ -20,6 +20,9 @@ import roost.wire.proto.WorkerInfo;
  * <p>Each route works through its origin's outputs in order and at its own pace, so a stalled one
  * holds up no other. Large batches go at once. Small ones wait for company, and longer in a larger
  * cluster, since the pairs of workers grow with its square.
+ *
+ * <p>While the output is small, spare routes make a third copy, so that two deaths at once rerun no
+ * map either. For a large one that would cost a pass over the disk on every night.
  */
 final class PushPlan {
   private static final long LARGE_BYTES = 1 << 20;
@@ -34,8 +37,11 @@ final class PushPlan {
   private static final long FIRST_BACKOFF = 100 * MILLISECOND;
   private static final long LONGEST_PAUSE = 60_000 * MILLISECOND;
 
+  /** A shorter job has little to lose by running its maps again. */
+  private static final long SPARES_AFTER = 10_000 * MILLISECOND;
+
   /** Partitions of one worker's outputs that belong on another worker. */
-  record Route(String origin, WorkerInfo destination, BitSet partitions) {}
+  record Route(String origin, WorkerInfo destination, BitSet partitions, boolean spare) {}
 
   record Push(Route route, Slices slices, boolean toMate) {}
 
@@ -62,6 +68,8 @@ final class PushPlan {
 
   private final WorkerInfo self;
   private final Random random;
+  private final long sparesDueNanos;
+  private long spareBytesLeft;
   private final Map<String, Origin> origins = new LinkedHashMap<>();
   private final Set<Route> busy = new HashSet<>();
   private final Set<OutputId> undeliverable = new HashSet<>();
@@ -69,7 +77,10 @@ final class PushPlan {
   private Homes homes = Homes.NONE;
   private int reported;
 
-  PushPlan(WorkerInfo self, Random random) {
+  /** {@code spareBytes} is the most output of which third copies are made. */
+  PushPlan(WorkerInfo self, Random random, long spareBytes, long nowNanos) {
+    spareBytesLeft = spareBytes;
+    sparesDueNanos = nowNanos + SPARES_AFTER;
     this.self = self;
     this.random = random;
   }
@@ -83,12 +94,15 @@ final class PushPlan {
     List<Route> wanted = new ArrayList<>();
     homes
         .destinations(self.getMachine())
-        .forEach((to, partitions) -> wanted.add(new Route(self.getName(), to, partitions)));
+        .forEach((to, partitions) -> wanted.add(new Route(self.getName(), to, partitions, false)));
+    homes
+        .spareDestinations(self)
+        .forEach((to, partitions) -> wanted.add(new Route(self.getName(), to, partitions, true)));
     origins.forEach(
         (ward, origin) ->
             homes
                 .split(origin.partitions)
-                .forEach((to, partitions) -> wanted.add(new Route(ward, to, partitions))));
+                .forEach((to, partitions) -> wanted.add(new Route(ward, to, partitions, false))));
     wanted.removeIf(route -> route.destination().getName().equals(route.origin()));
 
     Map<Route, Progress> earlier = routes;
@@ -96,12 +110,16 @@ final class PushPlan {
     for (Route route : wanted) {
       Progress fresh = new Progress();
       fresh.dueNanos = nowNanos + pauseNanos() + random.nextLong(pauseNanos());
+      if (route.spare() && fresh.dueNanos - sparesDueNanos < 0) {
+        fresh.dueNanos = sparesDueNanos;
+      }
       routes.put(route, earlier.getOrDefault(route, fresh));
     }
   }
 
-  void made(OutputId output, long meanSliceBytes) {
-    origin(self.getName()).add(output, meanSliceBytes);
+  void made(OutputId output, long bytes, int partitions) {
+    spareBytesLeft -= bytes;
+    origin(self.getName()).add(output, bytes / Math.max(1, partitions));
   }
 
   /** Notes slices kept for a ward, which go on to their partitions' next home. */
@@ -141,7 +159,7 @@ final class PushPlan {
     return new Push(
         chosen,
         new Slices(List.copyOf(outputs.subList(from, to)), chosen.partitions()),
-        isOwn(chosen) && chosen.destination().equals(homes.mate()));
+        isSecondCopy(chosen) && chosen.destination().equals(homes.mate()));
   }
 
   /** How long until a small batch falls due, if nothing else happens. */
@@ -156,7 +174,9 @@ final class PushPlan {
   /** {@code damaged} are outputs that the destination did not get whole. It will fetch them. */
   void ended(Push push, List<OutputId> damaged, long nowNanos) {
     busy.remove(push.route());
-    undeliverable.addAll(damaged);
+    if (!push.route().spare()) {
+      undeliverable.addAll(damaged);
+    }
     Progress progress = routes.get(push.route());
     // The route may have been dropped and made anew meanwhile.
     List<OutputId> outputs = origin(push.route().origin()).outputs;
@@ -181,7 +201,7 @@ final class PushPlan {
     boolean copied = homes.here().isEmpty() || homes.mate() != null;
     int safe =
         routes.entrySet().stream()
-            .filter(entry -> copied && isOwn(entry.getKey()))
+            .filter(entry -> copied && isSecondCopy(entry.getKey()))
             .mapToInt(entry -> entry.getValue().delivered)
             .min()
             .orElse(0);
@@ -205,17 +225,25 @@ final class PushPlan {
     return mate == null ? "" : mate.getName();
   }
 
+  /** Empty unless third copies are made. They follow the second ones within a pause or so. */
+  String secondMateName() {
+    WorkerInfo second = homes.secondMate();
+    return second == null || spareBytesLeft < 0 ? "" : second.getName();
+  }
+
   private boolean isDue(Route route, Progress progress, long nowNanos) {
     if (!hasWork(route, progress)) {
       return false;
     }
     boolean large =
         endOfBatch(route, progress.delivered, LARGE_BYTES) < origin(route.origin()).outputs.size();
-    return nowNanos - progress.dueNanos >= 0 || (large && progress.failures == 0);
+    return nowNanos - progress.dueNanos >= 0 || (large && progress.failures == 0 && !route.spare());
   }
 
   private boolean hasWork(Route route, Progress progress) {
-    return progress.delivered < origin(route.origin()).outputs.size() && !busy.contains(route);
+    return progress.delivered < origin(route.origin()).outputs.size()
+        && !busy.contains(route)
+        && (!route.spare() || spareBytesLeft >= 0);
   }
 
   /** Returns the index of the output with which a batch reaches this size, or else the count. */
@@ -234,8 +262,8 @@ final class PushPlan {
     return Math.clamp(workers * workers * SMALL_PUSH_NANOS_PER_PAIR, SHORTEST_PAUSE, LONGEST_PAUSE);
   }
 
-  private boolean isOwn(Route route) {
-    return route.origin().equals(self.getName());
+  private boolean isSecondCopy(Route route) {
+    return !route.spare() && route.origin().equals(self.getName());
   }
 
   private Origin origin(String name) {

@@ -31,6 +31,9 @@ final class Pusher implements AutoCloseable {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SEND_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Three copies of this part of the memory fit in it without a spill. */
+  private static final int SPARE_SHARE = 5;
+
   private final long job;
   private final Site site;
   private final SliceStreams streams;
@@ -43,7 +46,9 @@ final class Pusher implements AutoCloseable {
     this.site = site;
     this.streams = streams;
     this.scheduler = scheduler;
-    this.plan = new PushPlan(site.self(), new Random());
+    this.plan =
+        new PushPlan(
+            site.self(), new Random(), site.store().budgetBytes() / SPARE_SHARE, System.nanoTime());
     Thread.startVirtualThread(this::dispatch);
   }
 
@@ -52,8 +57,8 @@ final class Pusher implements AutoCloseable {
     notifyAll();
   }
 
-  synchronized void made(OutputId output, long meanSliceBytes) {
-    plan.made(output, meanSliceBytes);
+  synchronized void made(OutputId output, long bytes, int partitions) {
+    plan.made(output, bytes, partitions);
     notifyAll();
   }
 
@@ -84,7 +89,7 @@ final class Pusher implements AutoCloseable {
       if (!safe.isEmpty()) {
         OutputsPushed.Builder report = OutputsPushed.newBuilder().setJob(job);
         safe.forEach(output -> report.addMaps(output.map()).addDigests(output.digest()));
-        return report.setMate(plan.mateName()).build();
+        return report.setMate(plan.mateName()).setSecondMate(plan.secondMateName()).build();
       }
       long now = System.nanoTime();
       boolean full = plan.running() == Site.MOST_PUSHES;

@@ -17,14 +17,14 @@ class PushPlanTest {
   private static final long LARGE = 4 << 20;
   private static final OutputId OUTPUT = new OutputId(0, 1);
 
-  private final PushPlan plan = new PushPlan(worker(0), new Random(1));
+  private PushPlan plan = new PushPlan(worker(0), new Random(1), 0, 0);
 
   @Test
   void smallOutputsShareOnePushForEachDestination() {
     house(600);
     List<Push> pushes = new ArrayList<>();
     for (int map = 0; map < 25; map++) {
-      plan.made(new OutputId(map, map), 300);
+      plan.made(new OutputId(map, map), 600 * 300, 600);
       pushes.addAll(deliverAll(map * SECOND));
     }
     pushes.addAll(deliverAll(200 * SECOND));
@@ -36,7 +36,7 @@ class PushPlanTest {
   @Test
   void largeOutputsGoAtOnceAndTheMateGetsTheOwnPartitionToo() {
     house(3);
-    plan.made(OUTPUT, LARGE);
+    plan.made(OUTPUT, 3 * LARGE, 3);
 
     assertThat(deliverAll(0))
         .extracting(push -> push.route().partitions() + " " + push.toMate())
@@ -46,7 +46,7 @@ class PushPlanTest {
   @Test
   void anOutputIsSafeOnlyOnceEveryDestinationHasIt() {
     house(3);
-    plan.made(OUTPUT, LARGE);
+    plan.made(OUTPUT, 3 * LARGE, 3);
     plan.failed(plan.next(0), 0);
 
     assertThat(deliverAll(0)).hasSize(1);
@@ -59,11 +59,31 @@ class PushPlanTest {
   @Test
   void anOutputThatArrivedDamagedIsNotSafe() {
     house(2);
-    plan.made(OUTPUT, LARGE);
+    plan.made(OUTPUT, 3 * LARGE, 3);
 
     plan.ended(plan.next(0), List.of(OUTPUT), 0);
 
     assertThat(plan.takeSafe()).isEmpty();
+  }
+
+  @Test
+  void aLongJobsSmallOutputGetsAThirdCopyOfEachSliceWithNoWaitForIt() {
+    plan = new PushPlan(worker(0), new Random(1), 5 * LARGE, 0);
+    house(5);
+    plan.made(OUTPUT, 5 * LARGE, 5);
+
+    assertThat(deliverAll(9 * SECOND)).hasSize(4).noneMatch(push -> push.route().spare());
+    assertThat(plan.takeSafe()).containsExactly(OUTPUT);
+    assertThat(plan.secondMateName()).isEqualTo("w2");
+    assertThat(deliverAll(10 * SECOND))
+        .noneMatch(Push::toMate)
+        .extracting(push -> push.route().destination().getName() + " " + push.route().partitions())
+        .containsExactlyInAnyOrder("w1 {2, 3, 4}", "w2 {0, 1}");
+
+    plan.made(new OutputId(1, 1), 5, 5);
+
+    assertThat(deliverAll(20 * SECOND)).hasSize(4).noneMatch(push -> push.route().spare());
+    assertThat(plan.secondMateName()).isEmpty();
   }
 
   private List<Push> deliverAll(long nowNanos) {

@@ -49,11 +49,14 @@ final class Losses {
   }
 
   private @Nullable Worker heirOf(int map) {
-    String mate = job.sources.mateFor(map);
-    if (mate == null || job.sources.isInherited(map)) {
-      return null;
+    for (String mate : job.sources.heirsOf(map)) {
+      Worker heir =
+          mate.isEmpty() ? roster.live().stream().findFirst().orElse(null) : roster.find(mate);
+      if (heir != null) {
+        return heir;
+      }
     }
-    return mate.isEmpty() ? roster.live().stream().findFirst().orElse(null) : roster.find(mate);
+    return null;
   }
 
   void outputsMissing(Worker reader, OutputsMissing missing) {

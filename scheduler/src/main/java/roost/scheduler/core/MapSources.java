@@ -27,8 +27,8 @@ final class MapSources {
   private final @Nullable Worker[] sources;
   private final Map<Worker, SortedSet<Integer>> mapsBySource = new HashMap<>();
 
-  /** For each worker, its outputs that have a second copy, and the mate that it named for each. */
-  private final Map<Worker, Map<Output, String>> pushed = new HashMap<>();
+  /** For each worker, its outputs that have a second copy, and who stands in for it, in order. */
+  private final Map<Worker, Map<Output, List<String>>> pushed = new HashMap<>();
 
   /** The maps whose source is only the mate of a lost worker. */
   private final BitSet inherited = new BitSet();
@@ -61,7 +61,14 @@ final class MapSources {
     mapsBySource.computeIfAbsent(source, _ -> new TreeSet<>()).add(map);
   }
 
+  /** Should the mate be lost too, the map passes to those that were named after it. */
   void bequeath(int map, Worker mate) {
+    List<String> heirs = heirsOf(map);
+    pushed
+        .computeIfAbsent(mate, _ -> new HashMap<>())
+        .put(
+            new Output(map, digests[map]),
+            heirs.subList(Math.max(1, heirs.indexOf(mate.name()) + 1), heirs.size()));
     set(map, digests[map], mate);
     inherited.set(map);
   }
@@ -90,15 +97,21 @@ final class MapSources {
   }
 
   void notePushed(Worker worker, OutputsPushed event) {
-    Map<Output, String> mates = pushed.computeIfAbsent(worker, _ -> new HashMap<>());
+    List<String> heirs =
+        event.getSecondMate().isEmpty()
+            ? List.of(event.getMate())
+            : List.of(event.getMate(), event.getSecondMate());
+    Map<Output, List<String>> mates = pushed.computeIfAbsent(worker, _ -> new HashMap<>());
     for (int i = 0; i < event.getMapsCount(); i++) {
-      mates.put(new Output(event.getMaps(i), event.getDigests(i)), event.getMate());
+      mates.put(new Output(event.getMaps(i), event.getDigests(i)), heirs);
     }
   }
 
-  /** The mate that its source named, or null if the map's output has no second copy. */
-  @Nullable String mateFor(int map) {
-    return pushed.getOrDefault(sources[map], Map.of()).get(new Output(map, digests[map]));
+  /** The mates that its source named, or none if the map's output has no second copy. */
+  List<String> heirsOf(int map) {
+    return pushed
+        .getOrDefault(sources[map], Map.of())
+        .getOrDefault(new Output(map, digests[map]), List.of());
   }
 
   /** Fixes the job's digest. Every map must be done. */

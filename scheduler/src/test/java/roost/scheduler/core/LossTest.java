@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.Counter;
 import roost.wire.proto.MapOutputs;
@@ -175,6 +177,23 @@ class LossTest {
     assertThat(script.running(MAP)).isEmpty();
     reportMissing("b1", "a2", map);
     assertThat(script.only(MAP).id().getTask()).isEqualTo(map);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a1, a2", "a2, a1"})
+  void aMapWithThirdCopiesOutlastsItsWorkerAndTheMateButNotTheSecondMate(String one, String other) {
+    int map = startReducing(9);
+    OutputsPushed.Builder pushed = OutputsPushed.newBuilder().setJob(JOB).addMaps(map);
+    pushed.addDigests(0).setMate("a2").setSecondMate("c1");
+    script.attach(hello("c1"));
+    script.say("a1", WorkerEvent.newBuilder().setOutputsPushed(pushed));
+
+    script.kill(one);
+    script.kill(other);
+    assertThat(outputs().getWorkers(outputs().getSources(map)).getName()).isEqualTo("c1");
+
+    script.kill("c1");
+    assertThat(outputs().getSources(map)).isEqualTo(-1);
   }
 
   @Test
