@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.cli.Connection;
+import roost.cli.Terminal;
 import roost.client.RoostClient;
 import roost.wire.proto.Health;
 
@@ -18,7 +19,9 @@ import roost.wire.proto.Health;
 public final class FsckCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
 
-  @Option(names = "--json", description = "One object: healthy, under_replicated and missing.")
+  @Option(
+      names = "--json",
+      description = "One object: healthy, under_replicated, missing and lost_disks.")
   boolean json;
 
   @Override
@@ -34,9 +37,18 @@ public final class FsckCommand implements Callable<Integer> {
               if (json) {
                 JsonWriter line = out.jsonLine().beginObject().name("healthy").value(healthy);
                 line.name("under_replicated").value(health.getUnderReplicated());
-                line.name("missing").value(health.getMissing()).endObject();
+                line.name("missing").value(health.getMissing());
+                line.name("lost_disks").beginArray();
+                for (String disk : health.getLostDisksList()) {
+                  line.value(disk);
+                }
+                line.endArray().endObject();
               } else {
                 out.text(describe(health, healthy));
+                for (String disk : health.getLostDisksList()) {
+                  out.endLine();
+                  out.text("Lost disk of " + Terminal.printable(disk));
+                }
               }
               out.endLine();
             });

@@ -20,9 +20,14 @@ import roost.cli.nodes.ClusterSettings;
  *
  * @param metaArguments the settings that its metadata nodes start with
  * @param workerArguments the throttles that its workers start with
+ * @param extraDisks how many disks each worker has beside its first
  */
 record Layout(
-    int version, List<Node> nodes, List<String> metaArguments, List<String> workerArguments) {
+    int version,
+    List<Node> nodes,
+    List<String> metaArguments,
+    List<String> workerArguments,
+    int extraDisks) {
   private static final int VERSION = 1;
   // Below the range from which the kernel picks ports for outgoing connections.
   private static final int FIRST_PORT = 21_000;
@@ -49,7 +54,7 @@ record Layout(
         nodes.add(new Node("r" + rack + "w" + worker, "worker", "r" + rack, host + ":" + port));
       }
     }
-    return new Layout(VERSION, nodes, List.of(), List.of());
+    return new Layout(VERSION, nodes, List.of(), List.of(), 0);
   }
 
   private static int freePort(String host, int from) throws IOException {
@@ -84,7 +89,11 @@ record Layout(
   }
 
   Layout withArguments(List<String> meta, List<String> worker) {
-    return new Layout(version, nodes, meta, worker);
+    return new Layout(version, nodes, meta, worker, extraDisks);
+  }
+
+  Layout withDisks(int disks) {
+    return new Layout(version, nodes, metaArguments, workerArguments, disks - 1);
   }
 
   List<Node> metas() {

@@ -65,6 +65,9 @@ final class NodeProcess {
       command.addAll(layout.metaArguments());
     } else {
       command.addAll(layout.workerArguments());
+      for (int disk = 0; disk < layout.extraDisks(); disk++) {
+        command.add("--dir=" + folder() + ".disk" + (disk + 2));
+      }
       command.addAll(List.of("--rack=" + node.rack(), "--machine=" + node.name()));
       command.addAll(List.of("--address=" + node.address(), "--slots=" + slots));
       command.add("--uplink-file=" + cluster.run().resolve(node.rack() + ".uplink"));

@@ -33,6 +33,7 @@ import roost.wire.rpc.Nonces;
     footer = "%nExample:%n  roost cluster start --dir /tmp/roost --racks 4 --workers-per-rack 3")
 final class StartCommand implements Callable<Integer> {
   private static final int DEFAULT_SIZE = 2;
+  private static final int MOST_DISKS = 64;
   private static final int MOST_WORKERS = 2000;
 
   @Spec @Nullable CommandSpec spec;
@@ -47,6 +48,12 @@ final class StartCommand implements Callable<Integer> {
 
   @Option(names = "--workers-per-rack", paramLabel = "W", description = "Default: 2.")
   @Nullable Integer workersPerRack;
+
+  @Option(
+      names = "--disks",
+      paramLabel = "N",
+      description = "Of each worker. It can be raised later. Default: 1.")
+  @Nullable Integer disks;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -77,7 +84,7 @@ final class StartCommand implements Callable<Integer> {
     if (rackCount < 1 || perRack < 1 || (long) rackCount * perRack > MOST_WORKERS) {
       throw new IllegalArgumentException("A local cluster has 1 to " + MOST_WORKERS + " workers");
     }
-    Layout layout = Layout.create(rackCount, perRack);
+    Layout layout = withDisks(Layout.create(rackCount, perRack));
     List<String> addresses = layout.metas().stream().map(Layout.Node::address).toList();
     new ClientConfig(addresses, HexFormat.of().formatHex(Nonces.next())).save(folder.clientFile());
     layout.withArguments(settings.arguments(), throttles.arguments()).save(folder.layout());
@@ -93,9 +100,10 @@ final class StartCommand implements Callable<Integer> {
               .formatted(dir, old.racks(), perRack));
     }
     Layout layout =
-        old.withArguments(
-            overlay(old.metaArguments(), settings.arguments()),
-            overlay(old.workerArguments(), throttles.arguments()));
+        withDisks(old)
+            .withArguments(
+                overlay(old.metaArguments(), settings.arguments()),
+                overlay(old.workerArguments(), throttles.arguments()));
     if (!layout.equals(old)) {
       try (LocalCluster cluster = new LocalCluster(folder)) {
         if (cluster.anyRunning()) {
@@ -105,6 +113,17 @@ final class StartCommand implements Callable<Integer> {
       }
       layout.save(folder.layout());
     }
+  }
+
+  private Layout withDisks(Layout layout) {
+    int least = layout.extraDisks() + 1;
+    int wanted = Objects.requireNonNullElse(disks, least);
+    if (wanted < least || wanted > MOST_DISKS) {
+      throw new IllegalArgumentException(
+          "--disks must be %d to %d. Disks can't be taken from all workers at once, which would lose blocks."
+              .formatted(least, MOST_DISKS));
+    }
+    return layout.withDisks(wanted);
   }
 
   /** The old {@code --flag=value} arguments, but for those that the user gave this time. */
