@@ -23,6 +23,7 @@
     <module>stream</module>
     <module>examples</module>
     <module>cohort</module>
+    <module>web</module>
     <module>cli</module>
     <module>faults</module>
     <module>simulation</module>

@@ -23,6 +23,7 @@ import roost.cli.jobs.StreamCommand;
 import roost.cli.local.ClusterCommand;
 import roost.cli.nodes.MetaCommand;
 import roost.cli.nodes.StatusCommand;
+import roost.cli.nodes.TokenCommand;
 import roost.cli.nodes.WorkerCommand;
 
 /**
@@ -38,6 +39,7 @@ final class Subcommands {
           "meta",
           "worker",
           "status",
+          "token",
           "put",
           "get",
           "cat",
@@ -75,6 +77,7 @@ final class Subcommands {
       case "meta" -> MetaCommand.class;
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;
+      case "token" -> TokenCommand.class;
       case "put" -> PutCommand.class;
       case "get" -> GetCommand.class;
       case "cat" -> CatCommand.class;

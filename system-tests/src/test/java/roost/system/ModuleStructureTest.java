@@ -25,6 +25,7 @@ class ModuleStructureTest {
           Map.entry("examples", Set.of("api", "formats")),
           Map.entry("cohort", Set.of()),
           Map.entry("wire", Set.of()),
+          Map.entry("web", Set.of("wire")),
           Map.entry("throttle", Set.of("wire")),
           Map.entry("client", Set.of("wire", "throttle")),
           Map.entry("consensus", Set.of("wire")),

@@ -38,7 +38,7 @@ final class FlagsFromFile implements IParameterPreprocessor {
     Optional<Path> path = value(given, "--conf").map(Path::of).or(ConfOption::fromEnvironment);
     if (runsNode && path.isPresent()) {
       try {
-        flags(ConfigFile.read(path.get()), command, given).reversed().forEach(args::push);
+        args.addAll(flags(ConfigFile.read(path.get()), command, given).reversed());
       } catch (RoostException e) {
         throw new ParameterException(command.commandLine(), e.getMessage(), e);
       }

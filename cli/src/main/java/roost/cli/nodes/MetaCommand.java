@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,6 +17,8 @@ import roost.cli.ConfOption;
 import roost.client.ClientConfig;
 import roost.meta.MetaConfig;
 import roost.meta.MetaNode;
+import roost.web.WebAddresses;
+import roost.web.WebServer;
 
 /** {@code roost meta}. */
 @Command(
@@ -27,6 +31,7 @@ public final class MetaCommand implements Callable<Integer> {
 
   @Mixin ConfOption conf = new ConfOption();
   @Mixin ClusterSettings settings = new ClusterSettings();
+  @Mixin LogOptions log = new LogOptions();
 
   @Option(
       names = "--name",
@@ -67,7 +72,8 @@ public final class MetaCommand implements Callable<Integer> {
     if (address == null) {
       throw new IllegalArgumentException("--name must be one of " + members.keySet());
     }
-    MetaNode.start(
+    log.start(name);
+    MetaConfig config =
         new MetaConfig(
             name,
             dir.toAbsolutePath(),
@@ -76,9 +82,23 @@ public final class MetaCommand implements Callable<Integer> {
             file.security(),
             settings.blockSize,
             settings.repairDelay(),
-            settings.deleteDelay()));
+            settings.deleteDelay());
+    MetaNode.start(config);
     Foreground.announce(name);
+    servePage(config, WebAddresses.url(address, file.cluster().tls()));
     new CountDownLatch(1).await();
     return 0;
+  }
+
+  /** A port that is taken must not cost the cluster a vote. The other nodes serve the same page. */
+  private static void servePage(MetaConfig config, String url) {
+    Logger logger = LoggerFactory.getLogger(MetaCommand.class);
+    try {
+      String listen = WebAddresses.of(config.listen());
+      var _ = new WebServer(listen, config.addressesByName(), config.security(), config.folder());
+      logger.info("The page is at {}", url);
+    } catch (IOException | IllegalArgumentException e) {
+      logger.error("Cannot serve the page at {}: {}", url, e.getMessage());
+    }
   }
 }

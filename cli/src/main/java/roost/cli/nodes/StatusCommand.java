@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.Terminal;
 import roost.client.ClientConfig;
+import roost.web.WebAddresses;
+import roost.wire.Census;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;
@@ -55,6 +57,10 @@ public final class StatusCommand implements Callable<Integer> {
       rows.forEach(row -> System.out.println(json(row)));
     } else {
       printTable(rows);
+      System.out.println("\nThe web page, for which 'roost token' prints a token:");
+      addresses
+          .values()
+          .forEach(at -> System.out.println("  " + WebAddresses.url(at, config.tls())));
     }
     List<String> states = rows.stream().map(Row::state).toList();
     return states.contains(LEADER) && List.of(LEADER, READY).containsAll(states) ? 0 : 1;

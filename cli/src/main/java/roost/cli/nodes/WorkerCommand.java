@@ -26,6 +26,7 @@ import roost.worker.WorkerNode;
 public final class WorkerCommand implements Callable<Integer> {
   @Mixin ConfOption conf = new ConfOption();
   @Mixin ThrottleOptions throttles = new ThrottleOptions();
+  @Mixin LogOptions log = new LogOptions();
 
   @Option(names = "--dir", required = true, description = "The node's own folder.")
   Path dir = Path.of("");
@@ -81,6 +82,7 @@ public final class WorkerCommand implements Callable<Integer> {
     NodeFile file = NodeFile.load(conf.file());
     String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
     String nodeName = name == null ? machineLabel : name;
+    log.start(nodeName);
     List<String> runnerOptions =
         List.of("-Xmx" + taskMemory * slots, "-XX:ActiveProcessorCount=" + Math.max(2, slots));
     WorkerNode node =

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
+import roost.meta.jobs.Timelines;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Occupancy;
 import roost.meta.namespace.Tree;
@@ -16,9 +17,12 @@ import roost.meta.stored.Link;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
+import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Entry;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
+import roost.wire.proto.FolderPage;
+import roost.wire.proto.FolderRequest;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.ListPage;
 import roost.wire.proto.ListRequest;
@@ -28,12 +32,15 @@ import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
+import roost.wire.proto.Timeline;
+import roost.wire.proto.TimelineRequest;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.RpcServer;
 
 /** The linearizable reads that any member serves, each from one snapshot. */
 final class ReadService {
   private static final int PAGE_BYTES = 256 << 10;
+  private static final int ENTRIES_TO_BROWSE = 100;
 
   private final ReplicatedLog log;
   private final UnaryOperator<GroupLocation> hints;
@@ -48,6 +55,31 @@ final class ReadService {
     server.handle(MetaMethods.OCCUPANTS, this::occupants);
     server.stream(MetaMethods.LIST, this::list);
     server.handle(MetaMethods.LOCATE, this::locate);
+    server.handle(WatchMethods.FOLDER, this::folder);
+    server.handle(WatchMethods.TIMELINE, this::timeline);
+  }
+
+  private FolderPage folder(FolderRequest request) throws IOException {
+    FolderPage.Builder page = FolderPage.newBuilder();
+    Tree.Visitor fill =
+        (path, link) -> {
+          if (page.getEntriesCount() < ENTRIES_TO_BROWSE) {
+            page.addEntries(entry(path, link, false));
+          } else {
+            page.setNext(path.substring(path.lastIndexOf('/') + 1));
+          }
+        };
+    try (View.Snapshot snapshot = log.readLatest()) {
+      Tree.current(snapshot)
+          .page(FilePath.parse(request.getPath()), request.getFrom(), ENTRIES_TO_BROWSE + 1, fill);
+    }
+    return page.build();
+  }
+
+  private Timeline timeline(TimelineRequest request) throws RoostException {
+    try (View.Snapshot snapshot = log.readLatest()) {
+      return Timelines.read(snapshot, request);
+    }
   }
 
   private StatReply stat(StatRequest request) throws RoostException {

@@ -1,4 +1,4 @@
-package roost.cli.nodes;
+package roost.wire;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -6,32 +6,29 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
 
-/**
- * What the metadata nodes say of themselves and of the workers. Each map is sorted by name.
- *
- * @param unanswered why a metadata node gave no status
- * @param workers empty without a leader
- */
-public record Census(
-    Map<String, MemberStatus> members,
-    Map<String, String> unanswered,
-    Map<String, WorkerState> workers) {
+/** What the metadata nodes say of themselves and of the workers. Each map is sorted by name. */
+public final class Census {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Map<String, MemberStatus> members = new ConcurrentSkipListMap<>();
+  private final Map<String, String> unanswered = new ConcurrentSkipListMap<>();
+  private final Map<String, WorkerState> workers = new ConcurrentSkipListMap<>();
+  private volatile @Nullable WorkerList workerList;
+
+  private Census() {}
 
   /** Asks each metadata node directly, so that it answers without a quorum too. */
   public static Census take(Map<String, String> addressesByName, Rpc rpc) {
-    Census census =
-        new Census(
-            new ConcurrentSkipListMap<>(),
-            new ConcurrentSkipListMap<>(),
-            new ConcurrentSkipListMap<>());
+    Census census = new Census();
     try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
       addressesByName.forEach(
           (name, address) -> askers.execute(() -> census.ask(name, address, rpc)));
@@ -45,14 +42,33 @@ public record Census(
       MemberStatus status = rpc.call(address, MemberMethods.STATUS, nothing, TIMEOUT);
       members.put(name, status);
       if (status.getLeader()) {
-        rpc.call(address, MetaMethods.WORKERS, nothing, TIMEOUT)
-            .getWorkersList()
-            .forEach(worker -> workers.put(worker.getWorker().getName(), worker));
+        WorkerList list = rpc.call(address, MetaMethods.WORKERS, nothing, TIMEOUT);
+        list.getWorkersList().forEach(worker -> workers.put(worker.getWorker().getName(), worker));
+        workerList = list;
       }
     } catch (IOException e) {
       if (!members.containsKey(name)) {
         unanswered.put(name, String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  public Map<String, MemberStatus> members() {
+    return members;
+  }
+
+  /** Why a metadata node gave no status. */
+  public Map<String, String> unanswered() {
+    return unanswered;
+  }
+
+  /** Empty without a leader. */
+  public Map<String, WorkerState> workers() {
+    return workers;
+  }
+
+  /** The leader's whole answer, if there is one. */
+  public @Nullable WorkerList workerList() {
+    return workerList;
   }
 }

@@ -1,0 +1,53 @@
+# Example alerts. Every metadata node reports the whole cluster, so most rules merge the five.
+groups:
+  - name: roost
+    rules:
+      - alert: RoostUnavailable
+        expr: max(roost_healthy) == 0 or absent(roost_healthy)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No leader, too few machines, a missing block, or no answer. /health says which.
+      - alert: RoostMetadataNodeOut
+        expr: max by (node) (roost_meta_caught_up) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} is silent or behind. Three of the five must be up."
+      - alert: RoostMetadataDiskLow
+        expr: roost_self_disk_free_bytes < 10e9
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has under 10 GB left for its folder."
+      - alert: RoostRepairStuck
+        expr: min_over_time(max(roost_blocks_under_replicated)[1h:]) > 0 and deriv(max(roost_blocks_under_replicated)[30m:]) >= 0
+        labels: { severity: page }
+        annotations:
+          summary: Blocks have lacked copies for an hour, and their number is not falling.
+      - alert: RoostWorkerSilent
+        expr: max by (node) (roost_worker_up + roost_worker_draining) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is silent."
+      - alert: RoostDiskLost
+        expr: max by (node) (roost_worker_lost_disks) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has lost a disk."
+      - alert: RoostWorkerFull
+        expr: min by (node) (roost_worker_free_bytes / (roost_worker_free_bytes + roost_worker_used_bytes)) < 0.1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has under a tenth of its space free."
+      - alert: RoostJobFailed
+        expr: time() - max(roost_job_last_end_timestamp_seconds{state="failed"}) < 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: A job failed in the last hour. The page says why.
+      - alert: RoostJobLate
+        expr: max(roost_job_oldest_age_seconds) > 4 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: A job has run for four hours.

@@ -1,0 +1,98 @@
+package roost.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.methods.WatchMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FolderRequest;
+import roost.wire.proto.Overview;
+import roost.wire.proto.StatRequest;
+import roost.wire.proto.TimelineRequest;
+
+/** The paths that need a token. None of them changes anything. */
+record Api(Observer observer, Path folder) {
+  static Tokens.Scope scopeOf(URI uri) {
+    return List.of("/metrics", "/health").contains(uri.getPath())
+        ? Tokens.Scope.METRICS
+        : Tokens.Scope.PAGE;
+  }
+
+  Response get(URI uri) throws IOException {
+    return switch (uri.getPath()) {
+      case "/metrics" -> metrics();
+      case "/health" -> health();
+      case "/api/overview" -> Response.json(observer.overview());
+      case "/api/jobs" -> Response.json(observer.jobs());
+      case "/api/job" -> Response.json(observer.job(number(uri, "id")));
+      case "/api/timeline" ->
+          Response.json(
+              observer.ask(
+                  WatchMethods.TIMELINE,
+                  TimelineRequest.newBuilder()
+                      .setJob(number(uri, "id"))
+                      .setFrom(number(uri, "from"))
+                      .build()));
+      case "/api/stat" ->
+          Response.json(
+              observer.ask(
+                  MetaMethods.STAT, StatRequest.newBuilder().setPath(text(uri, "path")).build()));
+      case "/api/folder" ->
+          Response.json(
+              observer.ask(
+                  WatchMethods.FOLDER,
+                  FolderRequest.newBuilder()
+                      .setPath(text(uri, "path"))
+                      .setFrom(text(uri, "from"))
+                      .build()));
+      default -> Response.text(404, "Nothing is at this path. The page is at /");
+    };
+  }
+
+  private Response metrics() throws IOException {
+    Overview overview = observer.overview();
+    Metrics metrics = new Metrics();
+    metrics.addOwn(folder);
+    metrics.addCluster(overview);
+    if (overview.hasWorkers()) {
+      metrics.addJobs(observer.jobs().getJobsList(), Instant.now());
+    }
+    return new Response(200, Metrics.CONTENT_TYPE, metrics.text());
+  }
+
+  private Response health() throws IOException {
+    Overview overview = observer.overview();
+    boolean healthy = overview.getProblemsCount() == 0;
+    List<String> lines = new ArrayList<>(List.of(healthy ? "ok" : "failing"));
+    lines.addAll(overview.getProblemsList());
+    lines.addAll(overview.getWarningsList());
+    return Response.text(healthy ? 200 : 503, String.join("\n", lines));
+  }
+
+  private static String text(URI uri, String name) {
+    return Stream.of(Objects.requireNonNullElse(uri.getRawQuery(), "").split("&"))
+        .filter(pair -> pair.startsWith(name + "="))
+        .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), UTF_8))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static long number(URI uri, String name) throws RoostException {
+    String text = text(uri, name);
+    if (!text.matches("\\d{1,18}")) {
+      throw new RoostException(
+          ErrorCode.INVALID, "The %s must be a number, not '%s'".formatted(name, text));
+    }
+    return Long.parseLong(text);
+  }
+}

@@ -1,0 +1,70 @@
+package roost.web;
+
+import java.util.List;
+import java.util.function.Predicate;
+import roost.wire.proto.Overview;
+import roost.wire.proto.WorkerState;
+
+/** Judges a cluster. A problem stops reads, writes or jobs; a warning means less safety. */
+final class Findings {
+  private static final int MACHINES_FOR_A_WRITE = 3;
+  private static final int MOST_NAMED = 5;
+
+  private Findings() {}
+
+  static void addTo(Overview.Builder overview) {
+    List<String> laggards =
+        overview.getMembersList().stream()
+            .filter(member -> !member.getStatus().getCaughtUp())
+            .map(Overview.Member::getName)
+            .toList();
+    warnOf(overview, "Metadata nodes that are silent or catching up", laggards);
+    if (!overview.hasWorkers()) {
+      overview.addProblems("No metadata node leads, so files and jobs must wait.");
+      return;
+    }
+    long machines =
+        overview.getWorkers().getWorkersList().stream()
+            .filter(state -> !state.getWorker().getSilent() && !state.hasDrain())
+            .filter(state -> state.getFreeBytes() >= overview.getWorkers().getBlockSize())
+            .map(state -> state.getWorker().getMachine())
+            .distinct()
+            .count();
+    if (machines < MACHINES_FOR_A_WRITE) {
+      overview.addProblems(
+          "Writes need %d live machines with free space. There are %d."
+              .formatted(MACHINES_FOR_A_WRITE, machines));
+    }
+    if (overview.getHealth().getMissing() > 0) {
+      overview.addProblems("Blocks with no live copy: " + overview.getHealth().getMissing() + ".");
+    }
+    long few = overview.getHealth().getUnderReplicated();
+    if (few > 0) {
+      overview.addWarnings("Blocks with fewer than three copies: " + few + ".");
+    }
+    warnOf(
+        overview,
+        "Silent workers",
+        workers(overview, state -> state.getWorker().getSilent() && !state.getDrain().getDone()));
+    warnOf(
+        overview,
+        "Workers that have lost a disk",
+        workers(overview, state -> state.getLostDisksCount() > 0));
+  }
+
+  private static List<String> workers(Overview.Builder overview, Predicate<WorkerState> which) {
+    return overview.getWorkers().getWorkersList().stream()
+        .filter(which)
+        .map(state -> state.getWorker().getName())
+        .sorted()
+        .toList();
+  }
+
+  private static void warnOf(Overview.Builder overview, String what, List<String> names) {
+    if (!names.isEmpty()) {
+      int named = Math.min(MOST_NAMED, names.size());
+      String rest = named == names.size() ? "." : " and " + (names.size() - named) + " more.";
+      overview.addWarnings(what + ": " + String.join(", ", names.subList(0, named)) + rest);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+// One job: its progress, why it waits or failed, its timeline, its bytes and its tasks' logs.
+
+import { get } from "./api.js";
+import { badge, bar, h, link, name, quiet, section, table, tile } from "./dom.js";
+import { bytes, count, duration, moment, percent, taskName } from "./format.js";
+import { elapsed, locality, STATES } from "./jobs.js";
+import { timelineOf } from "./timeline.js";
+
+/** @import { AttemptLog, Job, Report } from "./types.js" */
+
+/** @param {string} id */
+export async function jobView(id) {
+  const job = await get("job", { id: id.trim() });
+  const { spec, report } = job;
+  const path = (/** @type {string} */ label, /** @type {string} */ to) =>
+    to !== "" && [` · ${label} `, link("files", { path: to }, name(to))];
+  const heading = [
+    h("h1", {}, `Job ${job.id}`, ": ", name(spec.name), badge(STATES[job.state])),
+    quiet(`Submitted ${moment(job.submittedMillis)}`, path("Input", spec.input), path("Output", spec.output)),
+  ];
+  if (!report) return [...heading, quiet("The scheduler has no report on it just now.")];
+  // Sections that come and go have a place of their own, so that the others stay as they are.
+  return [
+    ...heading,
+    tiles(job, report),
+    h(
+      "div",
+      {},
+      report.error !== "" && section("Why it failed", h("pre", { class: "bad" }, report.error)),
+      lines("Why it waits", report.waiting),
+    ),
+    section("Timeline", timelineOf(job)),
+    h(
+      "div",
+      {},
+      lines("What running tasks say", report.statuses),
+      report.summary !== "" && section("Summary", h("pre", {}, report.summary.trim())),
+    ),
+    section("Task logs", report.logs.length ? report.logs.map(logOf) : quiet("No task has logged anything.")),
+    section("Bytes", bytesTable(job, report)),
+    report.counters.length > 0 &&
+      section(
+        "Counters",
+        table(
+          ["Name", "#Value"],
+          report.counters.map((each) => [name(each.name), count(each.value)]),
+        ),
+      ),
+  ];
+}
+
+/** @param {Job} job @param {Report} report */
+function tiles(job, report) {
+  const { local, rack, remote, total } = locality(job);
+  const progress = (/** @type {string} */ title, /** @type {number} */ done, /** @type {number} */ all, note = "") =>
+    tile(title, `${count(done)} of ${count(all)}`, bar(done, all, `${title} done`), note);
+  const attempts = `Attempts: ${count(report.attemptsRunning)} running, ${count(report.attemptsFailed)} failed`;
+  return h(
+    "div",
+    { class: "tiles" },
+    tile("Time", duration(elapsed(job)), h("div", {}, `Planning: ${duration(report.planSeconds * 1000)}`), attempts),
+    progress("Maps", report.mapsDone, report.maps, report.mapsRerun ? `${count(report.mapsRerun)} ran again` : ""),
+    progress("Reduces", report.reducesDone, report.reduces),
+    total
+      ? tile(
+          `Input read: ${bytes(total)}`,
+          `${percent(local, total)} local`,
+          bar(local, total, "Local input"),
+          `${percent(rack, total)} same rack, ${percent(remote, total)} remote`,
+        )
+      : tile("Input read", "None"),
+  );
+}
+
+/** @param {string} title @param {string[]} texts */
+const lines = (title, texts) =>
+  texts.length > 0 &&
+  section(
+    title,
+    texts.map((text) => h("p", {}, name(text))),
+  );
+
+/** @param {AttemptLog} log */
+function logOf({ attempt, worker, error, text }) {
+  return h(
+    "details",
+    { id: `log-${attempt.epoch}-${attempt.number}` },
+    h("summary", {}, `${taskName(attempt)} on `, name(worker), " ", error !== "" && badge(["failed", "bad"])),
+    error !== "" && h("pre", { class: "bad" }, error),
+    text !== "" && h("pre", {}, text),
+  );
+}
+
+/** @param {Job} job @param {Report} report */
+function bytesTable(job, { usage }) {
+  const { local, rack, remote } = locality(job);
+  const figures = {
+    "Input from the task's own machine": local,
+    "Input from the same rack": rack,
+    "Input from another rack": remote,
+    "Input whose decoded form was reused": usage?.reusedInput,
+    Shuffle: usage?.shuffleBytes,
+    "Shuffle across racks": usage?.crossRackShuffle,
+    "References across racks": usage?.crossRackReference,
+    "Output across racks": usage?.crossRackOutput,
+  };
+  return table(
+    ["For all attempts", "#Bytes"],
+    Object.entries(figures).map(([label, value]) => [label, bytes(value ?? 0)]),
+  );
+}

@@ -1,0 +1,73 @@
+// The list of jobs, and the figures that a job's own view shares with it.
+
+import { get } from "./api.js";
+import { badge, bar, h, link, name, quiet, section, table } from "./dom.js";
+import { count, duration, moment, percent } from "./format.js";
+
+/** @import { State } from "./dom.js" */
+/** @import { Job } from "./types.js" */
+
+/** @type {Record<Job["state"], State>} */
+export const STATES = {
+  RUNNING: ["running", "busy"],
+  SUCCEEDED: ["succeeded", "good"],
+  FAILED: ["failed", "bad"],
+  CANCELLED: ["cancelled", "quiet"],
+};
+
+const MOST_REASON_CHARS = 100;
+
+/** @param {Job} job */
+export const elapsed = (job) =>
+  Math.max(0, (job.state === "RUNNING" ? Date.now() : Number(job.endedMillis)) - Number(job.submittedMillis));
+
+/** Input bytes, by how far they came. @param {Job} job */
+export function locality(job) {
+  const input = job.report?.usage?.input;
+  const [local, rack, remote] = [input?.local, input?.rack, input?.remote].map((value) => Number(value ?? 0));
+  return { local, rack, remote, total: local + rack + remote };
+}
+
+export async function jobsView() {
+  const jobs = (await get("jobs")).jobs.toReversed();
+  const running = jobs.filter((job) => job.state === "RUNNING");
+  const ended = jobs.filter((job) => job.state !== "RUNNING");
+  return [
+    h("h1", {}, "Jobs"),
+    section("Running", jobTable(running, "No job is running. 'roost scan', 'roost stream' and 'roost run' start one.")),
+    section("Ended", jobTable(ended, "No job has ended yet.")),
+    ended.length > 0 &&
+      h(
+        "form",
+        {},
+        h("label", {}, "An older job, by its id", h("input", { name: "id", required: "", size: 12 })),
+        h("button", {}, "Show"),
+      ),
+  ];
+}
+
+/** @param {Job[]} jobs @param {string} ifNone */
+function jobTable(jobs, ifNone) {
+  return jobs.length
+    ? table(["Job", "State", "Submitted", "#Time", "Tasks", "#Local", "Output or reason"], jobs.map(jobRow))
+    : quiet(ifNone);
+}
+
+/** @param {Job} job */
+function jobRow(job) {
+  const { maps = 0, reduces = 0, mapsDone = 0, reducesDone = 0, error = "", waiting = [] } = job.report ?? {};
+  const { local, total } = locality(job);
+  const reason = error.split("\n")[0] || waiting[0] || job.spec.output;
+  return [
+    link("jobs", { id: job.id }, `${job.id} `, name(job.spec.name)),
+    badge(STATES[job.state]),
+    moment(job.submittedMillis),
+    duration(elapsed(job)),
+    [
+      bar(mapsDone + reducesDone, maps + reduces, "Tasks done"),
+      `${count(mapsDone + reducesDone)}/${count(maps + reduces)}`,
+    ],
+    total > 0 && percent(local, total),
+    name(reason.length > MOST_REASON_CHARS ? `${reason.slice(0, MOST_REASON_CHARS)}…` : reason),
+  ];
+}

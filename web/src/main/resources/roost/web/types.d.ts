@@ -1,0 +1,103 @@
+// The fields that the page reads of the messages in wire/src/main/protobuf, in protobuf's JSON form.
+
+type Int64 = string;
+export type Phase = "SAMPLE" | "MAP" | "REDUCE" | "FINISH";
+type WorkerInfo = { name: string; rack: string; address: string; silent: boolean };
+
+export type Member = {
+  name: string;
+  address: string;
+  url: string;
+  silence: string;
+  status?: { leader: boolean; caughtUp: boolean; appliedIndex: Int64; waitingFor: string };
+};
+
+export type Worker = {
+  worker: WorkerInfo;
+  caughtUp: boolean;
+  usedBytes: Int64;
+  freeBytes: Int64;
+  lostDisks: string[];
+  drain?: { bytesLeft: Int64; blocker: string; done: boolean };
+};
+
+export type Workers = {
+  workers: Worker[];
+  repairing: number;
+  draining: number;
+  rebalancing: number;
+  unevenBytes: Int64;
+};
+
+export type Overview = {
+  members: Member[];
+  workers?: Workers;
+  health?: Record<"blocks" | "underReplicated" | "missing", Int64>;
+  problems: string[];
+  warnings: string[];
+};
+
+export type FileData = { size: Int64; extents: { block: Int64; length: Int64 }[] };
+export type GroupLocation = { group: number; holders: WorkerInfo[]; incomplete: string[] };
+type Entry = { path: string; folder: boolean; data?: FileData };
+
+export type AttemptLog = {
+  attempt: { phase: Phase; task: number; epoch: Int64; number: number };
+  worker: string;
+  error: string;
+  text: string;
+};
+
+type Usage = { input?: Record<"local" | "rack" | "remote", Int64> } & Record<
+  "reusedInput" | "shuffleBytes" | "crossRackShuffle" | "crossRackReference" | "crossRackOutput",
+  Int64
+>;
+
+export type Report = {
+  planSeconds: number;
+  maps: number;
+  reduces: number;
+  mapsDone: number;
+  reducesDone: number;
+  mapsRerun: number;
+  attemptsRunning: number;
+  attemptsFailed: number;
+  usage?: Usage;
+  counters: { name: string; value: Int64 }[];
+  summary: string;
+  error: string;
+  waiting: string[];
+  statuses: string[];
+  logs: AttemptLog[];
+};
+
+export type Job = {
+  id: Int64;
+  spec: { name: string; input: string; output: string };
+  state: "RUNNING" | "SUCCEEDED" | "FAILED" | "CANCELLED";
+  submittedMillis: Int64;
+  endedMillis: Int64;
+  report?: Report;
+};
+
+export type Mark = {
+  kind: "STARTED" | "SUCCEEDED" | "FAILED" | "STOPPED" | "LOST";
+  phase: Phase;
+  task: number;
+  epoch: number;
+  number: number;
+  scheduler: number;
+  millis: Int64;
+  worker: string;
+  reason: string;
+};
+
+/** What each path below /api answers. */
+export type Answers = {
+  overview: Overview;
+  jobs: { jobs: Job[] };
+  job: Job;
+  timeline: { marks: Mark[]; next: Int64; more: boolean };
+  stat: { entry: Entry; locations: GroupLocation[] };
+  folder: { entries: Entry[]; next: string };
+};

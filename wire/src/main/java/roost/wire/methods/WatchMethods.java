@@ -1,0 +1,19 @@
+package roost.wire.methods;
+
+import roost.wire.access.Role;
+import roost.wire.proto.FolderPage;
+import roost.wire.proto.FolderRequest;
+import roost.wire.proto.Timeline;
+import roost.wire.proto.TimelineRequest;
+import roost.wire.rpc.Method;
+
+/** Bounded reads for the web page, which any metadata node serves. Ids 110 to 119. */
+public final class WatchMethods {
+  public static final Method<FolderRequest, FolderPage> FOLDER =
+      new Method<>(110, Role.ANALYST, FolderRequest::parser, FolderPage::parser);
+
+  public static final Method<TimelineRequest, Timeline> TIMELINE =
+      new Method<>(111, Role.ANALYST, TimelineRequest::parser, Timeline::parser);
+
+  private WatchMethods() {}
+}
