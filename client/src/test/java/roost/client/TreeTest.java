@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.client.FakeWorker.Fault;
 import roost.wire.Frames;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.WriteRequest;
 
 class TreeTest extends ClusterTestBase {
   @TempDir Path source;
@@ -82,6 +83,38 @@ class TreeTest extends ClusterTestBase {
     client.put(file("f", 70_000), "/f");
     client.get("/f", target.resolve("a/f"));
     assertThat(target.resolve("a/f")).hasBinaryContent(bytes(70_000));
+  }
+
+  @Test
+  void aLargeFileGoesThroughSeveralPipelinesOfOneGroupEvenIfOneBreaks() throws IOException {
+    int size = 6 * FakeCluster.BLOCK_BYTES + 3;
+    client.put(file("f", size), "/f");
+    assertThat(worker(0).writes)
+        .extracting(WriteRequest::getPreferGroup)
+        .startsWith(0)
+        .containsOnly(0, 1)
+        .containsOnlyOnce(0);
+
+    worker(0).failAfter(3_000_000, Fault.HANGS_UP);
+    client.put(source.resolve("f"), "/g");
+    for (String path : List.of("/f", "/g")) {
+      assertThat(Arrays.mismatch(FakeCluster.read(cluster.client(null), path), bytes(size)))
+          .isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aLargeFileThatChangesMeanwhileIsNotSaved() throws IOException {
+    Path file = file("f", 2 * FakeCluster.BLOCK_BYTES);
+    Progress meddler =
+        new Progress() {
+          @Override
+          protected void advanced() {
+            assertThat(file.toFile().setLastModified(0)).isTrue();
+          }
+        };
+    assertFails(ErrorCode.INTERNAL, "changed while", () -> client.put(file, "/f", meddler));
+    assertThat(client.exists("/f")).isFalse();
   }
 
   @Test

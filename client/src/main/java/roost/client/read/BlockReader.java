@@ -44,6 +44,10 @@ public final class BlockReader {
             : new HolderReader(meta.rpc(), local.throttle());
   }
 
+  boolean isOnWorker() {
+    return local != null;
+  }
+
   SweepSize sweepSize() {
     return sweepSize;
   }

@@ -26,6 +26,9 @@ final class ReadAhead implements RangeScan {
   private static final Executor LOADERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("read-ahead").factory());
 
+  private static final int PAGES_OF_A_LONG_READ = 16;
+  private static final int STREAMING_SWEEPS = 3;
+
   private final ReadScope scope;
   private final List<FileRange> ranges;
   private final ScanPlan plan;
@@ -90,9 +93,16 @@ final class ReadAhead implements RangeScan {
       released++;
     }
     int ahead = scope.sweepPages();
-    while (ahead > 0 && loads.size() < pages.size() && loads.size() <= cursor + ahead) {
+    int reach = cursor + ahead * sweepsAtOnce();
+    while (ahead > 0 && loads.size() < pages.size() && loads.size() <= reach) {
       order(ahead, LOADERS);
     }
+  }
+
+  /** One connection is slower than a fast disk, so a long read of one file gets several. */
+  private int sweepsAtOnce() {
+    boolean streaming = ranges.size() == 1 && cursor >= PAGES_OF_A_LONG_READ;
+    return streaming && !scope.isOnWorker() ? STREAMING_SWEEPS : 1;
   }
 
   private void order(int mostPages, Executor loader) {
@@ -108,7 +118,7 @@ final class ReadAhead implements RangeScan {
     }
     // One disk is best read in order, while a shared file's chunks come from many caches at once.
     lastLoad =
-        scope.shared()
+        scope.shared() || sweepsAtOnce() > 1
             ? CompletableFuture.supplyAsync(() -> load(sweep), loader)
             : lastLoad.handleAsync((_, _) -> load(sweep), loader);
     while (loads.size() < end) {

@@ -70,6 +70,10 @@ public final class ReadScope {
     return meter;
   }
 
+  boolean isOnWorker() {
+    return blocks.isOnWorker();
+  }
+
   boolean shared() {
     return shared;
   }

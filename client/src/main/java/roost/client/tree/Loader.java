@@ -71,7 +71,7 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
           continue;
         }
         try {
-          copy(file, 0, Long.MAX_VALUE, lane);
+          copy(file.source(), 0, Long.MAX_VALUE, lane, progress);
           copied.add(file);
           drafts.add(lane.endFile());
         } catch (Unreadable e) {
@@ -107,7 +107,8 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
               }
             }
             if (left.decrementAndGet() == 0) {
-              List<NamedFile> files = skipped.get() ? List.of() : List.of(join(cut, written));
+              List<NamedFile> files =
+                  skipped.get() ? List.of() : List.of(join(cut.file().target(), written));
               committer.add(new Synced(files, List.of(), batch));
             }
           });
@@ -118,29 +119,34 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
   private FileData write(LocalFile file, Spread.Piece piece, Batch batch)
       throws IOException, Unreadable {
     try (Lane lane = batch.lane(heads.get(piece.worker()))) {
-      long length = piece.end() - piece.start();
-      if (copy(file, piece.start(), length, lane) != length || hasChanged(file)) {
-        throw new Unreadable("it changed while it was being read");
-      }
-      Draft draft = lane.endFile();
-      lane.sync();
-      return draft.build();
+      return writePiece(file.source(), piece.start(), piece.end(), lane, progress);
     }
   }
 
-  private static NamedFile join(Spread.Cut cut, FileData[] pieces) {
+  /** Copies and syncs a range of a file that must not have changed since it was found. */
+  static FileData writePiece(Source file, long start, long end, Lane lane, Progress progress)
+      throws IOException, Unreadable {
+    if (copy(file, start, end - start, lane, progress) != end - start || hasChanged(file)) {
+      throw new Unreadable("it changed while it was being read");
+    }
+    Draft draft = lane.endFile();
+    lane.sync();
+    return draft.build();
+  }
+
+  static NamedFile join(String path, FileData[] pieces) {
     Draft whole = new Draft();
     for (FileData piece : pieces) {
       piece.getExtentsList().forEach(whole::append);
     }
-    return whole.named(cut.file().target());
+    return whole.named(path);
   }
 
-  private long copy(LocalFile file, long start, long limit, Lane lane)
+  private static long copy(Source file, long start, long limit, Lane lane, Progress progress)
       throws IOException, Unreadable {
     ReadableByteChannel source;
     try {
-      source = file.source().open(start);
+      source = file.open(start);
     } catch (IOException e) {
       throw Unreadable.from(e);
     }
@@ -149,9 +155,9 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
     }
   }
 
-  private static boolean hasChanged(LocalFile file) throws IOException, Unreadable {
+  private static boolean hasChanged(Source file) throws IOException, Unreadable {
     try {
-      return file.source().hasChanged();
+      return file.hasChanged();
     } catch (IOException e) {
       throw Unreadable.from(e);
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import roost.client.MemoryFile;
 import roost.client.Progress;
 import roost.client.cluster.EntryStream;
@@ -26,12 +27,14 @@ import roost.client.write.Lane;
 import roost.wire.RoostException;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
 import roost.wire.proto.WorkerInfo;
 
 /** One put. A tree flows in waves: walk, {@link Spread}, {@link Loader}, {@link Committer}. */
 public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, Progress progress) {
   private static final int WALK_THREADS = 8;
   private static final long MEMORY_WAVE_BYTES = 256 << 20;
+  private static final int MOST_PIECES = 4;
   private static final int FEWEST_LANES = 4;
   private static final int MOST_LANES = 128;
   private static final long MEMORY_PER_LANE = 16 << 20;
@@ -44,12 +47,52 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     BasicFileAttributes attributes = LocalWalk.attributes(local);
     if (attributes.isDirectory()) {
       putTree(local, path);
-    } else {
-      try (FileChannel source = FileChannel.open(local)) {
-        progress.addFound(1, attributes.size());
+      return;
+    }
+    progress.addFound(1, attributes.size());
+    try (FileChannel source = FileChannel.open(local)) {
+      int pieces = Math.clamp(2 * attributes.size() / workers.blockSize(), 1, MOST_PIECES);
+      if (pieces == 1) {
         putOne(source, local.toString(), path);
+      } else {
+        putInPieces(new Source.OnDisk(local, attributes), pieces, path);
       }
     }
+  }
+
+  /** One pipeline moves a buffer at a time, which is slower than a fast disk. */
+  private void putInPieces(Source.OnDisk file, int pieces, String path) throws IOException {
+    namespace.checkFree(path);
+    FileData[] written = new FileData[pieces];
+    try (Batch batch = writer.batch()) {
+      List<Lane> lanes = Stream.generate(() -> batch.lane(null)).limit(pieces).toList();
+      try (Crew crew = new Crew("put-lane", pieces)) {
+        Lane.startTogether(lanes);
+        for (int i = 0; i < pieces; i++) {
+          int piece = i;
+          long start = file.size() * piece / pieces;
+          long end = file.size() * (piece + 1) / pieces;
+          crew.start(
+              () -> {
+                try {
+                  written[piece] = Loader.writePiece(file, start, end, lanes.get(piece), progress);
+                } catch (Loader.Unreadable e) {
+                  throw unreadable(file.name(), e);
+                }
+              });
+        }
+        crew.finish();
+      } finally {
+        lanes.forEach(Lane::close);
+      }
+      Committer.nameAll(batch, List.of(Loader.join(path, written)), List.of());
+      progress.addSaved(1);
+    }
+  }
+
+  private static RoostException unreadable(String name, Loader.Unreadable e) {
+    return new RoostException(
+        ErrorCode.INTERNAL, "Cannot read " + name + ": " + e.reason + ". Nothing was saved.", e);
   }
 
   private void putOne(ReadableByteChannel source, String name, String path) throws IOException {
@@ -60,8 +103,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       batch.save(lane, path);
       progress.addSaved(1);
     } catch (Loader.Unreadable e) {
-      throw new RoostException(
-          ErrorCode.INTERNAL, "Cannot read " + name + ": " + e.reason + ". Nothing was saved.", e);
+      throw unreadable(name, e);
     }
   }
 

@@ -3,6 +3,7 @@ package roost.client.write;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.WorkerInfo;
 
@@ -20,6 +21,12 @@ public final class Lane implements WritableByteChannel {
 
   Lane(Batch batch, Pipelines pipelines, @Nullable WorkerInfo head) {
     window = new Window(batch, pipelines, head);
+  }
+
+  /** Makes new lanes start in one group, so that the pieces of one file stay together. */
+  public static void startTogether(List<Lane> lanes) throws IOException {
+    List<Window> others = lanes.stream().skip(1).map(lane -> lane.window).toList();
+    lanes.getFirst().window.shareGroupWith(others);
   }
 
   /**

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
 import roost.client.read.PagePool;
@@ -45,6 +46,17 @@ final class Window {
     this.batch = batch;
     this.pipelines = pipelines;
     this.head = head;
+  }
+
+  /** Borrows this window's first block, and has the others start in its group. */
+  void shareGroupWith(List<Window> others) throws IOException {
+    startSession();
+    blocksInGroup = BLOCKS_PER_GROUP - BLOCKS_PER_GROUP / (1 + others.size());
+    for (Window other : others) {
+      other.head = head;
+      other.group = group;
+      other.blocksInGroup = blocksInGroup - 1;
+    }
   }
 
   void add(Chunk chunk) {
