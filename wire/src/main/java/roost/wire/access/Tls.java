@@ -1,5 +1,6 @@
 package roost.wire.access;
 
+import javax.net.ssl.SSLParameters;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -74,8 +75,11 @@ public final class Tls {
 
   private static SSLEngine configure(SSLEngine engine, boolean client) {
     engine.setUseClientMode(client);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    engine.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
+    // Both ends are Roost, so nothing needs negotiating. A second group would cost a second key.
+    SSLParameters only =
+        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+    only.setNamedGroups(new String[] {"x25519"});
+    engine.setSSLParameters(only);
     return engine;
   }
 }
