@@ -78,7 +78,9 @@ class BadFramesTest {
       input.put(Greeting.of(Tls.ON, self, self, Addresses.resolve(seenAs)).bytes());
       if (seenAs.equals(server.address())) {
         input.put(ANALYST.identity().getBytes(UTF_8));
-        input.position(Greeting.BYTES + Credential.MOST_IDENTITY_BYTES + 32).put(request(ECHO.id()));
+        input
+            .position(Greeting.BYTES + Credential.MOST_IDENTITY_BYTES + 32)
+            .put(request(ECHO.id()));
       } else {
         ByteBuffer hello = ByteBuffer.allocate(TlsRecords.RECORD_BYTES);
         Tls.clientEngine("fuzz", 1).wrap(ByteBuffer.allocate(0), hello);

@@ -32,7 +32,8 @@ final class EchoServer implements AutoCloseable {
         });
     server.stream(
         ECHO_PAYLOAD,
-        (_, call) -> call.send(call.receive(Counter.parser()), ByteBuffer.wrap(call.readPayload())));
+        (_, call) ->
+            call.send(call.receive(Counter.parser()), ByteBuffer.wrap(call.readPayload())));
     server.start();
   }
 
