@@ -1,9 +1,12 @@
 package roost.throttle;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.LongSupplier;
 import roost.wire.proto.Traffic;
 
 /**
@@ -15,14 +18,19 @@ import roost.wire.proto.Traffic;
  *
  * <p>Foreground work queues first come, first served. While it wants the device, repair goes ahead
  * of that queue, but spaces its accesses out to a fixed share. Otherwise repair queues like it.
+ * Where no limit says how fast the device is, only repair waits, for its {@link RepairPace}.
  */
 final class Budget {
   static final int BYTES = 128;
   static final double REPAIR_SHARE = 0.15;
   static final double URGENT_SHARE = 0.5;
 
-  /** The pace of repair beside foreground work, where no limit says how fast the device is. */
-  private static final double ASSUMED_NANOS_PER_BYTE = 1e9 / (200 << 20);
+  /**
+   * Repair books this much time at once, which bounds the burst that a job can find ahead of it.
+   */
+  private static final double REPAIR_UNIT_NANOS = 100e6;
+
+  private static final int REPAIR_UNIT_AT_UNKNOWN_SPEED = 1 << 20;
 
   /** Lets a caller that overslept make the time up. */
   private static final long SLACK_NANOS = 2_000_000;
@@ -49,8 +57,13 @@ final class Budget {
   private static final int SEEKS = 96;
 
   private final ByteBuffer slots;
+  private final LongSupplier wallMillis;
 
-  Budget(ByteBuffer slots) {
+  /** Not shared, since only the worker's own process repairs. */
+  private final RepairPace pace = new RepairPace();
+
+  Budget(ByteBuffer slots, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.slots = slots;
   }
 
@@ -82,6 +95,10 @@ final class Budget {
     return book(traffic, bytes, 0, now);
   }
 
+  double repairUnitBytes() {
+    return nanosPerByte() == 0 ? REPAIR_UNIT_AT_UNKNOWN_SPEED : REPAIR_UNIT_NANOS / nanosPerByte();
+  }
+
   boolean isWanted(long now) {
     return get(WANTED_UNTIL) > now;
   }
@@ -91,21 +108,24 @@ final class Budget {
   }
 
   private long book(Traffic traffic, long bytes, long seekNanos, long now) {
-    double nanosPerByte = Double.longBitsToDouble(get(NANOS_PER_BYTE));
+    double nanosPerByte = nanosPerByte();
     long cost = seekNanos + (long) (bytes * nanosPerByte);
-    long load = nanosPerByte == 0 ? cost + (long) (bytes * ASSUMED_NANOS_PER_BYTE) : cost;
     SLOT.setOpaque(slots, LAST_USED, now);
     count(traffic, bytes, cost, seekNanos != 0);
     long end = cost == 0 ? now : advance(FREE_AT, now - SLACK_NANOS, cost, Long.MAX_VALUE);
     if (traffic == Traffic.FOREGROUND) {
-      advance(WANTED_UNTIL, end - cost, DEMAND_FACTOR * load, end + LONGEST_DEMAND_NANOS);
+      advance(WANTED_UNTIL, end - cost, DEMAND_FACTOR * cost, end + LONGEST_DEMAND_NANOS);
       return end;
+    }
+    boolean urgent = traffic == Traffic.URGENT_REPAIR;
+    if (nanosPerByte == 0) {
+      long wallNanos = MILLISECONDS.toNanos(wallMillis.getAsLong());
+      return Math.max(end, pace.book(bytes, urgent, foregroundBytes(), now, wallNanos));
     }
     if (!isWanted(now)) {
       return end;
     }
-    boolean urgent = traffic == Traffic.URGENT_REPAIR;
-    long spacing = (long) (load / (urgent ? URGENT_SHARE : REPAIR_SHARE));
+    long spacing = (long) (cost / (urgent ? URGENT_SHARE : REPAIR_SHARE));
     long nextTurn = advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
     return nextTurn - spacing + cost;
   }
@@ -125,6 +145,10 @@ final class Budget {
         return next;
       }
     }
+  }
+
+  private double nanosPerByte() {
+    return Double.longBitsToDouble(get(NANOS_PER_BYTE));
   }
 
   private long get(int slot) {

@@ -30,6 +30,10 @@ import roost.wire.proto.Traffic;
 public final class Throttle {
   public static final Throttle NONE = new Throttle(Map.of(), null, null, null);
 
+  /** Streams are charged this much at a time, as read-ahead and write-back would move them. */
+  public static final int UNIT_BYTES = 4 << 20;
+
+  private static final int LEAST_UNIT_BYTES = 256 << 10;
   private static final int FILE_BYTES = 4096;
 
   /** A file begins with the two directions of an uplink. Disks follow. */
@@ -130,6 +134,13 @@ public final class Throttle {
     return disk == null ? now : disk.bookAccess(traffic, fileId, offset, bytes, now);
   }
 
+  /** How much a stream on this disk should book at a time. */
+  public int unitBytes(Traffic traffic) {
+    return disk == null || traffic == Traffic.FOREGROUND
+        ? UNIT_BYTES
+        : (int) Math.clamp(disk.repairUnitBytes(), LEAST_UNIT_BYTES, UNIT_BYTES);
+  }
+
   public long bookSend(Traffic traffic, long bytes) {
     return bookTransfer(outbound, traffic, bytes);
   }
@@ -174,7 +185,7 @@ public final class Throttle {
   }
 
   private static Budget budget(ByteBuffer file, int index) {
-    return new Budget(file.slice(index * Budget.BYTES, Budget.BYTES));
+    return new Budget(file.slice(index * Budget.BYTES, Budget.BYTES), System::currentTimeMillis);
   }
 
   private static int fileBytes(List<Path> disks) {

@@ -18,7 +18,7 @@ class BudgetTest {
   private static final long START = 5000 * SECOND;
   private static final int MIB = 1 << 20;
 
-  private final Budget budget = new Budget(ByteBuffer.allocateDirect(Budget.BYTES));
+  private final Budget budget = new Budget(ByteBuffer.allocateDirect(Budget.BYTES), () -> 5000);
 
   @Test
   void accessesQueueAtTheGivenRate() {
@@ -67,10 +67,13 @@ class BudgetTest {
   void withoutALimitOnlyRepairBesideForegroundWorkWaits() {
     budget.configure(0, 0, START);
     assertThat(budget.bookTransfer(REPAIR, 100 * MIB, START)).isEqualTo(START);
-    assertThat(budget.bookTransfer(FOREGROUND, 100 * MIB, START)).isEqualTo(START);
-    budget.bookTransfer(REPAIR, 3 * MIB, START);
-    assertThat(budget.bookTransfer(REPAIR, MIB, START)).isGreaterThan(START + 90 * MILLI);
-    assertThat(budget.bookTransfer(REPAIR, MIB, START + SECOND)).isEqualTo(START + SECOND);
+    assertThat(budget.bookTransfer(FOREGROUND, 90 * MIB, START)).isEqualTo(START);
+    long later = START + SECOND;
+    assertThat(budget.bookTransfer(REPAIR, 3 * MIB, later)).isEqualTo(later);
+    assertThat(budget.bookTransfer(REPAIR, MIB, later))
+        .isCloseTo(later + 300 * MILLI, within(MILLI));
+    assertThat(budget.bookTransfer(FOREGROUND, 0, later)).isEqualTo(later);
+    assertThat(budget.bookTransfer(REPAIR, MIB, later + SECOND)).isEqualTo(later + SECOND);
   }
 
   @Test
@@ -87,7 +90,7 @@ class BudgetTest {
   /** Plays streams of 1 MiB accesses for 1,000 s, and returns each class's MiB/s. */
   private static double[] race(
       double mibPerSecond, int foreground, Traffic other, int others, long foregroundPause) {
-    Budget disk = new Budget(ByteBuffer.allocateDirect(Budget.BYTES));
+    Budget disk = new Budget(ByteBuffer.allocateDirect(Budget.BYTES), () -> 5000);
     disk.configure(mibPerSecond, 0, START);
     long[] readyAt = new long[foreground + others];
     Arrays.fill(readyAt, START);

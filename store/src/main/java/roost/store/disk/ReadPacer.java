@@ -10,8 +10,6 @@ import roost.wire.proto.Traffic;
  * streams that share a disk pay few seeks. A unit is booked in pieces, each usable as it arrives.
  */
 public final class ReadPacer {
-  private static final int REFILL_BELOW_BYTES = 1 << 20;
-
   private record Piece(long end, long readyAt) {}
 
   private final Throttle throttle;
@@ -31,8 +29,10 @@ public final class ReadPacer {
 
   /** When the disk will have read the bytes before {@code offset}, which never goes back. */
   public long readyAt(long offset) {
-    if (bookedEnd < offset + REFILL_BELOW_BYTES) {
-      long unitEnd = Math.min(end, offset + WritePacer.UNIT_BYTES + REFILL_BELOW_BYTES);
+    int unit = throttle.unitBytes(traffic);
+    long refillBelow = offset + unit / 4;
+    if (bookedEnd < refillBelow) {
+      long unitEnd = Math.min(end, refillBelow + unit);
       while (bookedEnd < unitEnd) {
         long bytes = Math.min(BufferPool.BUFFER_BYTES, end - bookedEnd);
         long readyAt = throttle.bookDisk(traffic, fileId, bookedEnd, bytes);

@@ -8,7 +8,7 @@ import roost.wire.proto.Traffic;
  * that share a disk pay few seeks. The writer runs one unit ahead of the disk.
  */
 public final class WritePacer {
-  public static final int UNIT_BYTES = 4 << 20;
+  public static final int UNIT_BYTES = Throttle.UNIT_BYTES;
 
   private final Throttle throttle;
   private final Traffic traffic;
@@ -31,7 +31,7 @@ public final class WritePacer {
       start = offset;
     }
     uncharged += bytes;
-    if (uncharged >= UNIT_BYTES) {
+    if (uncharged >= throttle.unitBytes(traffic)) {
       long previous = bookedUntil;
       flush();
       Throttle.awaitTime(previous);

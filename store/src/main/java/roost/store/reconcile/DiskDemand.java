@@ -3,8 +3,8 @@ package roost.store.reconcile;
 import roost.throttle.Throttle;
 
 /**
- * Tells the scrubber whether foreground work is using the disk. Without a limit the throttle takes
- * the disk to be fast, and so a slow one that is saturated to be nearly idle. Bytes show the truth.
+ * Tells the scrubber whether foreground work is using the disk. Without a limit the throttle can't
+ * know, so bytes count too.
  */
 final class DiskDemand {
   private final Throttle throttle;

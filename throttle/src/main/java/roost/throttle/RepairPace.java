@@ -1,0 +1,66 @@
+package roost.throttle;
+
+/**
+ * Repair's share of a device whose speed nobody has given. Thread-safe, and handed the time.
+ *
+ * <p>Beside jobs, repair gets a tenth of the bytes, which needs no speed. But a job that leaves the
+ * device mostly idle would starve it that way, so it also runs free for one second in ten. If it
+ * then outruns the jobs by far, they don't want the device, and it stays free.
+ *
+ * <p>A copy passes two disks and two uplinks. The free second follows the wall clock so that it is
+ * the same for all of them. Machines whose clocks disagree only repair more slowly.
+ */
+final class RepairPace {
+  private static final long SECOND = 1_000_000_000;
+  private static final long FREE_NANOS = SECOND;
+  private static final long CYCLE_NANOS = 10 * SECOND;
+  private static final long WINDOW_NANOS = SECOND / 2;
+  private static final int JOB_BYTES_PER_REPAIR_BYTE = 9;
+
+  /** Twice the number of repairs that run at once, so that crowding out one job is not enough. */
+  private static final int OUTRUN_FACTOR = 8;
+
+  /** In bytes a second. No disk or link is so slow that this is more than its share. */
+  private static final double LEAST_RATE = 1 << 20;
+
+  private long windowStart;
+  private long jobBytesAtStart;
+  private long repairBytes;
+  private double jobRate;
+  private boolean wanted;
+  private long nextTurn;
+
+  /**
+   * Returns when repair may move these bytes.
+   *
+   * @param jobBytes a running total of the device's foreground bytes
+   * @param now the monotonic clock
+   * @param wallNanos the time since 1970
+   */
+  synchronized long book(long bytes, boolean urgent, long jobBytes, long now, long wallNanos) {
+    if (now - windowStart >= WINDOW_NANOS) {
+      endWindow(jobBytes, now);
+    }
+    repairBytes += bytes;
+    long phase = Math.floorMod(wallNanos, CYCLE_NANOS);
+    if (!wanted || phase < FREE_NANOS) {
+      nextTurn = now;
+      return now;
+    }
+    double rate = Math.max(LEAST_RATE, urgent ? jobRate : jobRate / JOB_BYTES_PER_REPAIR_BYTE);
+    long turn = Math.min(Math.max(now, nextTurn), now + CYCLE_NANOS - phase);
+    nextTurn = turn + (long) (SECOND * (bytes / rate));
+    return turn;
+  }
+
+  private void endWindow(long jobBytes, long now) {
+    long moved = jobBytes - jobBytesAtStart;
+    // After a long gap the average says nothing of the present, so repair starts free.
+    boolean recent = now - windowStart < 2 * CYCLE_NANOS;
+    jobRate = (double) moved * SECOND / (now - windowStart);
+    wanted = recent && jobRate >= LEAST_RATE && OUTRUN_FACTOR * moved > repairBytes;
+    windowStart = now;
+    jobBytesAtStart = jobBytes;
+    repairBytes = 0;
+  }
+}
