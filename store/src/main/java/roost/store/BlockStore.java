@@ -3,6 +3,7 @@ package roost.store;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,9 +23,7 @@ import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
-import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Command;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
@@ -48,6 +47,7 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private final Site site;
+  private final List<String> lostDisks;
   private final long incarnation;
   private final Heartbeats heartbeats;
   private final Reconciler reconciler;
@@ -63,8 +63,10 @@ public final class BlockStore implements AutoCloseable {
   private volatile long freeBytes;
   private volatile long capacityBytes;
 
-  private BlockStore(Site site, Registration registration, MetaClient meta) throws IOException {
+  private BlockStore(Site site, List<String> lostDisks, Registration registration, MetaClient meta)
+      throws IOException {
     this.site = site;
+    this.lostDisks = lostDisks;
     incarnation = registration.getIncarnation();
     HolderReader holders = new HolderReader(meta.rpc(), site.throttle());
     heartbeats = new Heartbeats(meta, this::report, this::obey);
@@ -79,16 +81,16 @@ public final class BlockStore implements AutoCloseable {
 
   /** Waits for the metadata service, however long that takes, and adds handlers to the server. */
   public static BlockStore start(
-      WorkerInfo self, FolderClaim claim, RpcServer server, MetaClient meta, Throttle throttle)
+      WorkerInfo self, DiskSet disks, RpcServer server, MetaClient meta, Throttle throttle)
       throws IOException {
-    return start(new Site(self, claim.folder(), new Disk(), throttle), claim, server, meta);
+    return start(new Site(self, disks.folder(), new Disk(), throttle), disks, server, meta);
   }
 
-  static BlockStore start(Site site, FolderClaim claim, RpcServer server, MetaClient meta)
+  static BlockStore start(Site site, DiskSet disks, RpcServer server, MetaClient meta)
       throws IOException {
-    Registration registration = register(site.self(), claim.clusterId(), meta);
-    claim.join(registration.getClusterId());
-    BlockStore store = new BlockStore(site, registration, meta);
+    Registration registration = register(site.self(), disks.clusterId(), meta);
+    disks.join(registration.getClusterId());
+    BlockStore store = new BlockStore(site, disks.lost(), registration, meta);
     store.serveOn(server);
     return store;
   }
@@ -147,12 +149,7 @@ public final class BlockStore implements AutoCloseable {
     reads.serveOn(server);
     fetches.serveOn(server);
     kept.serveOn(server);
-    server.handle(
-        StoreMethods.REPORT_DAMAGE,
-        report -> {
-          reconciler.suspect(report.getBlock(), report.getOffset());
-          return Empty.getDefaultInstance();
-        });
+    reconciler.serveOn(server);
     measureFreeSpace();
     heartbeats.beat();
     reconciler.adoptFolders();
@@ -182,6 +179,7 @@ public final class BlockStore implements AutoCloseable {
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(site.disk().isHung(System.nanoTime()) ? 0 : freeBytes)
             .setCapacityBytes(capacityBytes)
+            .addAllLostDisks(lostDisks)
             .addAllOpenBlocks(writes.openBlocks());
     reconciler.report(heartbeat);
     return heartbeat.build();
@@ -212,6 +210,7 @@ public final class BlockStore implements AutoCloseable {
   /** Stops the background work. Sessions end when the caller closes its server. */
   @Override
   public void close() {
+    site.disk().close();
     heartbeatThread.interrupt();
     chores.shutdownNow();
     reconciler.close();

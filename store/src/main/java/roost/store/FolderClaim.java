@@ -6,66 +6,79 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.proto.ErrorCode;
 
-/** The right to change a worker's folder: it is locked, in a known format, and this worker's. */
-public final class FolderClaim implements AutoCloseable {
+/**
+ * The right to change a worker's folder on one disk: it is locked, in a known format, and this
+ * worker's. A {@link RoostException} is the operator's mistake, and any other failure the disk's.
+ */
+final class FolderClaim implements Closeable {
   private static final String FORMAT = "1";
-  private static final String IDENTITY = "worker.properties";
-  private static final String DRAFT = IDENTITY + ".new";
+  private static final String DRAFT = WorkerFolder.IDENTITY + ".new";
   private static final String LOCK = "worker.lock";
+  private static final String PROBE = "disk.probe";
+  private static final String MOUNT_OF = "mount.";
   private static final Pattern FOUND_IN_NEW_FOLDERS =
-      Pattern.compile("lost\\+found|.*\\.(log|pid)|" + DRAFT + "|" + LOCK);
+      Pattern.compile("lost\\+found|.*\\.(log|pid)|" + DRAFT + "|" + LOCK + "|" + PROBE);
 
-  private final WorkerFolder folder;
-  private final FileChannel lock;
-  private final Properties identity;
+  /** With less room than this, a failed write means a full disk and not a broken one. */
+  private static final long FULL_BELOW_BYTES = 1 << 20;
 
-  private FolderClaim(WorkerFolder folder, FileChannel lock, Properties identity) {
-    this.folder = folder;
-    this.lock = lock;
-    this.identity = identity;
+  private final Path root;
+  private final Properties identity = new Properties();
+  private boolean saved;
+  private @Nullable FileChannel lock;
+
+  private FolderClaim(Path root) {
+    this.root = root;
   }
 
-  /** Claims a new folder or this worker's own. Any other is refused, and left as it was. */
-  public static FolderClaim acquire(WorkerFolder folder, String name) throws IOException {
-    Path root = folder.disks().getFirst();
-    Files.createDirectories(root);
-    readIdentity(root, name); // Before the lock file is made, so that a refusal leaves nothing.
-    FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
-    try {
-      if (!tryLock(lock)) {
-        throw refusal(root, "is in use by another process", "Stop that worker first");
-      }
-      FolderClaim claim = new FolderClaim(folder, lock, readIdentity(root, name));
-      if (!Files.exists(root.resolve(IDENTITY))) {
-        claim.save();
-      }
-      Files.createDirectories(WorkerFolder.blocks(root));
-      sync(root);
-      sync(root.toAbsolutePath().resolve(".."));
-      return claim;
-    } catch (IOException e) {
-      lock.close();
-      throw e;
+  /** Reads a new folder or this worker's own, and changes nothing. Any other is refused. */
+  static FolderClaim inspect(Path root, String name) throws IOException {
+    FolderClaim claim = new FolderClaim(root);
+    try (Reader reader = Files.newBufferedReader(root.resolve(WorkerFolder.IDENTITY), UTF_8)) {
+      claim.identity.load(reader);
+      claim.saved = true;
+    } catch (NoSuchFileException e) {
+      claim.identity.putAll(Map.of("format", FORMAT, "name", name));
     }
+    String format = claim.identity.getProperty("format", "unknown");
+    if (!format.equals(FORMAT)) {
+      throw claim.refusal(
+          "has format " + format + ", and this version reads format " + FORMAT,
+          "Run the version of Roost that wrote it");
+    }
+    if (!name.equals(claim.identity.getProperty("name"))) {
+      throw claim.refusal(
+          "belongs to worker " + claim.identity.getProperty("name") + ", not to " + name,
+          "Use that name, or another folder");
+    }
+    return claim;
   }
 
-  public WorkerFolder folder() {
-    return folder;
+  Path root() {
+    return root;
   }
 
   /** Empty until the worker has first registered. */
@@ -73,58 +86,123 @@ public final class FolderClaim implements AutoCloseable {
     return identity.getProperty("cluster", "");
   }
 
+  /** For each of the worker's folders, the mount point that it lay under when this one was used. */
+  Map<Path, String> mounts() {
+    Map<Path, String> mounts = new HashMap<>();
+    for (String key : identity.stringPropertyNames()) {
+      if (key.startsWith(MOUNT_OF)) {
+        mounts.put(Path.of(key.substring(MOUNT_OF.length())), identity.getProperty(key));
+      }
+    }
+    return mounts;
+  }
+
+  String mount() throws IOException {
+    FileStore volume = Files.getFileStore(root);
+    // Java gives the mount point only in this text. The device's name may change at a boot.
+    return volume.toString().replace(" (" + volume.name() + ")", "");
+  }
+
+  /**
+   * Checks that a folder without an identity may be taken as a new disk.
+   *
+   * @param oldMount what other disks remember of it, if it has been used before
+   */
+  void requireUsable(@Nullable String oldMount) throws IOException {
+    if (saved || (oldMount == null && !Files.exists(root))) {
+      return;
+    }
+    if (!Files.exists(root)) {
+      throw new IOException("the folder is missing");
+    }
+    if (oldMount != null && !oldMount.equals(mount())) {
+      throw new IOException("nothing is mounted at " + oldMount);
+    }
+    try (Stream<Path> entries = Files.list(root)) {
+      Optional<String> foreign =
+          entries
+              // A task may have made it in the moment after the disk was emptied.
+              .filter(entry -> oldMount == null || !entry.equals(WorkerFolder.scratch(root)))
+              .map(entry -> root.relativize(entry).toString())
+              .filter(FOUND_IN_NEW_FOLDERS.asMatchPredicate().negate())
+              .findFirst();
+      if (foreign.isPresent()) {
+        String cause = "holds '" + foreign.get() + "' but no " + WorkerFolder.IDENTITY;
+        throw oldMount == null
+            ? refusal(cause, "Use an empty folder")
+            : new IOException("it " + cause);
+      }
+    }
+  }
+
+  void requireCluster(String clusterId) throws RoostException {
+    if (!clusterId().isEmpty() && !clusterId().equals(clusterId)) {
+      throw refusal(
+          "belongs to cluster " + clusterId() + ", not to " + clusterId,
+          "Check the folders and the metadata addresses");
+    }
+  }
+
+  void lock() throws IOException {
+    Files.createDirectories(root);
+    lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
+    if (!tryLock(lock)) {
+      throw refusal("is in use by another process", "Stop that worker first");
+    }
+  }
+
+  /** Makes a locked folder ready for use. */
+  void prepare() throws IOException {
+    if (!saved) {
+      save();
+    }
+    Files.createDirectories(WorkerFolder.blocks(root));
+    // Twice, since a thread of the last incarnation may yet add a file.
+    if (!FileUtils.deleteQuietly(WorkerFolder.scratch(root).toFile())) {
+      FileUtils.deleteDirectory(WorkerFolder.scratch(root).toFile());
+    }
+    sync(root);
+    sync(root.resolve(".."));
+    probe(true);
+  }
+
   /** Ties the folder to a cluster, for good. */
   void join(String clusterId) throws IOException {
     if (clusterId().isEmpty()) {
       identity.setProperty("cluster", clusterId);
       save();
-    } else if (!clusterId().equals(clusterId)) {
-      throw refusal(
-          folder.disks().getFirst(),
-          "belongs to cluster " + clusterId() + ", not to " + clusterId,
-          "Check the metadata addresses");
     }
   }
 
-  private static Properties readIdentity(Path root, String name) throws IOException {
-    Properties identity = new Properties();
-    if (!Files.exists(root.resolve(IDENTITY))) {
-      requireUnused(root);
-      identity.setProperty("format", FORMAT);
-      identity.setProperty("name", name);
-      return identity;
+  void remember(Map<Path, String> mounts) throws IOException {
+    if (!mounts.equals(mounts()) && !isFull()) {
+      identity.keySet().removeIf(key -> key.toString().startsWith(MOUNT_OF));
+      mounts.forEach((folder, mount) -> identity.setProperty(MOUNT_OF + folder, mount));
+      save();
     }
-    try (Reader reader = Files.newBufferedReader(root.resolve(IDENTITY), UTF_8)) {
-      identity.load(reader);
-    }
-    String format = identity.getProperty("format", "unknown");
-    if (!format.equals(FORMAT)) {
-      throw refusal(
-          root,
-          "has format " + format + ", and this version reads format " + FORMAT,
-          "Run the version of Roost that wrote it");
-    }
-    if (!name.equals(identity.getProperty("name"))) {
-      throw refusal(
-          root,
-          "belongs to worker " + identity.getProperty("name") + ", not to " + name,
-          "Use that name, or another folder");
-    }
-    return identity;
   }
 
-  private static void requireUnused(Path root) throws IOException {
-    try (Stream<Path> entries = Files.list(root)) {
-      Optional<String> foreign =
-          entries
-              .map(entry -> root.relativize(entry).toString())
-              .filter(FOUND_IN_NEW_FOLDERS.asMatchPredicate().negate())
-              .findFirst();
-      if (foreign.isPresent()) {
-        throw refusal(
-            root, "holds '" + foreign.get() + "' but no " + IDENTITY, "Use an empty folder");
+  /** Fails unless the folder is still there and can be written. Only a write reaches the device. */
+  void probe(boolean write) throws IOException {
+    try {
+      Files.size(root.resolve(WorkerFolder.IDENTITY));
+    } catch (NoSuchFileException e) {
+      throw new IOException("it was emptied or unmounted", e);
+    }
+    try (FileChannel file = FileChannel.open(root.resolve(PROBE), CREATE, WRITE)) {
+      if (write) {
+        file.write(ByteBuffer.allocate(1), 0);
+        file.force(false);
+      }
+    } catch (IOException e) {
+      if (!Files.isWritable(root) || !isFull()) {
+        throw e;
       }
     }
+  }
+
+  private boolean isFull() throws IOException {
+    return Files.getFileStore(root).getUsableSpace() < FULL_BELOW_BYTES;
   }
 
   private static boolean tryLock(FileChannel lock) throws IOException {
@@ -136,13 +214,13 @@ public final class FolderClaim implements AutoCloseable {
   }
 
   private void save() throws IOException {
-    Path draft = folder.disks().getFirst().resolve(DRAFT);
+    Path draft = root.resolve(DRAFT);
     try (Writer writer = Files.newBufferedWriter(draft, UTF_8)) {
       identity.store(writer, "Whose blocks this folder holds");
     }
     sync(draft);
-    Files.move(draft, folder.disks().getFirst().resolve(IDENTITY), ATOMIC_MOVE);
-    sync(folder.disks().getFirst());
+    Files.move(draft, root.resolve(WorkerFolder.IDENTITY), ATOMIC_MOVE);
+    sync(root);
   }
 
   private static void sync(Path path) throws IOException {
@@ -151,7 +229,7 @@ public final class FolderClaim implements AutoCloseable {
     }
   }
 
-  private static RoostException refusal(Path root, String cause, String nextStep) {
+  private RoostException refusal(String cause, String nextStep) {
     return new RoostException(
         ErrorCode.INVALID,
         "The folder %s %s. Nothing was changed. %s.".formatted(root, cause, nextStep));
@@ -159,6 +237,8 @@ public final class FolderClaim implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
+    if (lock != null) {
+      lock.close();
+    }
   }
 }

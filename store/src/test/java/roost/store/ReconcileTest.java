@@ -113,6 +113,41 @@ class ReconcileTest {
   }
 
   @Test
+  void aFrameThatNobodyHasDoesNotHoldUpTheRestOfItsRange() throws Exception {
+    // The length of a short frame goes, and then more frames than one search covers.
+    long gap = last.getOffset() + 10L * Frames.FULL_BYTES;
+    for (String holder : HOLDERS) {
+      cluster.flipBit(holder, block, 2);
+      for (int frame = 0; frame < 6; frame++) {
+        cluster.flipBit(holder, block, gap + (long) frame * Frames.FULL_BYTES + 100);
+      }
+    }
+    // Only one holder has the frame after the first loss.
+    cluster.flipBit("a1", block, middle.getOffset());
+    cluster.flipBit("b1", block, middle.getOffset());
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+
+    Arrays.fill(whole, 0, (int) middle.getOffset(), (byte) 0);
+    Arrays.fill(whole, (int) gap, (int) gap + 6 * Frames.FULL_BYTES, (byte) 0);
+    await("b2 reports", () -> cluster.meta.lastBeat("b2").getDamagedBlocksList().contains(block));
+    assertThat(isIntact("b2")).isTrue();
+
+    reportDamage("a1", 0);
+    byte[] expected = frames(middle);
+    int from = (int) middle.getOffset();
+    await(
+        "a1 has mended the next file",
+        () ->
+            Arrays.equals(
+                cluster.stored("a1", block),
+                from,
+                from + expected.length,
+                expected,
+                0,
+                expected.length));
+  }
+
+  @Test
   void theScrubberFindsDamageThatNobodyReads() throws Exception {
     cluster.flipBit("a2", block, whole.length - 1);
     cluster.node("a2").store().scrub();

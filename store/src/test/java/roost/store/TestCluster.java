@@ -39,7 +39,7 @@ final class TestCluster implements AutoCloseable {
   static final String SECRET = "test";
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  record Node(Site site, FolderClaim claim, RpcServer server, BlockStore store, FaultyDisk disk) {}
+  record Node(Site site, DiskSet claim, RpcServer server, BlockStore store, FaultyDisk disk) {}
 
   record Answer(ByteString bytes, Locality cameFrom) {
     byte[] frames() {
@@ -51,6 +51,7 @@ final class TestCluster implements AutoCloseable {
   final Rpc rpc = new Rpc(SECRET);
   private final Path root;
   private final Map<String, Node> nodes = new HashMap<>();
+  private final Map<String, WorkerFolder> folders = new HashMap<>();
   private final List<RpcServer> standIns = new ArrayList<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
@@ -69,12 +70,12 @@ final class TestCluster implements AutoCloseable {
 
   Node start(String name, Throttle.Limits limits) throws IOException {
     stop(name);
-    FolderClaim claim = FolderClaim.acquire(folder(name), name);
+    DiskSet claim = DiskSet.acquire(folder(name).disks(), name, Map.of());
     RpcServer server = new RpcServer("127.0.0.1:0", SECRET);
     FaultyDisk disk = new FaultyDisk();
     Throttle throttle =
-        Throttle.create(root.resolve(name + ".budgets"), folder(name).disks(), null, limits);
-    Site site = new Site(info(name, server), folder(name), disk, throttle);
+        Throttle.create(root.resolve(name + ".budgets"), claim.folder().disks(), null, limits);
+    Site site = new Site(info(name, server), claim.folder(), disk, throttle);
     BlockStore store =
         BlockStore.start(site, claim, server, new MetaClient(rpc, List.of(meta.address())));
     server.start();
@@ -112,7 +113,13 @@ final class TestCluster implements AutoCloseable {
   }
 
   WorkerFolder folder(String name) {
-    return new WorkerFolder(root.resolve(name));
+    return folders.getOrDefault(name, new WorkerFolder(root.resolve(name)));
+  }
+
+  /** Starts a worker again, on these folders. */
+  void startOn(String name, Path... disks) throws IOException {
+    folders.put(name, new WorkerFolder(List.of(disks)));
+    start(name);
   }
 
   byte[] stored(String name, long block) throws IOException {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param disks a folder on each disk that is in use. They stay the same for an incarnation
  */
 public record WorkerFolder(List<Path> disks) {
+  /** The file that says whose a folder is. Without it, the folder is not that disk's. */
+  public static final String IDENTITY = "worker.properties";
+
   public WorkerFolder {
     disks = List.copyOf(disks);
   }

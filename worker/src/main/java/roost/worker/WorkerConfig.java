@@ -9,6 +9,7 @@ import roost.wire.access.Security;
 /**
  * What a worker needs in order to start.
  *
+ * @param folders one on each disk
  * @param listen the {@code host:port} to bind
  * @param advertise the {@code host:port} that other nodes use; empty for the bound address
  * @param slots how many tasks run at once
@@ -19,7 +20,7 @@ public record WorkerConfig(
     String name,
     String rack,
     String machine,
-    Path folder,
+    List<Path> folders,
     String listen,
     String advertise,
     List<String> metaAddresses,
@@ -33,6 +34,7 @@ public record WorkerConfig(
     if (slots < 1) {
       throw new IllegalArgumentException("A worker needs at least one slot, but got " + slots);
     }
+    folders = folders.stream().map(folder -> folder.toAbsolutePath().normalize()).toList();
     metaAddresses = List.copyOf(metaAddresses);
     runnerCommand = List.copyOf(runnerCommand);
   }
@@ -40,7 +42,7 @@ public record WorkerConfig(
   /** Leaves the secret out. */
   @Override
   public String toString() {
-    return "worker %s in rack %s on machine %s: folder %s, address %s, %d slots, %s"
-        .formatted(name, rack, machine, folder, listen, slots, limits);
+    return "worker %s in rack %s on machine %s: folders %s, address %s, %d slots, %s"
+        .formatted(name, rack, machine, folders, listen, slots, limits);
   }
 }

@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IORunnable;
 import org.slf4j.Logger;
@@ -18,7 +18,7 @@ import roost.client.ReadMeter;
 import roost.client.RoostClient;
 import roost.shuffle.Shuffle;
 import roost.store.BlockStore;
-import roost.store.FolderClaim;
+import roost.store.DiskSet;
 import roost.throttle.SharedMemory;
 import roost.throttle.Throttle;
 import roost.wire.KeptSurvey;
@@ -27,6 +27,7 @@ import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Attach;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.KeepBlocks;
@@ -45,12 +46,13 @@ public final class WorkerNode implements AutoCloseable {
   private static final double SHUFFLE_SHARE_OF_HEAP = 0.4;
   private static final int IDLE_SECONDS_BEFORE_KEEPING = 2;
   private static final int IDLE_SECONDS_BEFORE_SHRINKING = 60;
+  private static final Duration PATIENCE_WITH_A_PART = Duration.ofSeconds(2);
   private static final Duration TICK = Duration.ofSeconds(1);
 
   /** The last one started comes first. */
   private final Deque<Closeable> parts = new ArrayDeque<>();
 
-  private final CompletableFuture<RoostException> fenced = new CompletableFuture<>();
+  private final CompletableFuture<RoostException> stopped = new CompletableFuture<>();
 
   private long idleSeconds;
 
@@ -61,7 +63,7 @@ public final class WorkerNode implements AutoCloseable {
     LOG.info("Starting {}", config);
     WorkerNode node = new WorkerNode();
     try {
-      node.assemble(config);
+      node.assemble(config, Map.of());
       return node;
     } catch (IOException | InterruptedException | RuntimeException e) {
       IOUtils.closeQuietly(node::close, e::addSuppressed);
@@ -69,16 +71,18 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  /** Completes if another process has taken this worker's name. The node has then stopped. */
-  public CompletableFuture<RoostException> fenced() {
-    return fenced;
+  /**
+   * Completes once the node has stopped: another process took its name, or its last disk failed.
+   */
+  public CompletableFuture<RoostException> stopped() {
+    return stopped;
   }
 
-  private void assemble(WorkerConfig config) throws IOException, InterruptedException {
-    WorkerFolder folder = new WorkerFolder(config.folder().toAbsolutePath());
-    FolderClaim claim = FolderClaim.acquire(folder, config.name());
-    parts.push(claim::close);
-    FileUtils.deleteDirectory(folder.scratch(0).toFile());
+  private void assemble(WorkerConfig config, Map<Path, String> lostDisks)
+      throws IOException, InterruptedException {
+    DiskSet disks = DiskSet.acquire(config.folders(), config.name(), lostDisks);
+    parts.push(disks);
+    WorkerFolder folder = disks.folder();
     SharedMemory budgets = SharedMemory.create(config.listen() + folder.disks());
     parts.push(budgets);
     Throttle throttle =
@@ -95,7 +99,7 @@ public final class WorkerNode implements AutoCloseable {
             .setAddress(config.advertise().isEmpty() ? server.address() : config.advertise())
             .build();
     MetaClient meta = new MetaClient(rpc, config.metaAddresses());
-    BlockStore store = BlockStore.start(self, claim, server, meta, throttle);
+    BlockStore store = BlockStore.start(self, disks, server, meta, throttle);
     parts.push(store::close);
 
     Path scratch = folder.scratch(0);
@@ -129,7 +133,32 @@ public final class WorkerNode implements AutoCloseable {
     eachSecond("evict staged files", cache::tick);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
     eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs(), store));
-    var _ = store.fenced().thenAcceptAsync(this::stopFenced, Thread::startVirtualThread);
+    var _ = store.fenced().thenAcceptAsync(this::stop, Thread::startVirtualThread);
+    var _ =
+        disks.loss().thenAcceptAsync(lost -> startAgain(config, lost), Thread::startVirtualThread);
+  }
+
+  /**
+   * A new incarnation recovers as from any restart: its open blocks are sealed, its tasks run
+   * again, and it fetches the blocks that it lacks. So no other part has to know that disks fail.
+   */
+  private synchronized void startAgain(WorkerConfig config, Map<Path, String> lostDisks) {
+    if (parts.isEmpty()) {
+      return;
+    }
+    LOG.error("A disk has failed. Starting again without {}", lostDisks);
+    try {
+      while (!parts.isEmpty()) {
+        Closeable part = parts.pop();
+        // A part may wait for a hung disk for ever.
+        Thread.startVirtualThread(() -> IOUtils.closeQuietly(part)).join(PATIENCE_WITH_A_PART);
+      }
+      assemble(config, lostDisks);
+    } catch (RoostException e) {
+      stop(e);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      stop(new RoostException(ErrorCode.UNAVAILABLE, "Cannot go on without the disk: " + e, e));
+    }
   }
 
   private static RunnerConfig runnerConfig(
@@ -186,10 +215,10 @@ public final class WorkerNode implements AutoCloseable {
     parts.push(Thread.startVirtualThread(loop)::interrupt);
   }
 
-  private void stopFenced(RoostException cause) {
+  private void stop(RoostException cause) {
     LOG.error("Stopping: {}", cause.getMessage());
     IOUtils.closeQuietly(this::close, cause::addSuppressed);
-    fenced.complete(cause);
+    stopped.complete(cause);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package roost.cli.nodes;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -82,7 +84,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (info.getSilent()) {
       return new Row(info.getName(), info.getRack(), info.getAddress(), SILENT, "");
     }
-    String space = "%,d MiB free".formatted(worker.getFreeBytes() >> 20);
+    String space =
+        "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
+            + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());
     String state = worker.getCaughtUp() ? READY : CATCHING_UP;
     return new Row(info.getName(), info.getRack(), info.getAddress(), state, space);
   }

@@ -28,8 +28,12 @@ public final class WorkerCommand implements Callable<Integer> {
   @Mixin ThrottleOptions throttles = new ThrottleOptions();
   @Mixin LogOptions log = new LogOptions();
 
-  @Option(names = "--dir", required = true, description = "The node's own folder.")
-  Path dir = Path.of("");
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The node's own folder. Repeat it, with one on each disk.")
+  List<Path> dirs = List.of();
 
   @Option(names = "--rack", required = true, description = "The rack's label.")
   String rack = "";
@@ -91,7 +95,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 nodeName,
                 rack,
                 machineLabel,
-                dir.toAbsolutePath(),
+                dirs,
                 listen == null ? address : listen,
                 address,
                 file.cluster().metaAddresses(),
@@ -101,6 +105,6 @@ public final class WorkerCommand implements Callable<Integer> {
                 uplinkFile,
                 Jvm.command("runner", runnerOptions, RunnerMain.class)));
     Foreground.announce(nodeName);
-    throw node.fenced().join();
+    throw node.stopped().join();
   }
 }

@@ -99,7 +99,7 @@ final class CachedChunk implements FrameSource {
       return;
     }
     site.throttle().on(file).disk(Traffic.FOREGROUND, fileId(), chunk.start(), frames.length);
-    site.disk().run(() -> Files.createDirectories(file.resolveSibling("")));
+    site.disk().run(() -> site.makeFolderFor(file));
     try (BlockFile out = site.disk().open(file, CREATE, WRITE)) {
       // In pieces, since each disk thread keeps a direct buffer as large as its largest write.
       for (int at = 0; at < frames.length; at += BufferPool.BUFFER_BYTES) {

@@ -47,6 +47,7 @@ public class Disk {
           Thread.ofPlatform().daemon().name("disk-", 0).factory());
 
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
+  private volatile boolean closed;
   private volatile long lastFinished = System.nanoTime();
 
   public Disk() {
@@ -61,6 +62,11 @@ public class Disk {
   /** Whether an operation has been on the disk for so long that writers have given it up. */
   public final boolean isHung(long now) {
     return busySince.values().stream().anyMatch(start -> now - start > HUNG_NANOS);
+  }
+
+  /** Fails every operation that has not begun, so that no thread acts late on an old decision. */
+  public final void close() {
+    closed = true;
   }
 
   public final BlockFile open(Path path, OpenOption... options) throws IOException {
@@ -125,6 +131,9 @@ public class Disk {
         () -> {
           busySince.put(Thread.currentThread(), System.nanoTime());
           try {
+            if (closed) {
+              throw new IOException("The store has stopped");
+            }
             return query.run();
           } catch (IOException e) {
             throw new CompletionException(e);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import roost.throttle.Throttle;
-import roost.wire.Frames;
 import roost.wire.WorkerFolder;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.ReadRequest;
@@ -28,9 +27,19 @@ public record Site(
     return disk.call(
         () -> {
           Path chosen = space.diskFor(block);
-          Files.createDirectories(WorkerFolder.group(chosen, Frames.group(block)));
-          return WorkerFolder.block(chosen, block);
+          return makeFolderFor(WorkerFolder.block(chosen, block));
         });
+  }
+
+  /** Refuses on the bare mount point of a disk that has gone. Runs on the disk's threads. */
+  public Path makeFolderFor(Path file) throws IOException {
+    for (Path root : folder.disks()) {
+      if (file.startsWith(root) && !Files.exists(root.resolve(WorkerFolder.IDENTITY))) {
+        throw new IOException("The disk of " + root + " has gone");
+      }
+    }
+    Files.createDirectories(file.resolveSibling(""));
+    return file;
   }
 
   public boolean is(WorkerInfo worker) {

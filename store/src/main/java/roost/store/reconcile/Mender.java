@@ -36,8 +36,10 @@ import roost.wire.proto.Traffic;
  */
 final class Mender {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
-  private static final int STRIDE_BYTES = 64 * Frames.FULL_BYTES;
-  private static final int SYNC_EVERY_BYTES = 16 << 20;
+  private static final int STRIDE_BYTES = 16 * Frames.FULL_BYTES;
+
+  /** Often, or the page cache would hide from repair how slow the disk is. */
+  private static final int SYNC_EVERY_BYTES = 4 << 20;
 
   /** Repair is in no hurry to cross racks because a rack mate is slow. */
   private static final Duration HEDGE_AFTER = Duration.ofSeconds(5);
@@ -45,11 +47,13 @@ final class Mender {
   private final Site site;
   private final HolderReader holders;
   private final Verifier verifier;
+  private final FrameFinder finder;
 
   /** After a failed sync the page cache shows good frames that the disk may lack. */
   private final Set<Long> failedToSync = ConcurrentHashMap.newKeySet();
 
-  Mender(Site site, HolderReader holders, Verifier verifier) {
+  Mender(Site site, HolderReader holders, Verifier verifier, FrameFinder finder) {
+    this.finder = finder;
     this.site = site;
     this.holders = holders;
     this.verifier = verifier;
@@ -83,6 +87,7 @@ final class Mender {
     private @Nullable BlockFile file;
     private WritePacer pacer;
     private CompletableFuture<?> lastSync = CompletableFuture.completedFuture(true);
+    private @Nullable RoostException unavailable;
     private long lengthAtStart;
     private long position;
     private long unsyncedBytes;
@@ -101,13 +106,8 @@ final class Mender {
     }
 
     void run() throws IOException, InterruptedException {
-      RoostException unavailable = null;
       for (Range range : mend.ranges()) {
-        try {
-          mendRange(range);
-        } catch (RoostException e) {
-          unavailable = e;
-        }
+        mendRange(range);
       }
       // An earlier run may have written frames and died before it synced them.
       if (file != null || folder.isUnfinished(block)) {
@@ -141,8 +141,18 @@ final class Mender {
           position = good;
         } else {
           onDamage.run();
-          fetch(range.end());
+          fetchOrSkip(range.end());
         }
+      }
+    }
+
+    /** A frame that nobody has fails the repair, but only after the rest has been mended. */
+    private void fetchOrSkip(long end) throws IOException {
+      try {
+        fetch(end);
+      } catch (RoostException e) {
+        unavailable = e;
+        position = finder.next(block, position, end, others, traffic);
       }
     }
 

@@ -14,8 +14,11 @@ import roost.store.disk.Site;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.WorkerFolder;
+import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Assignment;
+import roost.wire.proto.Empty;
 import roost.wire.proto.Heartbeat;
+import roost.wire.rpc.RpcServer;
 
 /**
  * Runs a keeper for each group that this worker is assigned or has a folder for. The methods that
@@ -25,6 +28,7 @@ public final class Reconciler implements AutoCloseable {
   private static final int CONCURRENT_LOOKUPS = 2;
 
   private final Workshop shop;
+  private final FrameFinder finder;
   private final Scrubber scrubber;
   private final Map<Integer, GroupKeeper> keepers = new TreeMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -33,10 +37,21 @@ public final class Reconciler implements AutoCloseable {
   public Reconciler(
       Site site, String clusterId, MetaClient meta, HolderReader holders, Runnable onNews) {
     Verifier verifier = new Verifier(site);
-    Mender mender = new Mender(site, holders, verifier);
+    finder = new FrameFinder(site, meta.rpc());
+    Mender mender = new Mender(site, holders, verifier, finder);
     Semaphore lookups = new Semaphore(CONCURRENT_LOOKUPS, true);
     shop = new Workshop(site, clusterId, meta, lookups, mender, new RepairSlots(), onNews);
     scrubber = new Scrubber(shop, verifier, this::suspect);
+  }
+
+  public void serveOn(RpcServer server) {
+    server.handle(StoreMethods.FIND_FRAME, finder::search);
+    server.handle(
+        StoreMethods.REPORT_DAMAGE,
+        report -> {
+          suspect(report.getBlock(), report.getOffset());
+          return Empty.getDefaultInstance();
+        });
   }
 
   /** Looks after the folders on disk too, which may be of groups that this worker has left. */

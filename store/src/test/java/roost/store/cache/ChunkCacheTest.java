@@ -32,6 +32,7 @@ class ChunkCacheTest {
 
   @BeforeEach
   void create() throws IOException {
+    Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     Site site =
         new Site(
             WorkerInfo.getDefaultInstance(), new WorkerFolder(root), new Disk(), Throttle.NONE);

@@ -3,6 +3,7 @@ package roost.wire.methods;
 import roost.wire.access.Role;
 import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
+import roost.wire.proto.FramePosition;
 import roost.wire.proto.KeptPack;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
@@ -49,6 +50,10 @@ public final class StoreMethods {
   /** Answers before the pack is written. UNAVAILABLE to another worker while this one is busy. */
   public static final Method<KeptPack, Empty> KEEP =
       new Method<>(58, Role.RUNNER, KeptPack::parser, Empty::parser);
+
+  /** The first good frame that starts near the range's start, or else the range's end. */
+  public static final Method<ReadRequest, FramePosition> FIND_FRAME =
+      new Method<>(62, Role.NODE, ReadRequest::parser, FramePosition::parser);
 
   private StoreMethods() {}
 }

@@ -1,0 +1,163 @@
+package roost.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * The disks that one incarnation of a worker uses, and those that it does without. The set never
+ * changes: after a {@link #loss} the worker starts again, and so checks all that it thought it had.
+ */
+public final class DiskSet implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
+
+  private final List<FolderClaim> claims = new ArrayList<>();
+  private final Map<Path, String> lost;
+  private final DiskWatch watch = new DiskWatch();
+
+  private DiskSet(Map<Path, String> lost) {
+    this.lost = new TreeMap<>(lost);
+  }
+
+  /**
+   * Claims the folders whose disks work. Fails if none does, or if any is someone else's.
+   *
+   * @param folders absolute, each on its own disk
+   * @param lost folders to leave alone, with the causes, since a failing disk may pass a check
+   */
+  public static DiskSet acquire(List<Path> folders, String name, Map<Path, String> lost)
+      throws IOException {
+    requireApart(folders);
+    DiskSet disks = new DiskSet(lost);
+    try {
+      disks.claim(folders, name);
+      return disks;
+    } catch (IOException e) {
+      IOUtils.closeQuietly(disks, e::addSuppressed);
+      throw e;
+    }
+  }
+
+  public WorkerFolder folder() {
+    return new WorkerFolder(claims.stream().map(FolderClaim::root).toList());
+  }
+
+  /** Completes when a disk in use fails, with all lost folders and the causes. */
+  public CompletableFuture<Map<Path, String>> loss() {
+    return watch
+        .failure()
+        .thenApply(
+            failure -> {
+              Map<Path, String> all = new TreeMap<>(lost);
+              all.put(failure.folder(), failure.cause());
+              return all;
+            });
+  }
+
+  /** Each lost folder and its cause, in words. */
+  List<String> lost() {
+    return lost.entrySet().stream().map(disk -> disk.getKey() + ": " + disk.getValue()).toList();
+  }
+
+  /** Empty until the worker has first registered. */
+  String clusterId() {
+    return claims.stream().map(FolderClaim::clusterId).max(String::compareTo).orElse("");
+  }
+
+  /** Ties the folders to a cluster, for good. */
+  void join(String clusterId) throws IOException {
+    for (FolderClaim claim : claims) {
+      claim.requireCluster(clusterId);
+    }
+    for (FolderClaim claim : claims) {
+      claim.join(clusterId);
+    }
+  }
+
+  private void claim(List<Path> folders, String name) throws IOException {
+    for (Path folder : folders) {
+      if (!lost.containsKey(folder)) {
+        survive(folder, _ -> claims.add(FolderClaim.inspect(folder, name)));
+      }
+    }
+    Map<Path, String> mounts = new HashMap<>();
+    claims.forEach(claim -> mounts.putAll(claim.mounts()));
+    mounts.keySet().retainAll(folders);
+    onEach(claim -> claim.requireUsable(mounts.get(claim.root())));
+    onEach(claim -> claim.requireCluster(clusterId()));
+    onEach(FolderClaim::lock);
+    onEach(FolderClaim::prepare);
+    onEach(claim -> mounts.put(claim.root(), claim.mount()));
+    onEach(claim -> claim.remember(mounts));
+    if (claims.isEmpty()) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          "Worker %s has no disk that works (%s). Mount or replace one, and start it again."
+              .formatted(name, String.join("; ", lost())));
+    }
+    lost().forEach(disk -> LOG.error("Running without the disk of {}", disk));
+    watch.start(claims);
+  }
+
+  private void onEach(IOConsumer<FolderClaim> step) throws IOException {
+    for (FolderClaim claim : List.copyOf(claims)) {
+      survive(claim.root(), _ -> step.accept(claim));
+      if (lost.containsKey(claim.root())) {
+        claims.remove(claim);
+        IOUtils.closeQuietly(claim);
+      }
+    }
+  }
+
+  private void survive(Path folder, IOConsumer<Path> step) throws RoostException {
+    try {
+      step.accept(folder);
+    } catch (RoostException refusal) {
+      throw refusal;
+    } catch (IOException e) {
+      lost.put(folder, cause(e));
+    }
+  }
+
+  static String cause(IOException failure) {
+    return switch (failure) {
+      case AccessDeniedException _ -> "Permission denied";
+      case FileSystemException e -> Objects.requireNonNullElse(e.getReason(), e.toString());
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+
+  private static void requireApart(List<Path> folders) {
+    for (int i = 0; i < folders.size(); i++) {
+      for (int j = 0; j < folders.size(); j++) {
+        if (i != j && folders.get(i).startsWith(folders.get(j))) {
+          throw new IllegalArgumentException(
+              "The folder %s is, or lies in, %s. Give one folder for each disk."
+                  .formatted(folders.get(i), folders.get(j)));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    watch.stop();
+    IOUtils.close(claims.toArray(Closeable[]::new));
+  }
+}

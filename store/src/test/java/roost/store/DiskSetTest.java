@@ -1,0 +1,132 @@
+package roost.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskSetTest {
+  @TempDir Path root;
+  private Path first;
+  private Path second;
+
+  @BeforeEach
+  void name() {
+    first = root.resolve("first");
+    second = root.resolve("second");
+  }
+
+  @Test
+  void aFolderRemembersItsWorkerAndCluster() throws IOException {
+    try (DiskSet disks = acquire("w1", root)) {
+      disks.join("ours");
+    }
+    assertThatThrownBy(() -> acquire("w2", root))
+        .hasMessageContaining("belongs to worker w1, not to w2");
+    try (DiskSet disks = acquire("w1", root)) {
+      assertThatThrownBy(() -> disks.join("theirs")).hasMessageContaining("cluster ours");
+      assertThat(disks.clusterId()).isEqualTo("ours");
+    }
+  }
+
+  @Test
+  void aFolderInUseIsRefused() throws IOException {
+    try (DiskSet _ = acquire("w1", root)) {
+      assertThatThrownBy(() -> acquire("w1", root)).hasMessageContaining("in use");
+    }
+  }
+
+  @Test
+  void aForeignFolderIsLeftAsItWas() throws IOException {
+    Files.writeString(root.resolve("thesis.tex"), "");
+    assertThatThrownBy(() -> acquire("w1", root)).hasMessageContaining("holds 'thesis.tex'");
+    assertThat(root.toFile().list()).containsExactly("thesis.tex");
+  }
+
+  @Test
+  void anUnknownFormatIsLeftAsItWas() throws IOException {
+    Files.writeString(root.resolve("worker.properties"), "format=2\nname=w1\n");
+    assertThatThrownBy(() -> acquire("w1", root)).hasMessageContaining("has format 2");
+    assertThat(root.toFile().list()).containsExactly("worker.properties");
+  }
+
+  @Test
+  void disksOfTwoClustersAreRefusedBeforeAnyIsTouched() throws IOException {
+    for (Path folder : List.of(first, second)) {
+      try (DiskSet disks = acquire("w1", folder)) {
+        disks.join("of " + folder.getFileName());
+      }
+    }
+    Path third = root.resolve("third");
+    assertThatThrownBy(() -> acquire("w1", third, first, second))
+        .hasMessageContaining("cluster of first");
+    assertThat(third).doesNotExist();
+  }
+
+  @Test
+  void aFolderInsideAnotherIsRefused() {
+    assertThatThrownBy(() -> acquire("w1", root, first))
+        .hasMessageContaining("one folder for each disk");
+  }
+
+  @Test
+  void aMissingFolderIsLostUntilAnEmptyOneTakesItsPlace() throws IOException {
+    acquire("w1", first, second).close();
+    FileUtils.deleteDirectory(first.toFile());
+    for (int start = 0; start < 2; start++) {
+      try (DiskSet disks = acquire("w1", first, second)) {
+        assertThat(disks.folder().disks()).containsExactly(second);
+        assertThat(disks.lost()).containsExactly(first + ": the folder is missing");
+      }
+    }
+    Files.createDirectory(first);
+    try (DiskSet disks = acquire("w1", first, second)) {
+      assertThat(disks.folder().disks()).containsExactly(first, second);
+    }
+  }
+
+  @Test
+  void anEmptyFolderOnAnotherFileSystemThanBeforeIsABareMountPoint() throws IOException {
+    Files.createDirectory(first);
+    Files.writeString(
+        Files.createDirectory(second).resolve("worker.properties"),
+        "format=1\nname=w1\nmount." + first + "=" + first);
+    try (DiskSet disks = acquire("w1", first, second)) {
+      assertThat(disks.lost()).containsExactly(first + ": nothing is mounted at " + first);
+    }
+    assertThat(first).isEmptyDirectory();
+  }
+
+  @Test
+  void aDiskThatFailsInUseIsLeftAloneAndTheLastOneEndsTheWorker() throws Exception {
+    Map<Path, String> lost;
+    try (DiskSet disks = acquire("w1", first, second)) {
+      Files.delete(first.resolve("worker.properties"));
+      lost = disks.loss().get(30, TimeUnit.SECONDS);
+    }
+    assertThat(lost).isEqualTo(Map.of(first, "it was emptied or unmounted"));
+    try (DiskSet disks = DiskSet.acquire(List.of(first, second), "w1", lost)) {
+      assertThat(disks.folder().disks()).containsExactly(second);
+      Path probe = second.resolve("disk.probe");
+      Files.move(Files.createSymbolicLink(root.resolve("link"), root), probe, ATOMIC_MOVE);
+      lost = disks.loss().get(30, TimeUnit.SECONDS);
+    }
+    Map<Path, String> both = lost;
+    assertThatThrownBy(() -> DiskSet.acquire(List.of(first, second), "w1", both))
+        .hasMessageContainingAll("no disk that works", "first: it was", "second: ");
+  }
+
+  private static DiskSet acquire(String name, Path... folders) throws IOException {
+    return DiskSet.acquire(List.of(folders), name, Map.of());
+  }
+}

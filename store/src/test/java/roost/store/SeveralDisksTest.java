@@ -1,0 +1,104 @@
+package roost.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.store.TestCluster.await;
+import static roost.store.TestCluster.frames;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.wire.WorkerFolder;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.Extent;
+
+/** Worker a2 gets a second disk, and then four blocks. */
+class SeveralDisksTest {
+  @TempDir Path root;
+  private final List<Extent> extents = new ArrayList<>();
+  private TestCluster cluster;
+  private Path first;
+  private Path second;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new TestCluster(root, "a1", "a2", "b1");
+    first = root.resolve("a2");
+    second = root.resolve("a2.second");
+    cluster.startOn("a2", first, second);
+    for (int i = 0; i < 4; i++) {
+      cluster.start("a1"); // A new head opens a new block.
+      extents.add(cluster.write(100_000));
+      cluster.meta.keepOnly(extents.get(i).getBlock(), extents.get(i));
+    }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void blocksTakeTurnsAndAreFoundWhateverTheOrderOfTheDisks() throws Exception {
+    assertThat(List.of(blocksOn(first), blocksOn(second))).containsExactly(2L, 2L);
+    cluster.startOn("a2", second, first);
+    awaitAllReadable();
+    assertThat(cluster.node("a2").disk().bytesWritten).hasValue(0);
+  }
+
+  @Test
+  void onlyTheBlocksOfAMissingDiskAreFetchedAgain() throws Exception {
+    cluster.stop("a2");
+    FileUtils.deleteDirectory(first.toFile());
+    cluster.start("a2");
+    awaitAllReadable();
+    assertThat(cluster.node("a2").disk().bytesWritten).hasValue(2L * frames(extents.get(0)).length);
+    assertThat(cluster.meta.lastBeat("a2").getLostDisksList())
+        .containsExactly(first + ": the folder is missing");
+    assertThat(first).doesNotExist();
+  }
+
+  @Test
+  void aDiskThatComesBackIsVerifiedBeforeTheSecondCopiesGo() throws Exception {
+    cluster.startOn("a2", second);
+    awaitAllReadable();
+    cluster.startOn("a2", first);
+    cluster.stop("a2");
+    cluster.flipBit("a2", extents.get(0).getBlock(), 100);
+    cluster.startOn("a2", first, second);
+    awaitAllReadable();
+    assertThat(blocksOn(first) + blocksOn(second)).isEqualTo(4);
+  }
+
+  @Test
+  void noBlockIsStartedWhereADiskHasGone() throws Exception {
+    cluster.start("a1");
+    for (Path disk : List.of(first, second)) {
+      Files.move(disk, Path.of(disk + ".away"));
+      Files.createDirectory(disk);
+    }
+    assertThatThrownBy(() -> cluster.write(100)).hasMessageContaining("has gone");
+    assertThat(List.of(first, second)).allMatch(disk -> !Files.exists(WorkerFolder.blocks(disk)));
+  }
+
+  private void awaitAllReadable() throws Exception {
+    await("a2 is whole", () -> cluster.meta.isWhole("a2"));
+    for (Extent extent : extents) {
+      assertThat(cluster.read("a2", StoreMethods.READ, cluster.request("a2", extent)).frames())
+          .isEqualTo(frames(extent));
+    }
+  }
+
+  private long blocksOn(Path disk) {
+    return extents.stream()
+        .filter(e -> Files.exists(WorkerFolder.block(disk, e.getBlock())))
+        .count();
+  }
+}
