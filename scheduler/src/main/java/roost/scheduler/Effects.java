@@ -2,7 +2,6 @@ package roost.scheduler;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,15 +111,11 @@ final class Effects implements AutoCloseable {
     Launch.Builder launch = start.launch().toBuilder();
     try {
       List<InputSplit> splits = start.input() == null ? List.of() : start.input().splits();
-      Set<Integer> groups = new HashSet<>();
-      for (InputSplit split : splits) {
-        for (Extent extent : split.getFile().getData().getExtentsList()) {
-          int group = Frames.group(extent.getBlock());
-          if (groups.add(group)) {
-            launch.addLocations(ledger.locate(group));
-          }
-        }
-      }
+      splits.stream()
+          .flatMap(Effects::blocksOf)
+          .map(Frames::group)
+          .distinct()
+          .forEach(group -> launch.addLocations(ledger.locate(group)));
       return SchedulerOrder.newBuilder()
           .setEpoch(epoch)
           .setLaunch(launch.addAllSplits(splits))
@@ -131,6 +127,12 @@ final class Effects implements AutoCloseable {
               launch.getAttempt().getJob(), failure("The job's plan can't be read", e)));
       return null;
     }
+  }
+
+  private static Stream<Long> blocksOf(InputSplit split) {
+    return split.hasRun()
+        ? Stream.of(split.getRun().getBlock())
+        : split.getFile().getData().getExtentsList().stream().map(Extent::getBlock);
   }
 
   private void plan(JobRecord job) {

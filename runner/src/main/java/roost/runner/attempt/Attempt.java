@@ -14,6 +14,7 @@ import roost.api.Pipeline;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
 import roost.runner.sort.SpillSpace;
+import roost.wire.FileRuns;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -109,9 +110,10 @@ public final class Attempt {
     this.thread = thread;
   }
 
-  private void selectInput(Pipeline<?, ?, ?> pipeline) {
+  private void selectInput(Pipeline<?, ?, ?> pipeline) throws IOException {
     String root = job.setup().getJob().getSpec().getInput();
-    InputSelection selection = InputSelection.of(launch.getSplitsList(), root, pipeline.input());
+    InputSelection selection =
+        InputSelection.of(FileRuns.expand(launch.getSplitsList()), root, pipeline.input());
     splits = selection.accepted();
     context = new AttemptContext(this, selection.paths());
     if (launch.getSplitsCount() > 0) {

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import roost.wire.FileRuns;
 import roost.wire.Frames;
 import roost.wire.KeptSurvey;
 import roost.wire.proto.Extent;
+import roost.wire.proto.FileRun;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.NamedFile;
 
@@ -18,8 +20,8 @@ import roost.wire.proto.NamedFile;
  * form of its {@link #singles}: wherever a decision falls inside one, it is taken apart.
  *
  * @param block with {@code offset}, where its first extent lies
- * @param weight about how much it adds to a launch message
- * @param packed a serialized {@link NamedFile}, or for two or more files a {@link FileRun}
+ * @param weight about how much it takes once unpacked
+ * @param packed a serialized {@link NamedFile}, or for two or more files those of a {@link FileRun}
  */
 record Piece(
     long block,
@@ -54,7 +56,20 @@ record Piece(
         file.toByteString());
   }
 
-  static int weightOf(NamedFile file) {
+  /** Two or more files, each adjacent to the next. */
+  static Piece ofRun(List<NamedFile> files, long fileIndex) throws IOException {
+    FileRun run = FileRuns.pack(files);
+    long bytes = 0;
+    int weight = 0;
+    for (NamedFile file : files) {
+      bytes += file.getData().getSize();
+      weight += weightOf(file);
+    }
+    return new Piece(
+        run.getBlock(), run.getOffset(), fileIndex, 0, bytes, files.size(), weight, run.getFiles());
+  }
+
+  private static int weightOf(NamedFile file) {
     return SPLIT_WEIGHT + file.getSerializedSize();
   }
 
@@ -95,31 +110,45 @@ record Piece(
   }
 
   List<NamedFile> firstFiles(int most) throws IOException {
-    return files == 1
-        ? List.of(NamedFile.parseFrom(packed))
-        : FileRun.unpack(this, Math.min(most, files));
+    if (files == 1) {
+      return List.of(NamedFile.parseFrom(packed));
+    }
+    List<NamedFile> first = new ArrayList<>();
+    for (FileRuns.Cursor run = cursor(); first.size() < most && run.next(); ) {
+      first.add(run.file());
+    }
+    return first;
   }
 
   /** One piece for each file of a run. */
   List<Piece> singles() throws IOException {
     List<Piece> singles = new ArrayList<>(files);
-    for (NamedFile file : firstFiles(files)) {
-      singles.add(of(file, fileIndex + singles.size(), file.getData().getExtents(0)));
+    for (FileRuns.Cursor run = cursor(); run.next(); ) {
+      singles.add(single(run, singles.size()));
     }
     return singles;
   }
 
-  void addSplitsTo(List<InputSplit> splits) throws IOException {
-    long index = fileIndex;
-    for (NamedFile file : firstFiles(files)) {
-      splits.add(
-          InputSplit.newBuilder()
-              .setFile(file)
-              .setFileIndex(index++)
-              .setStart(start)
-              .setEnd(files == 1 ? end : file.getData().getSize())
-              .build());
-    }
+  /** Steps through the files of a run. */
+  FileRuns.Cursor cursor() {
+    return new FileRuns.Cursor(run());
+  }
+
+  /** The file that a {@link #cursor} is at, which has this place in the run. */
+  Piece single(FileRuns.Cursor run, int place) {
+    NamedFile file = run.file();
+    return of(file, fileIndex + place, file.getData().getExtents(0));
+  }
+
+  InputSplit toSplit() throws IOException {
+    InputSplit.Builder split = InputSplit.newBuilder().setFileIndex(fileIndex);
+    return files == 1
+        ? split.setFile(NamedFile.parseFrom(packed)).setStart(start).setEnd(end).build()
+        : split.setRun(run()).build();
+  }
+
+  private FileRun run() {
+    return FileRun.newBuilder().setBlock(block).setOffset(offset).setFiles(packed).build();
   }
 
   int mostPackedBytes() {

@@ -48,11 +48,14 @@ public final class PlannedTask {
     return label;
   }
 
-  /** Unpacks the splits. This may read the scratch folder, so the core never calls it. */
+  /**
+   * Its splits, with runs of files still packed. This may read the scratch folder, so the core
+   * never calls it.
+   */
   public List<InputSplit> splits() throws IOException {
     List<InputSplit> splits = new ArrayList<>();
     for (Piece piece : Piece.unpack(pieces.read())) {
-      piece.addSplitsTo(splits);
+      splits.add(piece.toSplit());
     }
     return splits;
   }

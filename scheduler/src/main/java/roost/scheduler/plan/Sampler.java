@@ -1,11 +1,10 @@
 package roost.scheduler.plan;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import roost.wire.FileRuns;
 
 /** Picks one window at a random place in each equal stretch of the input's bytes. Immutable. */
 final class Sampler {
@@ -26,23 +25,51 @@ final class Sampler {
 
   /** Gathers the windows that fall in a group's pieces, which follow {@code bytesBefore} others. */
   Sample sample(int group, List<Piece> pieces, long bytesBefore, Spool spool) throws IOException {
-    TaskCutter cutter = new TaskCutter(group, spool);
-    List<Integer> hits = new ArrayList<>();
-    int stretch = (int) (bytesBefore / stride);
-    while (positionIn(stretch) < bytesBefore) {
-      stretch++;
-    }
-    long next = positionIn(stretch) - bytesBefore;
-    long passed = 0;
-    Deque<Piece> left = new ArrayDeque<>(pieces);
-    while (!left.isEmpty()) {
-      Piece piece = left.remove();
-      if (piece.files() > 1 && next < passed + piece.bytes()) {
-        piece.singles().reversed().forEach(left::addFirst);
-        continue;
+    Draw draw = new Draw(new TaskCutter(group, spool), bytesBefore);
+    for (Piece piece : pieces) {
+      if (piece.files() == 1) {
+        draw.fromFile(piece);
+      } else {
+        draw.fromRun(piece);
       }
+    }
+    return new Sample(draw.cutter.finish(), draw.hits);
+  }
+
+  /** Passes over pieces in order. Positions count from the start of the whole input. */
+  private final class Draw {
+    final TaskCutter cutter;
+    final List<Integer> hits = new ArrayList<>();
+    private long passed;
+    private int stretch;
+    private long next;
+
+    Draw(TaskCutter cutter, long bytesBefore) {
+      this.cutter = cutter;
+      passed = bytesBefore;
+      stretch = (int) (bytesBefore / stride);
+      next = positionIn(stretch);
+      while (next < bytesBefore) {
+        next = positionIn(++stretch);
+      }
+    }
+
+    void fromRun(Piece piece) throws IOException {
+      long end = passed + piece.bytes();
+      FileRuns.Cursor run = piece.cursor();
+      for (int place = 0; next < end && run.next(); place++) {
+        if (next < passed + run.length()) {
+          fromFile(piece.single(run, place));
+        } else {
+          passed += run.length();
+        }
+      }
+      passed = end;
+    }
+
+    void fromFile(Piece piece) throws IOException {
       long lastStart = -1;
-      for (; next < passed + piece.bytes(); next = positionIn(++stretch) - bytesBefore) {
+      for (; next < passed + piece.bytes(); next = positionIn(++stretch)) {
         Piece window = splittable ? window(piece, next - passed) : piece;
         if (window.start() == lastStart) {
           hits.set(hits.size() - 1, hits.getLast() + 1);
@@ -54,7 +81,6 @@ final class Sampler {
       }
       passed += piece.bytes();
     }
-    return new Sample(cutter.finish(), hits);
   }
 
   /** Not seeded by the job's id: the same job on the same input must give the same parts. */

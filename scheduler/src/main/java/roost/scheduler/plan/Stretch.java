@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import roost.wire.FileRuns;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.NamedFile;
@@ -25,13 +26,13 @@ final class Stretch {
     this.splittable = splittable;
     files = walked.size();
     for (int first = 0, end = 1; first < files; first = end++) {
-      while (end < files && FileRun.adjacent(walked.get(end - 1), walked.get(end))) {
+      while (end < files && FileRuns.adjacent(walked.get(end - 1), walked.get(end))) {
         end++;
       }
       if (end - first == 1) {
         addFile(walked.get(first), first);
       } else {
-        pieces.add(FileRun.pack(walked.subList(first, end), first));
+        pieces.add(Piece.ofRun(walked.subList(first, end), first));
         lastPlace = walked.get(end - 1).getData().getExtents(0);
       }
     }

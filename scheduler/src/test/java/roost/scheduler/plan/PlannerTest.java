@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.Inputs;
+import roost.wire.FileRuns;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.InputSplit;
@@ -238,7 +239,7 @@ class PlannerTest {
   static List<List<InputSplit>> splitsOf(List<PlannedTask> tasks) throws IOException {
     List<List<InputSplit>> splits = new ArrayList<>();
     for (PlannedTask task : tasks) {
-      splits.add(task.splits());
+      splits.add(FileRuns.expand(task.splits()));
     }
     return splits;
   }

@@ -15,6 +15,7 @@ import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
 import roost.scheduler.plan.Planner;
 import roost.simulation.world.World;
+import roost.wire.FileRuns;
 import roost.wire.RoostException;
 import roost.wire.proto.Attach;
 import roost.wire.proto.InputSplit;
@@ -120,7 +121,9 @@ final class SchedulerShell {
   private SchedulerOrder launch(Action.Start start) {
     try {
       List<InputSplit> splits = start.input() == null ? List.of() : start.input().splits();
-      return inEpoch().setLaunch(start.launch().toBuilder().addAllSplits(splits)).build();
+      return inEpoch()
+          .setLaunch(start.launch().toBuilder().addAllSplits(FileRuns.expand(splits)))
+          .build();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
