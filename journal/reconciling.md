@@ -22,8 +22,19 @@ Reads, reports and the scrubber only name an offset. The group's keeper checks i
 start of the live range. So a reader that ran into a deleted file's hole, or gave a wrong offset, can't mark a block as damaged.
 The price is reading up to a block to mend one frame.
 
-Frames are found by walking their lengths. If no holder has a frame, the rest of that live range can't be walked, so it is not
-repaired, although reads of later files in it still work. Fixing that needs extent boundaries in the manifest.
+## A frame that nobody has
+
+Frames are found by walking their lengths, so at first a frame that was lost on all holders hid the rest of its live range from
+repair. A live range joins neighbouring files, so one bad spot could leave thousands of sound files short of a copy.
+
+| Option | Why not |
+|---|---|
+| Extent boundaries in the manifest | One more stored key for each file, and manifests thousands of times larger, for a rare event. I had taken this for the only way |
+| Trust the lost frame's length field | It may be what is damaged |
+| **Try each offset as a frame's start** | Chosen. The checksum covers the offset, and few offsets hold a plausible length |
+
+Each holder searches its own copy, 256 KiB a call, and the earliest find wins: the next frame may be on one holder only. The block
+stays damaged, so its group doesn't swap a holder out until the lost file is removed. A silent holder might yet have the frame.
 
 ## Deleting
 
