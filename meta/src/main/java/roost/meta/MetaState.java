@@ -7,6 +7,7 @@ import roost.consensus.StateMachine;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.blocks.Blocks;
+import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
@@ -32,7 +33,7 @@ import roost.wire.proto.Upkeep;
  * only in {@link #applied}.
  */
 public final class MetaState implements StateMachine {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   /** The most that one entry ages the remembered replies, however far a clock has jumped. */
   private static final long LONGEST_STEP_MILLIS = 1000;
@@ -131,11 +132,14 @@ public final class MetaState implements StateMachine {
       case RECORD_RESULTS ->
           jobs.recordResults(command.getRecordResults(), command.getTimeMillis());
       case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
+      case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();
         upkeep.getSealList().forEach(groups::seal);
         upkeep.getReleaseList().forEach(groups::release);
         upkeep.getStepsList().forEach(groups::step);
+        upkeep.getForgetGroupsList().forEach(groups::forgetGroup);
+        upkeep.getForgetWorkersMap().forEach(groups::forgetWorker);
         new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).oldestPin());
         jobs.sweep(upkeep.getReap());
       }

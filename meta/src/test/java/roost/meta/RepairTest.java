@@ -181,6 +181,42 @@ class RepairTest {
     assertThat(cluster.steps).isEmpty();
   }
 
+  @Test
+  void workersThatComeBackOverMinutesStartNoMoveAndNothingIsUrgent() throws IOException {
+    TestCluster cluster = loaded(4, 5, 8);
+    cluster.stop(cluster.workers.keySet().toArray(String[]::new));
+    cluster.failOver();
+    cluster.run(10 * REPAIR_SECONDS);
+    for (Worker worker : cluster.workers.values()) {
+      cluster.start(worker.name);
+      cluster.run(REPAIR_SECONDS - 2);
+      assertThat(cluster.beat(worker)).noneMatch(Assignment::getUrgent);
+    }
+
+    assertThat(cluster.steps).isEmpty();
+  }
+
+  @Test
+  void thoseThatNeverComeBackAreReplacedThoughAnotherKeepsRestarting() throws IOException {
+    TestCluster cluster = loaded(4, 5, 8);
+    cluster.stop("r1w1", "r2w1", "r3w1");
+    cluster.run(4);
+    for (int i = 0; i < 4; i++) {
+      cluster.start("r4w1");
+      cluster.run(REPAIR_SECONDS / 2);
+    }
+
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void aNewLeaderCallsNothingUrgentBeforeTheHoldersHaveReported() throws IOException {
+    TestCluster cluster = loaded(4, 3, 8);
+    cluster.failOver();
+
+    assertThat(cluster.beat(cluster.workers.get("r1w1"))).noneMatch(Assignment::getUrgent);
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, 20);
   }
@@ -209,8 +245,8 @@ class RepairTest {
         default -> {}
       }
       cluster.run(1);
-      assertThat(cluster.groups()).allMatch(group -> copiesOnDisk(cluster, group) > 0);
-      if (cluster.groups().stream().allMatch(group -> copiesOnDisk(cluster, group) == 3)) {
+      assertThat(cluster.groups()).allMatch(group -> cluster.copiesOnDisk(group) > 0);
+      if (cluster.groups().stream().allMatch(group -> cluster.copiesOnDisk(group) == 3)) {
         wipes = 0;
       }
     }
@@ -222,13 +258,7 @@ class RepairTest {
 
     assertThat(cluster.isHealthy()).isTrue();
     assertThat(cluster.groups())
-        .allMatch(group -> copiesOnDisk(cluster, group) == 3 && group.getJoining().isEmpty())
+        .allMatch(group -> cluster.copiesOnDisk(group) == 3 && group.getJoining().isEmpty())
         .allMatch(group -> racks(group.getHoldersList()) > 1);
-  }
-
-  private static long copiesOnDisk(TestCluster cluster, GroupRecord group) {
-    return group.getHoldersList().stream()
-        .filter(name -> cluster.workers.get(name).copies.containsKey(group.getId()))
-        .count();
   }
 }

@@ -1,5 +1,7 @@
 package roost.meta;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,15 +17,18 @@ import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
+import roost.wire.proto.Command;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.SetDraining;
 
 /** A leader's controller on a hand-driven clock, with workers that only report and copy. */
 final class TestCluster {
   static final int REPAIR_SECONDS = 20;
+  static final int BLOCK_BYTES = 1 << 20;
 
   /** A worker named like r2w1 is in rack r2. */
   static final class Worker {
@@ -36,6 +41,9 @@ final class TestCluster {
     final Set<Long> open = new TreeSet<>();
     boolean up = true;
     long freeBytes = 1L << 40;
+
+    /** Without one it has no share, so nothing is rebalanced. */
+    long capacityBytes;
 
     Worker(String name) {
       this.name = name;
@@ -93,7 +101,7 @@ final class TestCluster {
   private Controller elect() {
     return new Controller(
         log.state.topology(),
-        new Controller.Settings(1 << 20, Duration.ofSeconds(REPAIR_SECONDS), Duration.ZERO),
+        new Controller.Settings(BLOCK_BYTES, Duration.ofSeconds(REPAIR_SECONDS), Duration.ZERO),
         () -> nowMillis,
         random);
   }
@@ -153,10 +161,13 @@ final class TestCluster {
             .setWorker(worker.name)
             .setIncarnation(log.incarnation(worker.name))
             .setFreeBytes(worker.freeBytes)
+            .setCapacityBytes(worker.capacityBytes)
             .addAllOpenBlocks(worker.open)
             .addAllDamagedBlocks(worker.damaged);
     worker.copies.forEach(
-        (group, epoch) -> beat.addComplete(GroupCopy.newBuilder().setGroup(group).setEpoch(epoch)));
+        (id, epoch) ->
+            beat.addComplete(
+                GroupCopy.newBuilder().setGroup(id).setEpoch(epoch).setBytes(bytes(group(id)))));
     List<Assignment> assignments = leader.heartbeat(beat.build()).getAssignmentsList();
     worker.copies.keySet().retainAll(assignments.stream().map(Assignment::getGroup).toList());
     for (Assignment assignment : assignments) {
@@ -166,6 +177,44 @@ final class TestCluster {
       }
     }
     return assignments;
+  }
+
+  private static long bytes(GroupRecord group) {
+    return group == null ? 0 : group.getLiveBlocks() * BLOCK_BYTES;
+  }
+
+  void setDraining(boolean draining, String... names) throws RoostException {
+    log.run(
+        Command.newBuilder()
+            .setSetDraining(
+                SetDraining.newBuilder().addAllWorkers(List.of(names)).setDraining(draining)));
+  }
+
+  long blocksOn(String worker) {
+    return groupsOf(worker).stream().mapToLong(GroupRecord::getLiveBlocks).sum();
+  }
+
+  long partnersOf(String worker) {
+    return groupsOf(worker).stream()
+            .flatMap(group -> group.getHoldersList().stream())
+            .distinct()
+            .count()
+        - 1;
+  }
+
+  /** Runs, and checks each second that every group has three copies on disk, two in one rack. */
+  void runWhole(int seconds) throws RoostException {
+    for (int i = 0; i < seconds; i++) {
+      run(1);
+      assertThat(groups())
+          .allMatch(group -> copiesOnDisk(group) == 3 && racks(group.getHoldersList()) == 2);
+    }
+  }
+
+  long copiesOnDisk(GroupRecord group) {
+    return group.getHoldersList().stream()
+        .filter(name -> workers.get(name).copies.containsKey(group.getId()))
+        .count();
   }
 
   private boolean hasSource(int id) {

@@ -31,7 +31,14 @@ public final class Catalog {
     return location(group(group), this::worker);
   }
 
-  public static GroupLocation location(GroupRecord group, Function<String, WorkerInfo> workers) {
+  /** A group has no holders once it is forgotten, as a job's may be soon after the job's end. */
+  public static GroupLocation location(int id, Topology topology) {
+    GroupRecord group = topology.findGroup(id);
+    return location(
+        group == null ? GroupRecord.newBuilder().setId(id).build() : group, topology::info);
+  }
+
+  private static GroupLocation location(GroupRecord group, Function<String, WorkerInfo> workers) {
     return GroupLocation.newBuilder()
         .setGroup(group.getId())
         .addAllHolders(group.getHoldersList().stream().map(workers).toList())
@@ -42,8 +49,16 @@ public final class Catalog {
     return view.get(Table.BLOCKS.key(block)) != null;
   }
 
-  /** A settled block without live bytes has no record, so it is left out: it is garbage. */
+  /**
+   * A settled block without live bytes has no record, so it is left out: it is garbage. A forgotten
+   * group has no holders, so every copy of it is.
+   */
   public Manifest.Builder manifest(int id) throws RoostException {
+    if (view.get(Table.GROUPS.key(id)) == null && id <= Topology.lastForgottenGroup(view)) {
+      return Manifest.newBuilder()
+          .setEpoch(Long.MAX_VALUE)
+          .setLocation(GroupLocation.newBuilder().setGroup(id));
+    }
     GroupRecord group = group(id);
     Map<Long, BlockState.Builder> blocks = new TreeMap<>();
     try (View.Cursor cursor =

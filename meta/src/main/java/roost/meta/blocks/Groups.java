@@ -2,11 +2,14 @@ package roost.meta.blocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.meta.stored.GroupRecord;
@@ -36,7 +39,9 @@ public final class Groups {
   private final Topology topology;
   private final long index;
   private final Map<Integer, GroupRecord.Builder> edited = new TreeMap<>();
-  private final List<WorkerRecord> registered = new ArrayList<>();
+  private final List<WorkerRecord> changedWorkers = new ArrayList<>();
+  private final SortedSet<Integer> forgottenGroups = new TreeSet<>();
+  private final SortedSet<String> forgottenWorkers = new TreeSet<>();
 
   public Groups(Topology topology, long index) {
     this.topology = topology;
@@ -59,9 +64,12 @@ public final class Groups {
           """
               .formatted(worker.getName(), request.getClusterId(), clusterId));
     }
-    registered.add(
-        WorkerRecord.newBuilder()
-            .setInfo(worker.toBuilder().clearSilent())
+    WorkerRecord before =
+        Objects.requireNonNullElse(
+            topology.findWorker(worker.getName()), WorkerRecord.getDefaultInstance());
+    update(
+        before.toBuilder()
+            .setInfo(worker.toBuilder().clearSilent().setDraining(before.getInfo().getDraining()))
             .setIncarnation(index)
             .build());
     for (GroupRecord group : topology.groupsOf(worker.getName())) {
@@ -73,11 +81,12 @@ public final class Groups {
   /** Opens a block in the group that has the chosen members, which is made if there is none. */
   public OpenedBlock openBlock(OpenBlock request) throws RoostException {
     requireCurrent(topology, request.getHead(), request.getIncarnation());
+    if (!request.getMembersList().stream().allMatch(this::isInService)) {
+      throw changed(request);
+    }
     List<WorkerInfo> pipeline = request.getMembersList().stream().map(topology::info).toList();
     if (pipeline.stream().map(WorkerInfo::getMachine).distinct().count() != COPIES) {
-      throw new RoostException(
-          ErrorCode.UNAVAILABLE,
-          "Workers " + request.getMembersList() + " are no longer on three machines. Try again");
+      throw changed(request);
     }
     GroupRecord.Builder group = groupFor(request);
     long block = Frames.blockId(group.getId(), group.getNextBlock());
@@ -92,6 +101,17 @@ public final class Groups {
         .build();
   }
 
+  private static RoostException changed(OpenBlock request) {
+    return new RoostException(
+        ErrorCode.UNAVAILABLE,
+        "Workers %s are no longer in service on three machines. Try again"
+            .formatted(request.getMembersList()));
+  }
+
+  private boolean isInService(String name) {
+    return topology.findWorker(name) != null && !topology.draining().contains(name);
+  }
+
   /** Fails with FENCED unless this is the worker's latest incarnation. */
   public static void requireCurrent(Topology topology, String name, long incarnation)
       throws RoostException {
@@ -99,8 +119,8 @@ public final class Groups {
       throw new RoostException(
           ErrorCode.FENCED,
           """
-          This process is not the registered worker %s. Check that no other worker has its name, \
-          and restart it\
+          This process is not the registered worker %s. Either another has taken its name, or it \
+          was silent for so long that it was forgotten. Check the name, and restart it\
           """
               .formatted(name));
     }
@@ -154,8 +174,12 @@ public final class Groups {
 
   /** Takes the step, unless the group or the joiner has changed since the leader chose it. */
   public void step(GroupStep step) {
+    if (topology.findGroup(step.getGroup()) == null) {
+      return;
+    }
     GroupRecord.Builder group = edit(step.getGroup());
-    if (group.getEpoch() != step.getEpoch()) {
+    if (group.getEpoch() != step.getEpoch()
+        || !(step.getJoining().isEmpty() || isInService(step.getJoining()))) {
       return;
     }
     if (step.getLeaving().isEmpty()) {
@@ -168,7 +192,33 @@ public final class Groups {
     } else {
       return;
     }
-    group.setEpoch(group.getEpoch() + 1);
+    group.setEpoch(group.getEpoch() + 1).setRelieving(step.getRelieving());
+  }
+
+  void update(WorkerRecord worker) {
+    changedWorkers.add(worker);
+  }
+
+  /** Forgets a group, unless it has got a block since the leader looked. */
+  public void forgetGroup(int id) {
+    GroupRecord group = topology.findGroup(id);
+    if (group != null && isEmpty(group)) {
+      edited.remove(id);
+      forgottenGroups.add(id);
+    }
+  }
+
+  public static boolean isEmpty(GroupRecord group) {
+    return group.getLiveBlocks() == 0 && group.getOpenCount() == 0 && group.getHeldCount() == 0;
+  }
+
+  /** Forgets a worker, unless it has started again or joined a group since the leader looked. */
+  public void forgetWorker(String name, long incarnation) {
+    if (isCurrent(topology, name, incarnation)
+        && topology.groupsOf(name).isEmpty()
+        && edited.values().stream().noneMatch(group -> group.getJoining().equals(name))) {
+      forgottenWorkers.add(name);
+    }
   }
 
   boolean isOpen(long block) {
@@ -192,17 +242,28 @@ public final class Groups {
   }
 
   public void save(Transaction store) {
-    for (WorkerRecord worker : registered) {
-      byte[] name = worker.getInfo().getName().getBytes(UTF_8);
-      store.put(Table.WORKERS.key(name), worker.toByteArray());
+    for (WorkerRecord worker : changedWorkers) {
+      store.put(workerKey(worker.getInfo().getName()), worker.toByteArray());
     }
     edited.forEach((id, group) -> store.put(Table.GROUPS.key(id), group.build().toByteArray()));
+    forgottenWorkers.forEach(name -> store.delete(workerKey(name)));
+    forgottenGroups.forEach(id -> store.delete(Table.GROUPS.key(id)));
+    if (!forgottenGroups.isEmpty()) {
+      int last = Math.max(forgottenGroups.last(), Topology.lastForgottenGroup(store));
+      store.put(Table.GROUP_IDS.key(), ByteBuffer.allocate(Integer.BYTES).putInt(last).array());
+    }
+  }
+
+  private static byte[] workerKey(String name) {
+    return Table.WORKERS.key(name.getBytes(UTF_8));
   }
 
   /** Updates the topology, once what was saved is visible. */
   public void publish() {
-    registered.forEach(topology::put);
+    changedWorkers.forEach(topology::put);
     edited.values().forEach(group -> topology.put(group.build()));
+    forgottenGroups.forEach(topology::forgetGroup);
+    forgottenWorkers.forEach(topology::forgetWorker);
   }
 
   private static List<Long> without(List<Long> blocks, long block) {

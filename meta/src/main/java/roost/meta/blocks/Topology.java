@@ -1,7 +1,9 @@
 package roost.meta.blocks;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,11 +18,13 @@ import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WorkerInfo;
 
 /**
- * A copy in memory of the stored workers and groups, neither of which is ever deleted. The state
- * machine updates it after each command, and any thread may read it.
+ * A copy in memory of the stored workers and groups. The state machine updates it after each
+ * command, and any thread may read it.
  */
 public final class Topology {
   private final Map<String, WorkerRecord> workers = new ConcurrentHashMap<>();
@@ -28,8 +32,15 @@ public final class Topology {
   private final NavigableMap<Integer, GroupRecord> groups = new ConcurrentSkipListMap<>();
   private final Map<String, Set<Integer>> groupsByMember = new ConcurrentHashMap<>();
 
+  /** A reader may have come by a worker's name just before it was forgotten. */
+  private final Map<String, WorkerRecord> forgotten = new ConcurrentHashMap<>();
+
+  private volatile Set<String> draining = Set.of();
+  private volatile int lastGroupId;
+
   public static Topology load(View view) {
     Topology topology = new Topology();
+    topology.lastGroupId = lastForgottenGroup(view);
     try (View.Cursor cursor = Table.WORKERS.scan(view)) {
       while (cursor.next()) {
         topology.put(Values.parse(WorkerRecord.parser(), cursor.value()));
@@ -43,6 +54,12 @@ public final class Topology {
     return topology;
   }
 
+  /** The highest id of a group that has been forgotten, or 0. */
+  static int lastForgottenGroup(View view) {
+    byte[] id = view.get(Table.GROUP_IDS.key());
+    return id == null ? 0 : ByteBuffer.wrap(id).getInt();
+  }
+
   /** In name order. */
   public Collection<WorkerInfo> workers() {
     return workersInOrder.values();
@@ -52,8 +69,25 @@ public final class Topology {
     return workers.get(name);
   }
 
+  /** Fails with NOT_FOUND, for a name that a user gave. */
+  public WorkerRecord require(String name) throws RoostException {
+    WorkerRecord worker = workers.get(name);
+    if (worker == null) {
+      throw new RoostException(
+          ErrorCode.NOT_FOUND,
+          "There is no worker named '" + name + "'. `roost status` lists them");
+    }
+    return worker;
+  }
+
   public WorkerRecord worker(String name) {
-    return Objects.requireNonNull(workers.get(name), name);
+    WorkerRecord worker = workers.get(name);
+    return worker != null ? worker : Objects.requireNonNull(forgotten.get(name), name);
+  }
+
+  /** The names of the workers that are draining or drained. */
+  public Set<String> draining() {
+    return draining;
   }
 
   public WorkerInfo info(String worker) {
@@ -72,20 +106,48 @@ public final class Topology {
   /** The groups that a worker holds or is joining, in id order. */
   public List<GroupRecord> groupsOf(String worker) {
     List<GroupRecord> found = new ArrayList<>();
-    groupsByMember.getOrDefault(worker, Set.of()).forEach(id -> found.add(groups.get(id)));
+    for (Integer id : groupsByMember.getOrDefault(worker, Set.of())) {
+      GroupRecord group = groups.get(id);
+      if (group != null) {
+        found.add(group);
+      }
+    }
     return found;
   }
 
+  /** No id is used twice. */
   public int lastGroupId() {
-    return groups.isEmpty() ? 0 : groups.lastKey();
+    return lastGroupId;
   }
 
   void put(WorkerRecord worker) {
     workers.put(worker.getInfo().getName(), worker);
     workersInOrder.put(worker.getInfo().getName(), worker.getInfo());
+    markDraining(worker.getInfo().getName(), worker.getInfo().getDraining());
+  }
+
+  void forgetWorker(String name) {
+    forgotten.put(name, worker(name));
+    workersInOrder.remove(name);
+    workers.remove(name);
+    groupsByMember.remove(name);
+    markDraining(name, false);
+  }
+
+  private void markDraining(String name, boolean isDraining) {
+    Set<String> names = new HashSet<>(draining);
+    if (isDraining ? names.add(name) : names.remove(name)) {
+      draining = Set.copyOf(names);
+    }
+  }
+
+  void forgetGroup(int id) {
+    members(Objects.requireNonNull(groups.remove(id)))
+        .forEach(member -> groupIds(member).remove(id));
   }
 
   void put(GroupRecord group) {
+    lastGroupId = Math.max(lastGroupId, group.getId());
     GroupRecord old = groups.put(group.getId(), group);
     if (old != null && old.getEpoch() == group.getEpoch()) {
       return;

@@ -65,6 +65,14 @@ public final class JobRecords {
     return Values.orEmpty(view, Table.PROGRESS.key(job), JobProgress.parser());
   }
 
+  /** Above every id if no job runs. */
+  public long oldestRunning() {
+    return index().getRunningList().stream()
+        .mapToLong(RunningJob::getId)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** In the order of phase and task. */
   public List<TaskResult> results(long job) {
     List<TaskResult> results = new ArrayList<>();

@@ -9,11 +9,13 @@ import java.util.random.RandomGenerator;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
+import roost.meta.liveness.Forgetting;
 import roost.meta.liveness.Leases;
 import roost.meta.liveness.Roster;
 import roost.meta.liveness.Roster.Status;
+import roost.meta.liveness.StopCheck;
 import roost.meta.placement.Placement;
-import roost.meta.repair.Repair;
+import roost.meta.repair.Moves;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -22,6 +24,7 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.Objections;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
@@ -44,22 +47,22 @@ public final class Controller {
   private final Topology topology;
   private final Settings settings;
   private final LongSupplier monotonicMillis;
-  private final RandomGenerator random;
   private final Roster roster;
   private final Copies copies;
   private final Leases leases;
   private final Placement placement;
+  private final Moves moves;
 
   public Controller(
       Topology topology, Settings settings, LongSupplier monotonicMillis, RandomGenerator random) {
     this.topology = topology;
     this.settings = settings;
     this.monotonicMillis = monotonicMillis;
-    this.random = random;
     roster = new Roster(topology, 2 * settings.blockSize, monotonicMillis.getAsLong());
     copies = new Copies(topology, roster);
     leases = new Leases(topology, settings.deleteDelay);
     placement = new Placement(topology, roster, random);
+    moves = new Moves(topology, roster, settings.repairDelay, settings.blockSize, random);
   }
 
   /** Fails with FENCED unless the sender is the worker's latest incarnation. */
@@ -74,7 +77,7 @@ public final class Controller {
               .setGroup(group.getId())
               .setEpoch(group.getEpoch())
               .setRevision(group.getRevision())
-              .setUrgent(copies.isUrgent(group)));
+              .setUrgent(moves.isUrgent(group)));
     }
     beat.getOpenBlocksList().stream()
         .filter(block -> !isOpen(block))
@@ -121,7 +124,8 @@ public final class Controller {
     readClock();
     Upkeep.Builder upkeep = Upkeep.newBuilder();
     leases.expire(roster.nowMillis(), upkeep);
-    upkeep.addAllSteps(Repair.plan(topology, roster, settings.repairDelay, random));
+    upkeep.addAllSteps(moves.plan());
+    Forgetting.plan(topology, roster, settings.repairDelay, upkeep);
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }
 
@@ -154,17 +158,25 @@ public final class Controller {
 
   public WorkerList workers() {
     readClock();
-    WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(settings.blockSize);
+    WorkerList.Builder list = moves.summary().setBlockSize(settings.blockSize);
     for (WorkerInfo worker : topology.workers()) {
       String name = worker.getName();
-      list.addWorkers(
+      WorkerState.Builder state =
           WorkerState.newBuilder()
               .setWorker(withHint(worker))
-              .setCaughtUp(isCaughtUp(name))
+              .setCaughtUp(roster.isCaughtUp(name))
+              .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
-              .setFreeBytes(roster.freeBytes(name)));
+              .setFreeBytes(roster.freeBytes(name));
+      list.addWorkers(worker.getDraining() ? state.setDrain(moves.drainOf(name)) : state);
     }
     return list.build();
+  }
+
+  /** Why these workers should not stop now. As for {@link #health}, reports must be fresh. */
+  public Objections objectionsToStopping(List<String> workers) throws RoostException {
+    readClock();
+    return StopCheck.objections(topology, roster, workers);
   }
 
   /** Marks the holders that readers should try last. */
@@ -177,7 +189,7 @@ public final class Controller {
     for (WorkerInfo holder : location.getHoldersList()) {
       String name = holder.getName();
       hinted.addHolders(withHint(holder));
-      if (roster.isLive(name) && !copies.isWhole(name, group)) {
+      if (roster.isLive(name) && !roster.isWhole(name, group)) {
         hinted.addIncomplete(name);
       }
     }
@@ -186,13 +198,6 @@ public final class Controller {
 
   private WorkerInfo withHint(WorkerInfo worker) {
     return worker.toBuilder().setSilent(roster.status(worker.getName()) == Status.SILENT).build();
-  }
-
-  private boolean isCaughtUp(String worker) {
-    return roster.isLive(worker)
-        && topology.groupsOf(worker).stream()
-            .filter(group -> group.getLiveBlocks() > 0 && group.getHoldersList().contains(worker))
-            .allMatch(group -> copies.isWhole(worker, group));
   }
 
   private void readClock() {

@@ -1,6 +1,6 @@
 package roost.meta.liveness;
 
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,17 +22,27 @@ public final class Copies {
     this.roster = roster;
   }
 
-  /** Whether the holder has a good copy of every block of the group. */
-  public boolean isWhole(String holder, GroupRecord group) {
-    return serves(holder, group) && roster.damagedBlocks(holder, group).isEmpty();
+  /** Whether each of these has a good copy of every block of the group. */
+  public boolean areWhole(List<String> holders, GroupRecord group) {
+    for (String holder : holders) {
+      if (!roster.isWhole(holder, group)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether some block of the group has one good copy at most. */
   public boolean isUrgent(GroupRecord group) {
+    if (group.getLiveBlocks() == 0) {
+      return false;
+    }
+    if (areWhole(group.getHoldersList(), group)) {
+      return machines(group.getHoldersList()) <= 1;
+    }
     List<String> holders = serving(group);
-    return group.getLiveBlocks() > 0
-        && (machines(holders) <= 1
-            || damaged(holders, group).stream().anyMatch(block -> of(block, holders, group) <= 1));
+    return machines(holders) <= 1
+        || damaged(holders, group).stream().anyMatch(block -> of(block, holders, group) <= 1);
   }
 
   public Health health(LongPredicate hasLiveBytes) {
@@ -48,6 +58,10 @@ public final class Copies {
       }
       count(health, others, machines(holders));
     }
+    for (WorkerInfo worker : topology.workers()) {
+      String name = worker.getName();
+      roster.lostDisks(name).forEach(disk -> health.addLostDisks(name + ": " + disk));
+    }
     return health.build();
   }
 
@@ -60,8 +74,14 @@ public final class Copies {
   }
 
   private int distinct(List<String> workers, Function<WorkerInfo, String> label) {
-    Set<String> labels = new HashSet<>();
-    workers.forEach(worker -> labels.add(label.apply(topology.info(worker))));
+    // Nearly always three workers, for which a list is quicker than a set.
+    List<String> labels = new ArrayList<>(Groups.COPIES);
+    for (String worker : workers) {
+      String next = label.apply(topology.info(worker));
+      if (!labels.contains(next)) {
+        labels.add(next);
+      }
+    }
     return labels.size();
   }
 
@@ -74,12 +94,8 @@ public final class Copies {
     }
   }
 
-  private boolean serves(String holder, GroupRecord group) {
-    return roster.isLive(holder) && roster.isComplete(holder, group);
-  }
-
   private List<String> serving(GroupRecord group) {
-    return group.getHoldersList().stream().filter(holder -> serves(holder, group)).toList();
+    return group.getHoldersList().stream().filter(holder -> roster.serves(holder, group)).toList();
   }
 
   private Set<Long> damaged(List<String> holders, GroupRecord group) {

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
+import roost.wire.proto.GroupCopy;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.WorkerInfo;
 
@@ -38,10 +39,16 @@ public final class Roster {
     final long incarnation;
     final Set<Integer> everComplete = new HashSet<>();
     boolean reported;
+
+    /** This leader knew an earlier process of the worker. */
+    boolean restarted;
+
     long lastMillis;
     long usedBytes;
     long freeBytes;
-    Map<Integer, Long> completeEpochs = Map.of();
+    long capacityBytes;
+    List<String> lostDisks = List.of();
+    Map<Integer, GroupCopy> complete = Map.of();
     Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
 
     Contact(long incarnation, long nowMillis) {
@@ -56,6 +63,7 @@ public final class Roster {
   private final Map<String, Contact> contacts = new HashMap<>();
   private long lastReadingMillis;
   private long nowMillis;
+  private long returns;
 
   /** A worker with less than {@code reserveBytes} free is given no more data. */
   public Roster(Topology topology, long reserveBytes, long monotonicMillis) {
@@ -82,21 +90,34 @@ public final class Roster {
     if (contact.incarnation != beat.getIncarnation()) {
       return;
     }
+    if (status(contact) == Status.SILENT || (contact.restarted && !contact.reported)) {
+      returns++;
+    }
     contact.reported = true;
     contact.lastMillis = nowMillis;
     contact.usedBytes = beat.getUsedBytes();
     contact.freeBytes = beat.getFreeBytes();
-    Map<Integer, Long> epochs = HashMap.newHashMap(beat.getCompleteCount());
-    beat.getCompleteList().forEach(copy -> epochs.put(copy.getGroup(), copy.getEpoch()));
-    contact.completeEpochs = epochs;
-    contact.everComplete.addAll(epochs.keySet());
+    contact.capacityBytes = beat.getCapacityBytes();
+    contact.lostDisks = beat.getLostDisksList();
+    Map<Integer, GroupCopy> complete = HashMap.newHashMap(beat.getCompleteCount());
+    beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
+    contact.complete = complete;
+    contact.everComplete.addAll(complete.keySet());
     contact.damagedByGroup =
         beat.getDamagedBlocksList().stream()
             .collect(Collectors.groupingBy(Frames::group, Collectors.toCollection(TreeSet::new)));
   }
 
+  /** How often a worker has come back from silence or a restart. */
+  public long returns() {
+    return returns;
+  }
+
   public Status status(String worker) {
-    Contact contact = contact(worker);
+    return status(contact(worker));
+  }
+
+  private Status status(Contact contact) {
     long quiet = nowMillis - contact.lastMillis;
     if (contact.reported) {
       return quiet < SILENT_AFTER_MILLIS ? Status.LIVE : Status.SILENT;
@@ -121,7 +142,11 @@ public final class Roster {
   }
 
   public boolean takesData(String worker) {
-    return isLive(worker) && freeBytes(worker) >= reserveBytes;
+    return isLive(worker) && hasRoom(worker) && !topology.draining().contains(worker);
+  }
+
+  public boolean hasRoom(String worker) {
+    return freeBytes(worker) >= reserveBytes;
   }
 
   public List<WorkerInfo> workersTakingData() {
@@ -140,10 +165,61 @@ public final class Roster {
     return contact(worker).freeBytes;
   }
 
-  /** Whether a holder had all the group's bytes, outside its damaged blocks, when last heard. */
-  public boolean isComplete(String holder, GroupRecord group) {
+  /** Empty unless the worker is live. */
+  public List<String> lostDisks(String worker) {
+    return isLive(worker) ? contact(worker).lostDisks : List.of();
+  }
+
+  public long capacityBytes(String worker) {
+    return contact(worker).capacityBytes;
+  }
+
+  /** The size of a group's largest copy, when last heard of. It lags behind open blocks. */
+  public long bytes(GroupRecord group) {
+    long bytes = 0;
+    for (String holder : group.getHoldersList()) {
+      GroupCopy copy = contact(holder).complete.get(group.getId());
+      bytes = Math.max(bytes, copy == null ? 0 : copy.getBytes());
+    }
+    return bytes;
+  }
+
+  /** Whether a holder is live and has all the group's bytes, outside its damaged blocks. */
+  public boolean serves(String holder, GroupRecord group) {
+    return serves(contact(holder), group);
+  }
+
+  /** Whether a holder is live and has a good copy of every block of the group. */
+  public boolean isWhole(String holder, GroupRecord group) {
     Contact contact = contact(holder);
-    if (contact.completeEpochs.containsKey(group.getId())) {
+    return serves(contact, group) && !contact.damagedByGroup.containsKey(group.getId());
+  }
+
+  /** Whether a worker is live and has a good copy of all that it should hold. */
+  public boolean isCaughtUp(String worker) {
+    if (!isLive(worker)) {
+      return false;
+    }
+    for (GroupRecord group : topology.groupsOf(worker)) {
+      if (group.getLiveBlocks() > 0
+          && !isWhole(worker, group)
+          && !group.getJoining().equals(worker)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether some group with live bytes counts on the worker. */
+  public boolean holdsData(String worker) {
+    return topology.groupsOf(worker).stream().anyMatch(group -> group.getLiveBlocks() > 0);
+  }
+
+  private boolean serves(Contact contact, GroupRecord group) {
+    if (status(contact) != Status.LIVE) {
+      return false;
+    }
+    if (contact.complete.containsKey(group.getId())) {
       return true;
     }
     // Too new to be in a report. This very process synced each byte that was committed to it.
@@ -153,10 +229,12 @@ public final class Roster {
         && !contact.everComplete.contains(group.getId());
   }
 
-  /** Whether the joiner has copied all that it could get since the group's last step. */
+  /** Whether the joiner is live, and has verified every live byte since the group's last step. */
   public boolean hasJoined(GroupRecord group) {
-    Long epoch = contact(group.getJoining()).completeEpochs.get(group.getId());
-    return epoch != null && epoch == group.getEpoch();
+    GroupCopy copy = contact(group.getJoining()).complete.get(group.getId());
+    return copy != null
+        && copy.getEpoch() == group.getEpoch()
+        && isWhole(group.getJoining(), group);
   }
 
   public Set<Long> damagedBlocks(String worker, GroupRecord group) {
@@ -173,7 +251,9 @@ public final class Roster {
     long incarnation = topology.worker(worker).getIncarnation();
     Contact contact = contacts.get(worker);
     if (contact == null || contact.incarnation != incarnation) {
+      boolean known = contact != null;
       contact = new Contact(incarnation, nowMillis);
+      contact.restarted = known;
       contacts.put(worker, contact);
     }
     return contact;

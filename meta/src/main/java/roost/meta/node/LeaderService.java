@@ -8,7 +8,9 @@ import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.MetaState;
 import roost.meta.blocks.Catalog;
+import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
+import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -22,8 +24,11 @@ import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
+import roost.wire.proto.Objections;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Reply;
+import roost.wire.proto.WorkerList;
+import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.RpcServer;
 
 /** The methods that only the leader serves. */
@@ -48,7 +53,8 @@ final class LeaderService {
 
   void serveOn(RpcServer server) {
     server.handle(MetaMethods.MUTATE, this::mutate);
-    server.handle(MetaMethods.WORKERS, _ -> term().call(Controller::workers));
+    server.handle(MetaMethods.WORKERS, _ -> workers());
+    server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);
     server.handle(MetaMethods.MANIFEST, this::manifest);
@@ -163,6 +169,24 @@ final class LeaderService {
           .setDeleteDelayMillis(settings.deleteDelay().toMillis())
           .build();
     }
+  }
+
+  WorkerList workers() throws RoostException {
+    WorkerList list = term().call(Controller::workers);
+    if (state.topology().draining().isEmpty()) {
+      return list;
+    }
+    try (View.Snapshot snapshot = log.readLocal()) {
+      return Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), list);
+    }
+  }
+
+  private Objections objectionsToStopping(WorkerNames workers)
+      throws RoostException, InterruptedException {
+    Term current = term();
+    awaitFreshReports(current);
+    confirmLeadership();
+    return current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
   }
 
   private Health health() throws RoostException, InterruptedException {

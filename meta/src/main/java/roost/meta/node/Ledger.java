@@ -2,7 +2,6 @@ package roost.meta.node;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -10,9 +9,7 @@ import java.util.function.UnaryOperator;
 import roost.consensus.View;
 import roost.meta.MetaState;
 import roost.meta.blocks.Catalog;
-import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
-import roost.meta.stored.GroupRecord;
 import roost.scheduler.JobLedger;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
@@ -61,9 +58,7 @@ record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> h
 
   @Override
   public GroupLocation locate(int id) {
-    Topology topology = state.topology();
-    GroupRecord group = Objects.requireNonNull(topology.findGroup(id), "group");
-    return hints.apply(Catalog.location(group, topology::info));
+    return hints.apply(Catalog.location(id, state.topology()));
   }
 
   /** The command gets no id: nothing sends it twice, so its reply need not be remembered. */

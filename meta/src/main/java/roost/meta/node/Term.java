@@ -75,6 +75,7 @@ final class Term implements AutoCloseable {
     Optional<Upkeep> work = call(Controller::upkeep);
     if (work.isPresent()) {
       work.get().getStepsList().forEach(Term::log);
+      work.get().getForgetWorkersMap().keySet().forEach(name -> LOG.info("Forgetting {}", name));
       proposer.await(Command.newBuilder().setUpkeep(work.get()));
     }
     return false;
@@ -119,7 +120,8 @@ final class Term implements AutoCloseable {
     } else if (step.getJoining().isEmpty()) {
       LOG.info("Group {}: the move is cancelled", step.getGroup());
     } else {
-      LOG.info("Group {}: {} starts to copy it", step.getGroup(), step.getJoining());
+      String cause = step.getRelieving().isEmpty() ? "repair" : "relieve " + step.getRelieving();
+      LOG.info("Group {}: {} starts to copy it, to {}", step.getGroup(), step.getJoining(), cause);
     }
   }
 

@@ -87,6 +87,7 @@ public final class Placement {
     long racks =
         topology.workers().stream()
             .filter(worker -> roster.status(worker.getName()) != Roster.Status.SILENT)
+            .filter(worker -> !worker.getDraining())
             .map(WorkerInfo::getRack)
             .distinct()
             .count();
@@ -204,6 +205,8 @@ public final class Placement {
       need = "it needs " + Groups.COPIES + " machines";
     } else if (!roster.isLive(head)) {
       need = "its first worker, " + head + ", is not reporting";
+    } else if (topology.draining().contains(head)) {
+      need = "its first worker, " + head + ", is draining";
     } else if (!roster.takesData(head)) {
       need = "its first worker, " + head + ", has only " + roster.freeBytes(head) + " bytes free";
     } else {

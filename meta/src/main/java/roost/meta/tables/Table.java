@@ -25,6 +25,8 @@ public enum Table {
   WORKERS('W'),
   /** Group id to GroupRecord. */
   GROUPS('G'),
+  /** The highest id of a forgotten group. */
+  GROUP_IDS('N'),
   /** Block id to BlockRecord, for blocks with live bytes. */
   BLOCKS('B'),
   /** Block id and the end of a live range, to its start. */

@@ -20,6 +20,7 @@ import roost.simulation.world.World;
 final class Cluster {
   final World world;
   final Network network;
+  final Controller.Settings settings;
   final MetaService meta;
   final Agents agents;
   final Machines machines;
@@ -29,7 +30,7 @@ final class Cluster {
   Cluster(World world) {
     this.world = world;
     network = new Network(world);
-    Controller.Settings settings =
+    settings =
         new Controller.Settings(
             world.pick(List.of(128L << 10, 256L << 10, 2L << 20)),
             Duration.ofSeconds(world.pick(List.of(0, 4, 20))),

@@ -27,38 +27,63 @@ import roost.wire.proto.Remove;
 public final class ClusterRun {
   private static final long FAULTY_NANOS = 90 * SECOND;
 
+  /** For requests that are still on their way. */
+  private static final long LAST_REQUESTS_NANOS = 30 * SECOND;
+
+  private static final double ROLLING_RESTART_CHANCE = 0.2;
+
   /** Longer than any fault, late message and lease together. */
   private static final long PATIENCE = 400 * SECOND;
 
   private final World world;
   private final Cluster cluster;
+  private final Operator operator;
 
   private ClusterRun(World world) {
     this.world = world;
     cluster = new Cluster(world);
+    operator = new Operator(cluster);
   }
 
   public static void run(World world) {
     ClusterRun run = new ClusterRun(world);
     run.suffer();
-    run.await("Jobs end", run::unfinishedJobs);
-    run.await("Data has three copies on two racks", run::poorlyKept);
-    run.await("The leader calls it healthy", run::illHealth);
+    run.await("Drains that can't end are undone", run.operator::undoHopelessDrains);
+    run.settle();
+    if (world.chance(ROLLING_RESTART_CHANCE)) {
+      run.restartOneByOne();
+      run.settle();
+    }
     run.await("Garbage goes", run::garbage);
     run.await("Everything can be removed", run::removeAll);
     run.await("All space returns", run::leftovers);
   }
 
+  private void settle() {
+    await("Jobs end", this::unfinishedJobs);
+    await("Data has three copies on two racks", this::poorlyKept);
+    await("The leader calls it healthy", this::illHealth);
+    await("Drains and rebalancing end", operator::unfinishedMoves);
+  }
+
+  private void restartOneByOne() {
+    Node user = new Node(world, "bystander");
+    new User(cluster, user);
+    operator.restartOneByOne();
+    await("Every worker gets its turn to restart", operator::yetToRestart);
+    user.kill();
+    world.runFor(LAST_REQUESTS_NANOS);
+  }
+
   private void suffer() {
-    Nemesis nemesis = new Nemesis(cluster);
+    Nemesis nemesis = new Nemesis(cluster, operator);
     List<Node> users = IntStream.range(0, 3).mapToObj(i -> new Node(world, "user" + i)).toList();
     users.forEach(node -> new User(cluster, node));
     world.runFor(FAULTY_NANOS);
     world.note(() -> "The faults end");
     users.forEach(Node::kill);
     nemesis.stop();
-    // Requests that are still on their way.
-    world.runFor(30 * SECOND);
+    world.runFor(LAST_REQUESTS_NANOS);
   }
 
   private void await(String goal, Supplier<List<?>> obstacles) {
@@ -110,7 +135,7 @@ public final class ClusterRun {
                         place ->
                             !cluster.durability.needed().contains(place)
                                 || !cluster.machines.holdersOf(place.group()).contains(machine))
-                    .map(place -> List.of(machine.name(), place, groupOf(place))))
+                    .map(place -> Arrays.asList(machine.name(), place, groupOf(place))))
         .limit(1)
         .toList();
   }
@@ -136,7 +161,8 @@ public final class ClusterRun {
         .map(Machine::name)
         .forEach(left::add);
     for (Table table :
-        List.of(Table.LINKS, Table.HISTORY, Table.BLOCKS, Table.RANGES, Table.RESULTS)) {
+        List.of(
+            Table.LINKS, Table.HISTORY, Table.BLOCKS, Table.RANGES, Table.GROUPS, Table.RESULTS)) {
       try (View.Cursor rows = table.scan(cluster.meta.view())) {
         if (rows.next()) {
           left.add(table);

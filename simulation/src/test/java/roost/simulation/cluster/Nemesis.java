@@ -35,7 +35,7 @@ final class Nemesis {
   private boolean stopped;
 
   /** Each seed leaves some kinds out, so that the others meet more often. */
-  Nemesis(Cluster cluster) {
+  Nemesis(Cluster cluster, Operator operator) {
     this.cluster = cluster;
     world = cluster.world;
     longestGap = world.between(2 * SECOND, 20 * SECOND);
@@ -55,6 +55,8 @@ final class Nemesis {
             () -> cluster.agents.spoilShuffleData(anyMachine().name()),
             () -> cluster.agents.breakSession(anyMachine().name()),
             this::changeWeather,
+            operator::addWorkers,
+            operator::drain,
             this::jumpClocks,
             this::depose,
             this::depose)

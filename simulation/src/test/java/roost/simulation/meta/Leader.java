@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import roost.meta.MetaState;
 import roost.meta.blocks.Catalog;
-import roost.meta.blocks.Topology;
+import roost.meta.blocks.Drains;
+import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.simulation.world.Node;
 import roost.wire.RoostException;
@@ -24,6 +25,7 @@ import roost.wire.proto.Manifest;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Upkeep;
+import roost.wire.proto.WorkerList;
 
 /** One term's shell around the production controller. A null reply sends the caller elsewhere. */
 public final class Leader {
@@ -158,13 +160,37 @@ public final class Leader {
     return controller.health(new Catalog(replica.view())::hasLiveBytes);
   }
 
+  public WorkerList workers() {
+    return Drains.heldUpBy(new JobRecords(replica.view()).oldestRunning(), controller.workers());
+  }
+
+  /** Says, once every worker has reported or is silent, whether this one may stop. */
+  public void canStop(String worker, Consumer<Boolean> done) {
+    answerCanStop(worker, controller.nowMillis() + 1, done);
+  }
+
+  private void answerCanStop(String worker, long asked, Consumer<Boolean> done) {
+    after(
+        50 * MILLI,
+        () -> {
+          try {
+            if (controller.hasHeardSince(asked)) {
+              done.accept(controller.objectionsToStopping(List.of(worker)).getReasonsCount() == 0);
+            } else {
+              answerCanStop(worker, asked, done);
+            }
+          } catch (RoostException unknown) {
+            done.accept(false);
+          }
+        });
+  }
+
   /** Null unless the job is running here. */
   public JobReport report(long job) {
     return scheduler.report(job);
   }
 
   GroupLocation locate(int group) {
-    Topology topology = replica.state().topology();
-    return controller.withHints(Catalog.location(topology.findGroup(group), topology::info));
+    return controller.withHints(Catalog.location(group, replica.state().topology()));
   }
 }

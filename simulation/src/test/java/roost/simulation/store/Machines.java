@@ -3,6 +3,7 @@ package roost.simulation.store;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import roost.meta.blocks.Catalog;
 import roost.simulation.meta.MetaCaller;
 import roost.simulation.meta.MetaService;
 import roost.wire.proto.WorkerInfo;
@@ -48,6 +49,8 @@ public final class Machines {
 
   /** By the committed log. */
   public List<Machine> holdersOf(int group) {
-    return meta.topology().findGroup(group).getHoldersList().stream().map(byName::get).toList();
+    return Catalog.location(group, meta.topology()).getHoldersList().stream()
+        .map(holder -> byName.get(holder.getName()))
+        .toList();
   }
 }

@@ -87,6 +87,7 @@ final class Store {
             .setWorker(machine.name())
             .setIncarnation(incarnation)
             .setFreeBytes(disk.isFull() ? 0 : FREE_BYTES)
+            .setCapacityBytes(FREE_BYTES)
             .addAllOpenBlocks(pipelines.openBlocks());
     keepers.values().forEach(keeper -> keeper.state.report(report));
     meta.<Optional<HeartbeatReply>>call(

@@ -13,12 +13,14 @@ import roost.wire.proto.LocateRequest;
 import roost.wire.proto.Locations;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
+import roost.wire.proto.Objections;
 import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
 import roost.wire.proto.Reply;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.WorkerList;
+import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.Method;
 
 /** What metadata nodes serve about files and blocks. Ids 1 to 19. */
@@ -59,6 +61,10 @@ public final class MetaMethods {
 
   public static final Method<Paths, Occupants> OCCUPANTS =
       new Method<>(10, Role.TASK, Paths::parser, Occupants::parser);
+
+  /** Leader only. */
+  public static final Method<WorkerNames, Objections> CAN_STOP =
+      new Method<>(12, Role.ADMIN, WorkerNames::parser, Objections::parser);
 
   private MetaMethods() {}
 }

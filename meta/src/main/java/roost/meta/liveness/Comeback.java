@@ -1,0 +1,55 @@
+package roost.meta.liveness;
+
+import roost.meta.blocks.Topology;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * Tells whether many workers are on their way back, as after a power cut. Most groups then have one
+ * live holder for a while, and copying them would only slow the rest. Not thread-safe.
+ *
+ * <p>Only a return that leaves fewer workers away than before counts, so one that keeps coming and
+ * going can't hold up repair.
+ */
+public final class Comeback {
+  /** Two are ordinary failures. */
+  private static final int FEWEST_AWAY = 3;
+
+  private static final int FEWEST_AWAY_PERCENT = 10;
+
+  private final Topology topology;
+  private final Roster roster;
+  private final long patienceMillis;
+  private long returnsSeen;
+  private long fewestAway = Long.MAX_VALUE;
+  private long endsAtMillis;
+
+  /** A comeback is over once no worker has returned for {@code patienceMillis}. */
+  public Comeback(Topology topology, Roster roster, long patienceMillis) {
+    this.topology = topology;
+    this.roster = roster;
+    this.patienceMillis = patienceMillis;
+  }
+
+  /** As of the last {@link #look}. */
+  public boolean isUnderWay() {
+    return roster.nowMillis() < endsAtMillis;
+  }
+
+  public void look() {
+    int all = 0;
+    long away = 0;
+    for (WorkerInfo worker : topology.workers()) {
+      all++;
+      away += !roster.isLive(worker.getName()) && roster.holdsData(worker.getName()) ? 1 : 0;
+    }
+    boolean many = away >= Math.max(FEWEST_AWAY, all * FEWEST_AWAY_PERCENT / 100);
+    if (away == 0 || !(many || isUnderWay())) {
+      endsAtMillis = 0;
+      fewestAway = Long.MAX_VALUE;
+    } else if (roster.returns() > returnsSeen && away < fewestAway) {
+      endsAtMillis = roster.nowMillis() + patienceMillis;
+      fewestAway = away;
+    }
+    returnsSeen = roster.returns();
+  }
+}

@@ -1,0 +1,38 @@
+package roost.meta.liveness;
+
+import java.time.Duration;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Topology;
+import roost.meta.stored.GroupRecord;
+import roost.wire.proto.Upkeep;
+import roost.wire.proto.WorkerInfo;
+
+/** Finds the groups that have no blocks, and the silent workers that are in no group. */
+public final class Forgetting {
+  /** An hour by default, so that a death stays in sight after its repair. A drained one waits 1. */
+  public static final int DELAYS_FOR_THE_DEAD = 30;
+
+  private static final int MOST_GROUPS_PER_ENTRY = 2000;
+
+  private Forgetting() {}
+
+  public static void plan(
+      Topology topology, Roster roster, Duration repairDelay, Upkeep.Builder upkeep) {
+    topology.groups().stream()
+        .filter(Groups::isEmpty)
+        .limit(MOST_GROUPS_PER_ENTRY)
+        .map(GroupRecord::getId)
+        .forEach(upkeep::addForgetGroups);
+    for (WorkerInfo worker : topology.workers()) {
+      String name = worker.getName();
+      // Read first, so that a restart in between voids the order.
+      long incarnation = roster.incarnation(name);
+      int delays = worker.getDraining() ? 1 : DELAYS_FOR_THE_DEAD;
+      if (roster.status(name) == Roster.Status.SILENT
+          && roster.quietMillis(name) >= delays * repairDelay.toMillis()
+          && topology.groupsOf(name).isEmpty()) {
+        upkeep.putForgetWorkers(name, incarnation);
+      }
+    }
+  }
+}

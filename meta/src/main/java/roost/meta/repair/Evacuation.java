@@ -1,0 +1,118 @@
+package roost.meta.repair;
+
+import static java.util.Comparator.comparingDouble;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import roost.meta.blocks.Topology;
+import roost.meta.placement.Candidates;
+import roost.meta.stored.GroupRecord;
+import roost.wire.proto.WorkerInfo;
+
+/** Starts to move groups off draining workers, and says what stands in the way. */
+final class Evacuation {
+  /** Each looks at every worker. */
+  private static final int MOST_SEARCHES = 50;
+
+  private record Copy(String worker, GroupRecord group) {}
+
+  private final Round round;
+  private final Shares shares;
+  private final Candidates targets;
+  private final long racksInService;
+  private final Map<String, String> blockers = new HashMap<>();
+  private int searches;
+
+  private Evacuation(Round round, Shares shares) {
+    this.round = round;
+    this.shares = shares;
+    targets = new Candidates(round.roster.workersTakingData());
+    racksInService =
+        round.topology.workers().stream()
+            .filter(worker -> !worker.getDraining())
+            .map(WorkerInfo::getRack)
+            .distinct()
+            .count();
+  }
+
+  /** Returns a blocker for each draining worker that has one. */
+  static Map<String, String> plan(Round round, Shares shares) {
+    List<Copy> left = new ArrayList<>();
+    for (String worker : new TreeSet<>(round.topology.draining())) {
+      round.topology.groupsOf(worker).stream()
+          .filter(group -> group.getLiveBlocks() > 0)
+          .forEach(group -> left.add(new Copy(worker, group)));
+    }
+    // So that those which can't move don't use up every round's searches.
+    Collections.shuffle(left, round.random);
+    Evacuation evacuation = new Evacuation(round, shares);
+    left.forEach(copy -> evacuation.move(copy.worker, copy.group));
+    return evacuation.blockers;
+  }
+
+  private void move(String leaver, GroupRecord group) {
+    List<String> staying = Relief.without(leaver, group);
+    List<String> needed = new ArrayList<>(staying);
+    if (!group.getJoining().isEmpty() && !round.roster.isLive(group.getJoining())) {
+      needed.add(group.getJoining());
+    }
+    for (String worker : needed) {
+      if (!round.roster.isWhole(worker, group)) {
+        String trouble = round.roster.isLive(worker) ? "lacks some of it" : "is silent";
+        block(leaver, group, "waits for %s, which %s".formatted(worker, trouble));
+        return;
+      }
+    }
+    if (!round.isAtRest(group)) {
+      return;
+    }
+    if (round.repairNeedsAny(Topology.members(group))) {
+      block(leaver, group, "waits for repairs to end");
+    } else if (searches++ < MOST_SEARCHES) {
+      search(leaver, group, staying);
+    }
+  }
+
+  private void search(String leaver, GroupRecord group, List<String> staying) {
+    ToLongFunction<WorkerInfo> racks =
+        target -> round.copies.racks(new Relief(group, leaver, target.getName()).outcome());
+    Candidates roomy =
+        targets
+            .onOtherMachinesThan(staying.stream().map(round.topology::info).toList())
+            .require(target -> shares.fits(group, target.getName()));
+    Candidates spread =
+        roomy
+            .require(target -> racks.applyAsLong(target) >= Math.min(2, racksInService))
+            .prefer(target -> racks.applyAsLong(target) == 2);
+    if (spread.workers().isEmpty()) {
+      String where = roomy.workers().isEmpty() ? "on a third machine" : "in a second rack";
+      block(
+          leaver,
+          group,
+          "needs a live worker %s with %,d MiB free"
+              .formatted(where, (shares.bytes(group) + round.roster.reserveBytes()) >> 20));
+    }
+    spread
+        .require(round::hasSlot)
+        .least(comparingDouble(this::fill), round.random)
+        .ifPresent(target -> new Relief(group, leaver, target.getName()).start(round, shares));
+  }
+
+  private double fill(WorkerInfo target) {
+    return Objects.requireNonNull(shares.of(target.getName())).fill();
+  }
+
+  /** Keeps one reason, and the same in each round, whatever the order of the groups. */
+  private void block(String leaver, GroupRecord group, String reason) {
+    blockers.merge(
+        leaver,
+        "group " + group.getId() + " " + reason,
+        (one, other) -> one.compareTo(other) < 0 ? one : other);
+  }
+}

@@ -1,0 +1,102 @@
+package roost.meta.repair;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import roost.meta.blocks.Topology;
+import roost.meta.liveness.Comeback;
+import roost.meta.liveness.Copies;
+import roost.meta.liveness.Roster;
+import roost.meta.stored.GroupRecord;
+import roost.wire.proto.Drain;
+import roost.wire.proto.GroupStep;
+import roost.wire.proto.WorkerList;
+
+/**
+ * Decides which groups change machines, for one leader: repairs first, then drains, then
+ * rebalancing. Not thread-safe.
+ */
+public final class Moves {
+  /** Choosing by load adds up every group, and nothing but repair is in a hurry. */
+  private static final long BETWEEN_CHOICES_MILLIS = 1000;
+
+  private final Topology topology;
+  private final Roster roster;
+  private final Copies copies;
+  private final long delayMillis;
+  private final RandomGenerator random;
+  private final Comeback comeback;
+  private final Rebalancing rebalancing;
+  private Round last;
+  private Map<String, String> drainBlockers = Map.of();
+  private long nextChoiceMillis;
+
+  public Moves(
+      Topology topology, Roster roster, Duration delay, long blockSize, RandomGenerator random) {
+    this.topology = topology;
+    this.roster = roster;
+    this.random = random;
+    copies = new Copies(topology, roster);
+    delayMillis = delay.toMillis();
+    comeback = new Comeback(topology, roster, delayMillis);
+    rebalancing = new Rebalancing(blockSize);
+    last = new Round(topology, roster, delayMillis, random);
+  }
+
+  /** The steps to take now. */
+  public List<GroupStep> plan() {
+    comeback.look();
+    Round round = new Round(topology, roster, delayMillis, random);
+    for (GroupRecord group : new Repair(round).plan(!comeback.isUnderWay())) {
+      Relief.underWayIn(group).follow(round);
+    }
+    if (roster.nowMillis() >= nextChoiceMillis
+        && !comeback.isUnderWay()
+        && !roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
+      nextChoiceMillis = roster.nowMillis() + BETWEEN_CHOICES_MILLIS;
+      Shares shares = new Shares(round);
+      drainBlockers = Evacuation.plan(round, shares);
+      rebalancing.plan(round, shares);
+    }
+    last = round;
+    return round.steps;
+  }
+
+  /**
+   * Whether a group's repair may take more than its usual share. Holders that have yet to report
+   * are no reason: each change of the answer sends all three for a manifest.
+   */
+  public boolean isUrgent(GroupRecord group) {
+    return copies.isUrgent(group)
+        && !comeback.isUnderWay()
+        && group.getHoldersList().stream()
+            .noneMatch(holder -> roster.status(holder) == Roster.Status.AWAITED);
+  }
+
+  /** The moves under way, as of the last round. */
+  public WorkerList.Builder summary() {
+    return WorkerList.newBuilder()
+        .setRepairing(last.repairing)
+        .setDraining(last.draining)
+        .setRebalancing(last.rebalancing)
+        .setUnevenBytes(rebalancing.unevenBytes());
+  }
+
+  /** How far a draining worker's data has gone. Jobs may still need the worker. */
+  public Drain drainOf(String worker) {
+    List<GroupRecord> left =
+        topology.groupsOf(worker).stream().filter(group -> group.getLiveBlocks() > 0).toList();
+    String blocker =
+        comeback.isUnderWay()
+            ? "waits while many workers come back"
+            : drainBlockers.getOrDefault(worker, "");
+    return Drain.newBuilder()
+        .setSince(topology.worker(worker).getDrainingSince())
+        .setGroupsLeft(left.size())
+        .setBytesLeft(left.stream().mapToLong(roster::bytes).sum())
+        .setBlocker(left.isEmpty() ? "" : blocker)
+        .setDone(left.isEmpty())
+        .build();
+  }
+}

@@ -1,0 +1,112 @@
+package roost.meta.repair;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import roost.meta.blocks.Topology;
+import roost.meta.liveness.Copies;
+import roost.meta.liveness.Roster;
+import roost.meta.stored.GroupRecord;
+import roost.wire.proto.GroupStep;
+import roost.wire.proto.WorkerInfo;
+
+/** One round of decisions about moves: the steps so far, and which workers they keep busy. */
+final class Round {
+  final Topology topology;
+  final Roster roster;
+  final Copies copies;
+  final long delayMillis;
+  final RandomGenerator random;
+
+  /** Each names the epoch that it saw, so a stale one is skipped. */
+  final List<GroupStep> steps = new ArrayList<>();
+
+  int repairing;
+  int draining;
+  int rebalancing;
+
+  private final Map<String, Integer> movesByTarget = new HashMap<>();
+  private final Set<String> busyWithRepair = new HashSet<>();
+  private final Set<Integer> stepped = new HashSet<>();
+
+  Round(Topology topology, Roster roster, long delayMillis, RandomGenerator random) {
+    this.topology = topology;
+    this.roster = roster;
+    this.copies = new Copies(topology, roster);
+    this.delayMillis = delayMillis;
+    this.random = random;
+  }
+
+  /** {@code relieving} is empty for a repair, which picks its leaver at the swap. */
+  void start(GroupRecord group, String joiner, String relieving) {
+    take(group, GroupStep.newBuilder().setJoining(joiner).setRelieving(relieving));
+  }
+
+  void cancel(GroupRecord group) {
+    take(group, GroupStep.newBuilder());
+  }
+
+  /** Ends a move if its joiner has a verified copy of every live byte. */
+  boolean swapIfJoined(GroupRecord group, Supplier<String> leaver) {
+    // Read before the report, so that a restart in between voids the swap.
+    long incarnation = roster.incarnation(group.getJoining());
+    if (!roster.hasJoined(group)) {
+      return false;
+    }
+    take(
+        group,
+        GroupStep.newBuilder()
+            .setJoining(group.getJoining())
+            .setLeaving(leaver.get())
+            .setIncarnation(incarnation));
+    return true;
+  }
+
+  private void take(GroupRecord group, GroupStep.Builder step) {
+    stepped.add(group.getId());
+    steps.add(step.setGroup(group.getId()).setEpoch(group.getEpoch()).build());
+  }
+
+  void countRepair(GroupRecord group, String joiner) {
+    repairing++;
+    movesByTarget.merge(joiner, 1, Integer::sum);
+    busyWithRepair.add(joiner);
+    busyWithRepair.addAll(group.getHoldersList());
+  }
+
+  void countRelief(String joiner, String relieved) {
+    if (topology.draining().contains(relieved)) {
+      draining++;
+    } else {
+      rebalancing++;
+    }
+    movesByTarget.merge(joiner, 1, Integer::sum);
+  }
+
+  int movesTo(WorkerInfo target) {
+    return movesByTarget.getOrDefault(target.getName(), 0);
+  }
+
+  /** Whether a move that is no repair may start to this worker. */
+  boolean hasSlot(WorkerInfo target) {
+    return movesTo(target) < Repair.MOVES_PER_TARGET && !busyWithRepair.contains(target.getName());
+  }
+
+  boolean repairNeedsAny(List<String> workers) {
+    return !Collections.disjoint(busyWithRepair, workers);
+  }
+
+  boolean isAtRest(GroupRecord group) {
+    return group.getJoining().isEmpty() && !stepped.contains(group.getId());
+  }
+
+  boolean hasSource(GroupRecord group) {
+    return group.getHoldersList().stream().anyMatch(holder -> roster.isWhole(holder, group));
+  }
+}

@@ -1,0 +1,200 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+import static roost.meta.TestCluster.REPAIR_SECONDS;
+import static roost.wire.proto.ErrorCode.FENCED;
+import static roost.wire.proto.ErrorCode.NOT_FOUND;
+import static roost.wire.proto.ErrorCode.UNAVAILABLE;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.meta.liveness.Forgetting;
+import roost.meta.stored.GroupRecord;
+import roost.wire.proto.Drain;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.Manifest;
+import roost.wire.proto.OpenBlock;
+import roost.wire.proto.Upkeep;
+import roost.wire.proto.WorkerState;
+
+/** Taking workers out of a cluster, for a moment or for good. */
+class DrainTest {
+  private static TestCluster loaded(int racks, int each) throws IOException {
+    TestCluster cluster = new TestCluster(racks, each, 1);
+    cluster.writeEverywhere(8);
+    cluster.run(2);
+    return cluster;
+  }
+
+  @Test
+  void aWholeRackIsEmptiedWithThreeCopiesThroughoutAndGetsNothingNew() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    List<String> rack = List.of("r1w1", "r1w2", "r1w3");
+    cluster.setDraining(true, rack.toArray(String[]::new));
+    int groups = cluster.groupsOf("r1w1").size();
+    assertThat(drain(cluster, "r1w1"))
+        .returns(groups, Drain::getGroupsLeft)
+        .returns((long) groups * TestCluster.BLOCK_BYTES, Drain::getBytesLeft)
+        .returns(false, Drain::getDone);
+    assertRefused(UNAVAILABLE, "r1w1, is draining", () -> cluster.write("r1w1"));
+    for (int group = 0; group < 40; group++) {
+      assertThat(cluster.write(cluster.request("r2w1").setPreferGroup(group)).getHoldersList())
+          .doesNotContainAnyElementsOf(rack);
+    }
+
+    cluster.runWhole(2);
+    cluster.failOver();
+    cluster.start("r1w1");
+    cluster.runWhole(20);
+
+    assertThat(rack).allMatch(name -> drain(cluster, name).getDone());
+    assertThat(rack).allMatch(name -> cluster.groupsOf(name).isEmpty());
+  }
+
+  @Test
+  void aBlockThatWasPlacedBeforeTheDrainIsNotOpenedAfterIt() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    OpenBlock placed = cluster.leader.place(cluster.request("r1w1").build()).orElseThrow();
+    cluster.setDraining(true, placed.getMembers(2));
+
+    assertRefused(UNAVAILABLE, "no longer in service", () -> cluster.log.openBlock(placed));
+    assertThat(cluster.groupsOf(placed.getMembers(2))).allMatch(group -> group.getOpenCount() == 0);
+  }
+
+  @Test
+  void undoingCancelsItsMovesAndTheWorkerTakesDataAgain() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    cluster.copying = false;
+    cluster.setDraining(true, "r1w1");
+    cluster.run(2);
+    assertThat(cluster.leader.workers().getDraining()).isPositive();
+
+    cluster.setDraining(false, "r1w1");
+    cluster.run(2);
+
+    assertThat(cluster.groups()).allMatch(group -> group.getJoining().isEmpty());
+    assertThat(cluster.write("r1w1").getHolders(0)).isEqualTo("r1w1");
+  }
+
+  @Test
+  void itSaysWhatBlocksIt() throws IOException {
+    TestCluster cluster = loaded(2, 2);
+    cluster.workers.values().forEach(worker -> worker.freeBytes = 2 * TestCluster.BLOCK_BYTES);
+    cluster.setDraining(true, "r1w1");
+    cluster.run(2);
+    assertThat(drain(cluster, "r1w1").getBlocker()).contains("needs a live worker", "MiB free");
+
+    cluster.stop("r1w2");
+    cluster.run(5);
+    assertThat(drain(cluster, "r1w1").getBlocker()).contains("waits for r1w2, which is silent");
+
+    cluster.workers.values().forEach(worker -> worker.freeBytes = 1L << 40);
+    cluster.start("r1w2");
+    cluster.runWhole(10);
+    assertThat(drain(cluster, "r1w1")).returns("", Drain::getBlocker).returns(true, Drain::getDone);
+  }
+
+  @Test
+  void aDrainThatCannotWorkIsRefusedWhole() throws IOException {
+    TestCluster cluster = loaded(2, 2);
+
+    assertRefused(UNAVAILABLE, "2 would stay", () -> cluster.setDraining(true, "r1w1", "r2w1"));
+    assertRefused(NOT_FOUND, "'r9w9'", () -> cluster.setDraining(true, "r1w1", "r9w9"));
+    assertThat(cluster.log.state.topology().draining()).isEmpty();
+  }
+
+  @Test
+  void aDeadWorkerThatIsDrainedIsReplacedAtOnceAndThenForgotten() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    cluster.stop("r1w1");
+    cluster.setDraining(true, "r1w1");
+    cluster.run(6);
+    assertThat(drain(cluster, "r1w1").getDone()).isTrue();
+    Heartbeat late =
+        Heartbeat.newBuilder()
+            .setWorker("r1w1")
+            .setIncarnation(cluster.log.incarnation("r1w1"))
+            .build();
+
+    cluster.run(REPAIR_SECONDS);
+
+    assertThat(names(cluster)).hasSize(11).doesNotContain("r1w1");
+    assertRefused(FENCED, "forgotten", () -> cluster.leader.heartbeat(late));
+    cluster.writeEverywhere(8);
+    cluster.start("r1w1");
+    assertThat(cluster.write("r1w1").getHolders(0)).isEqualTo("r1w1");
+  }
+
+  @Test
+  void theLongDeadAreForgottenUnlessDataStillCountsOnThem() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    List<String> holders = cluster.write("r1w1").getHoldersList();
+    cluster.stop(cluster.workers.keySet().toArray(String[]::new));
+    cluster.run(Forgetting.DELAYS_FOR_THE_DEAD * REPAIR_SECONDS - 1);
+    assertThat(names(cluster)).hasSize(6);
+
+    cluster.run(2);
+    cluster.failOver();
+
+    assertThat(names(cluster)).containsExactlyInAnyOrderElementsOf(holders);
+  }
+
+  @Test
+  void anEmptyGroupIsForgottenItsCopiesAreGarbageAndItsIdIsNotUsedAgain() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    cluster.log.upkeep(Upkeep.newBuilder().addForgetGroups(group.getId()));
+    assertThat(cluster.groups()).hasSize(1);
+    cluster.log.run(TestLog.remove("/1", false));
+    cluster.log.upkeep(Upkeep.newBuilder().setReap(100));
+    cluster.run(25);
+    cluster.failOver();
+    cluster.run(1);
+
+    assertThat(cluster.groups()).isEmpty();
+    Manifest manifest = cluster.log.manifest(group.getId());
+    assertThat(manifest.getLocation().getHoldersList()).isEmpty();
+    assertThat(manifest.getEpoch()).isGreaterThan(group.getEpoch());
+    assertRefused(NOT_FOUND, "no placement group", () -> cluster.log.manifest(group.getId() + 1));
+    assertThat(cluster.write("r1w1").getId()).isEqualTo(group.getId() + 1);
+  }
+
+  @Test
+  void aWorkerMayStopOnlyWhileAllOthersHaveTheirData() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    assertThat(objections(cluster, "r1w1")).isEmpty();
+    assertThat(objections(cluster, "r1w2", "r1w1"))
+        .containsExactly("r1w1 and r1w2 hold copies of the same data");
+    assertRefused(NOT_FOUND, "'r9w9'", () -> objections(cluster, "r9w9"));
+
+    cluster.stop("r1w1");
+    cluster.run(4);
+    assertThat(objections(cluster, "r1w1")).isEmpty();
+    assertThat(objections(cluster, "r4w1")).containsExactly("r1w1 is silent");
+    cluster.workers.get("r1w1").copies.clear();
+    cluster.start("r1w1");
+    assertThat(objections(cluster)).containsExactly("r1w1 is catching up");
+    cluster.run(1);
+    assertThat(objections(cluster, "r4w1")).isEmpty();
+  }
+
+  private static List<String> objections(TestCluster cluster, String... names) throws IOException {
+    return cluster.leader.objectionsToStopping(List.of(names)).getReasonsList();
+  }
+
+  private static List<String> names(TestCluster cluster) {
+    return cluster.leader.workers().getWorkersList().stream()
+        .map(state -> state.getWorker().getName())
+        .toList();
+  }
+
+  private static Drain drain(TestCluster cluster, String name) {
+    return cluster.leader.workers().getWorkersList().stream()
+        .filter(state -> state.getWorker().getName().equals(name))
+        .map(WorkerState::getDrain)
+        .findAny()
+        .orElseThrow();
+  }
+}
