@@ -24,11 +24,18 @@ final class ReusingInput<R> implements TaskInput<R> {
   /** A cell may outgrow its source by this much, since any file that is left out costs a seek. */
   private static final int SLACK_BYTES = 4 << 10;
 
-  /** A task that takes less gains little from reuse, and would feel the cost of keeping it all. */
+  /** A task that decodes for less gains nothing from reuse, and would feel the cost of keeping. */
   private static final double BRIEF_NANOS = 1e9;
 
-  /** What even a brief task keeps, so that small inputs are covered at once and others in time. */
-  private static final long ALWAYS_KEPT_BYTES = 4 << 20;
+  /** Unless it is so slow that this many bytes would take that long. */
+  private static final long SLOW_BYTES = 50 << 20;
+
+  /** About what comes from the disk with a task's first byte. */
+  private static final long FIRST_BYTES = 1 << 20;
+
+  // Even a brief task keeps this much if its job has few maps, so that small inputs are covered.
+  private static final long SMALL_JOBS_BYTES = 4 << 20;
+  private static final int SMALL_JOB_MAPS = 32;
 
   private final Attempt attempt;
   private final ReusableFormat<R> format;
@@ -37,9 +44,9 @@ final class ReusingInput<R> implements TaskInput<R> {
   private final KeptCells kept;
   private final PackSender sender;
   private final FileHead head = new FileHead();
-  private final long startedAt = System.nanoTime();
   private final long bytesToDecode;
   private long bytesDecoded;
+  private long nanosDecoding;
 
   ReusingInput(Attempt attempt, ReusableFormat<R> format) {
     this.attempt = attempt;
@@ -81,22 +88,33 @@ final class ReusingInput<R> implements TaskInput<R> {
       replay(content, format.codec(split), records);
       attempt.usage().setReusedInput(attempt.usage().getReusedInput() + cell.bytes());
     } else {
-      if (enabled && sender.wants(cell) && !isBrief()) {
+      long start = System.nanoTime();
+      if (enabled && sender.wants(cell) && isWorthKeeping(stored)) {
         decodeAndKeep(cell, split, records);
       } else {
         format.read(split, records);
       }
       bytesDecoded += cell.bytes();
+      nanosDecoding += System.nanoTime() - start;
     }
     if (index == cells.size() - 1) {
       sender.flush();
     }
   }
 
-  private boolean isBrief() {
-    double elapsed = (double) (System.nanoTime() - startedAt);
-    return bytesDecoded >= ALWAYS_KEPT_BYTES
-        && elapsed * bytesToDecode / bytesDecoded < BRIEF_NANOS;
+  private boolean isWorthKeeping(Split next) throws IOException {
+    if (bytesDecoded < SMALL_JOBS_BYTES && attempt.job().setup().getMaps() <= SMALL_JOB_MAPS) {
+      return true;
+    }
+    long nanos = bytesDecoded > 0 ? nanosDecoding : nanosToFirstByte(next);
+    double nanosPerByte = (double) nanos / (double) Math.max(bytesDecoded, FIRST_BYTES);
+    return nanosPerByte * (double) Math.max(bytesToDecode, SLOW_BYTES) >= BRIEF_NANOS;
+  }
+
+  private static long nanosToFirstByte(Split split) throws IOException {
+    long start = System.nanoTime();
+    split.read(split.start(), new byte[1], 0, 1);
+    return System.nanoTime() - start;
   }
 
   private void replay(Bytes content, Codec<R> codec, Sink<R> records) throws IOException {

@@ -6,16 +6,17 @@ import roost.scan.text.ByteWriter;
 
 /**
  * Writes sets of sample columns in close to the fewest bytes, for the shuffle and the kept form. A
- * set is its size, and then a bitmap if it is dense, or else its gaps in Rice's code: the high bits
- * of each in unary, and its low bits as they are. Not thread-safe.
+ * set is its size, and then a bitmap if it is dense, or else its gaps in Rice's code: first the low
+ * bits of each as they are, then the rest of each in unary. Kept apart, neither waits for the other
+ * when they are read. Not thread-safe.
  *
  * <p>A {@code mask} says which columns count, and {@code columns} is how many there are in all.
  */
 public final class ColumnCoder {
-  /** With a longer run of zeros, a code and the bits before it might not fit in a word. */
-  private static final int MOST_ZEROS = 24;
+  private static final int STRIDE = 4;
 
   private int[] list = {};
+  private long[] code = {};
 
   /** A bit for each carrier: whether it has a second copy. */
   private long[] seconds = {};
@@ -25,35 +26,52 @@ public final class ColumnCoder {
     int count = count(set, mask, columns);
     out.putVarint(count);
     if (isDense(count, columns)) {
-      for (int word = 0; word < Genotypes.wordsFor(columns); word++) {
-        out.putLow(set[word] & mask[word], bytesIn(word, columns));
-      }
+      writeBits(set, mask, columns, out);
     } else if (count > 0) {
       writeGaps(set, mask, count, lowBits(count, columns), out);
     }
     return count;
   }
 
-  private static void writeGaps(long[] set, long[] mask, int count, int low, ByteWriter out) {
-    long pending = 0;
-    int used = 0;
-    for (int word = 0, next = 0, left = count; left > 0; word++) {
-      for (long bits = set[word] & mask[word]; bits != 0; bits &= bits - 1, left--) {
-        int gap = (word << 6 | Long.numberOfTrailingZeros(bits)) - next;
-        next += gap + 1;
-        int zeros = gap >>> low;
-        for (; zeros > MOST_ZEROS; zeros -= 8) {
-          out.putLow(pending, 1);
-          pending = 0;
-        }
-        pending |= ((gap & ((1L << low) - 1)) << 1 | 1) << (used + zeros);
-        used += zeros + 1 + low;
-        out.putLow(pending, used >>> 3);
-        pending >>>= used & ~7;
-        used &= 7;
-      }
+  private void writeGaps(long[] set, long[] mask, int count, int low, ByteWriter out) {
+    int last = list(set, mask, count);
+    code = cleared(code, count * (low + 1) + (last >>> low));
+    long[] words = code;
+    int lowAt = 0;
+    int highAt = count * low;
+    for (int i = 0, next = 0; i < count; next = list[i++] + 1, lowAt += low) {
+      int gap = list[i] - next;
+      or(words, lowAt, gap & ((1 << low) - 1));
+      highAt += gap >>> low;
+      words[highAt >>> 6] |= 1L << highAt;
+      highAt++;
     }
-    out.putLow(pending, (used + 7) >>> 3);
+    writeBits(words, words, highAt, out);
+  }
+
+  /** Lists a set that is not empty, and returns its last column. */
+  private int list(long[] set, long[] mask, int count) {
+    reserve(count);
+    int[] columns = list;
+    for (int word = 0, i = 0; i < count; word++) {
+      long bits = set[word] & mask[word];
+      int end = i + Long.bitCount(bits);
+      // Overshooting is cheaper than a branch for each word's number of bits.
+      do {
+        for (int j = 0; j < STRIDE; j++, bits &= bits - 1) {
+          columns[i + j] = (word << 6) + Long.numberOfTrailingZeros(bits);
+        }
+        i += STRIDE;
+      } while (i < end);
+      i = end;
+    }
+    return columns[count - 1];
+  }
+
+  private static void writeBits(long[] set, long[] mask, int bits, ByteWriter out) {
+    for (int word = 0; word < Genotypes.wordsFor(bits); word++) {
+      out.putLow(set[word] & mask[word], bytesIn(word, bits));
+    }
   }
 
   /** Reads a set into cleared words, and returns its size. */
@@ -95,31 +113,30 @@ public final class ColumnCoder {
   private void readGaps(ByteReader in, int count, int columns) {
     reserve(count);
     int low = lowBits(count, columns);
-    int at = 0;
-    for (int i = 0, column = -1; i < count; i++) {
+    int highsAt = count * low;
+    int[] found = list;
+    int end = 0;
+    for (int i = 0, at = highsAt; i < count; at = (at & ~7) + Long.SIZE) {
       long bits = in.peek(at >>> 3) >>> (at & 7);
-      while (Long.numberOfTrailingZeros(bits) > MOST_ZEROS) {
-        column += MOST_ZEROS << low;
-        at += MOST_ZEROS;
-        bits = in.peek(at >>> 3) >>> (at & 7);
+      for (; bits != 0 && i < count; bits &= bits - 1, i++) {
+        end = at + Long.numberOfTrailingZeros(bits) + 1;
+        found[i] = ((end - 1 - highsAt - i) << low) + i;
       }
-      int zeros = Long.numberOfTrailingZeros(bits);
-      column += 1 + (zeros << low | ((int) (bits >>> (zeros + 1)) & ((1 << low) - 1)));
-      at += zeros + 1 + low;
-      list[i] = column;
     }
-    in.skip((at + 7) >>> 3);
+    for (int i = 0, at = 0, lows = 0; i < count; i++, at += low) {
+      lows += (int) (in.peek(at >>> 3) >>> (at & 7)) & ((1 << low) - 1);
+      found[i] += lows;
+    }
+    in.skip((end + 7) >>> 3);
   }
 
   /** Writes the carriers, and then which of them are homozygous. */
   public void writeCopies(Genotypes genotypes, long[] mask, int columns, ByteWriter out) {
     int carriers = write(genotypes.carriers(), mask, columns, out);
-    clearSeconds(carriers);
+    seconds = cleared(seconds, carriers);
     for (int word = 0, at = 0; at < carriers; word++) {
       long among = genotypes.carriers()[word] & mask[word];
-      long packed = Long.compress(genotypes.homozygous()[word], among);
-      seconds[at >>> 6] |= packed << at;
-      seconds[(at >>> 6) + 1] |= packed >>> 1 >>> ~at;
+      or(seconds, at, Long.compress(genotypes.homozygous()[word], among));
       at += Long.bitCount(among);
     }
     write(seconds, seconds, carriers, out);
@@ -128,7 +145,7 @@ public final class ColumnCoder {
   /** Reads what {@link #writeCopies} wrote, into genotypes that have no carrier yet. */
   public void readCopies(ByteReader in, int columns, Genotypes genotypes) {
     int carriers = read(in, columns, genotypes.carriers());
-    clearSeconds(carriers);
+    seconds = cleared(seconds, carriers);
     if (read(in, carriers, seconds) > 0) {
       for (int word = 0, at = 0; at < carriers; word++) {
         long among = genotypes.carriers()[word];
@@ -179,16 +196,23 @@ public final class ColumnCoder {
   }
 
   private void reserve(int count) {
-    if (list.length < count) {
-      list = new int[2 * count];
+    if (list.length < count + STRIDE) {
+      list = new int[2 * count + STRIDE];
     }
   }
 
-  private void clearSeconds(int carriers) {
-    int words = Genotypes.wordsFor(carriers) + 1;
-    if (seconds.length < words) {
-      seconds = new long[2 * words];
+  /** Has room for this many bits and a word more. */
+  private static long[] cleared(long[] old, int bits) {
+    int words = Genotypes.wordsFor(bits) + 1;
+    if (old.length < words) {
+      return new long[2 * words];
     }
-    Arrays.fill(seconds, 0, words, 0);
+    Arrays.fill(old, 0, words, 0);
+    return old;
+  }
+
+  private static void or(long[] words, int at, long bits) {
+    words[at >>> 6] |= bits << at;
+    words[(at >>> 6) + 1] |= bits >>> 1 >>> ~at;
   }
 }

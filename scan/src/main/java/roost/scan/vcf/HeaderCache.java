@@ -20,29 +20,44 @@ final class HeaderCache {
   private static final long MAX_BYTES = 32 << 20;
   private static final int BYTES_PER_ENTRY = 512;
 
+  /** By that of the line, and by the complement of that of the deflated line. */
   private final Map<Long, VcfHeader> byChecksum = new ConcurrentHashMap<>();
   private final Map<String, VcfHeader> byPath = new ConcurrentHashMap<>();
   private final AtomicLong bytes = new AtomicLong();
 
   VcfHeader get(byte[] text, int from, int to) throws MalformedLine {
-    CRC32C checksum = new CRC32C();
-    checksum.update(text, from, to - from);
-    VcfHeader header = byChecksum.get(checksum.getValue());
+    long key = checksum(text, from, to);
+    VcfHeader header = byChecksum.get(key);
     if (header == null || !header.hasText(text, from, to)) {
       header = VcfHeader.parse(text, from, to);
       makeRoom(header.bytes());
-      byChecksum.put(checksum.getValue(), header);
+      byChecksum.put(key, header);
     }
     return header;
   }
 
   /** Takes what {@link VcfHeader#deflated} gave. */
   VcfHeader getDeflated(Bytes deflated) throws IOException {
-    var stored = new ByteArrayInputStream(deflated.array(), deflated.offset(), deflated.length());
-    try (InputStream in = new InflaterInputStream(stored)) {
-      byte[] text = in.readAllBytes();
-      return get(text, 0, text.length);
+    int from = deflated.offset();
+    int to = from + deflated.length();
+    long key = ~checksum(deflated.array(), from, to);
+    VcfHeader header = byChecksum.get(key);
+    if (header == null || !header.deflatesTo(deflated.array(), from, to)) {
+      var stored = new ByteArrayInputStream(deflated.array(), from, deflated.length());
+      try (InputStream in = new InflaterInputStream(stored)) {
+        byte[] text = in.readAllBytes();
+        header = get(text, 0, text.length);
+      }
+      makeRoom(deflated.length());
+      byChecksum.put(key, header);
     }
+    return header;
+  }
+
+  private static long checksum(byte[] bytes, int from, int to) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, from, to - from);
+    return checksum.getValue();
   }
 
   /** Spares the file's other splits a read at its top. */

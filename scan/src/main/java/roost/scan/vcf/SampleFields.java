@@ -13,6 +13,9 @@ final class SampleFields {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Fields are taken this many at a time, since overshooting is cheaper than a wrong guess. */
+  private static final int STRIDE = 8;
+
   private int[] starts = {};
   private byte[] heads = {};
 
@@ -23,30 +26,39 @@ final class SampleFields {
    * @return whether there are exactly this many
    */
   boolean index(byte[] text, int tab, int samples, int gtKey) {
-    if (starts.length <= samples + Long.SIZE) {
-      starts = new int[samples + Long.SIZE + 1];
+    if (starts.length <= samples + Long.SIZE + STRIDE) {
+      starts = new int[samples + Long.SIZE + STRIDE + 1];
       heads = new byte[BYTES_PER_CALL * starts.length];
     }
     if (findStarts(text, tab, samples) != samples) {
       return false;
     }
-    for (int column = 0; column < samples; column++) {
+    for (int column = 0; gtKey != 0 && column < samples; column++) {
       int start = Fields.valueStart(text, starts[column], starts[column + 1] - 1, gtKey);
       INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, start));
     }
     return true;
   }
 
+  /** Also takes each field's first four bytes, which are its head if GT comes first. */
   private int findStarts(byte[] text, int tab, int most) {
     int[] found = starts;
+    byte[] firsts = heads;
     int count = 0;
     for (int at = tab; count <= most; at += BYTES.length()) {
       ByteVector bytes = ByteVector.fromArray(BYTES, text, at);
       long newlines = bytes.eq((byte) '\n').toLong();
       long tabs = bytes.eq((byte) '\t').toLong() & (newlines ^ (newlines - 1));
-      for (; tabs != 0; tabs &= tabs - 1) {
-        found[count++] = at + 1 + Long.numberOfTrailingZeros(tabs);
-      }
+      int end = count + Long.bitCount(tabs);
+      do {
+        for (int i = 0; i < STRIDE; i++, tabs &= tabs - 1) {
+          int start = at + 1 + Long.numberOfTrailingZeros(tabs);
+          found[count + i] = start;
+          INTS.set(firsts, BYTES_PER_CALL * (count + i), (int) INTS.get(text, start));
+        }
+        count += STRIDE;
+      } while (count < end);
+      count = end;
       if (newlines != 0) {
         found[count] = at + 1 + Long.numberOfTrailingZeros(newlines);
         break;

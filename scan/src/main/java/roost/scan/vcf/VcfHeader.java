@@ -80,6 +80,11 @@ public final class VcfHeader {
     return known;
   }
 
+  boolean deflatesTo(byte[] bytes, int from, int to) {
+    Bytes own = deflated();
+    return Arrays.equals(own.array(), 0, own.length(), bytes, from, to);
+  }
+
   int columns() {
     return columns;
   }
