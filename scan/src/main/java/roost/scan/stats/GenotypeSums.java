@@ -1,5 +1,6 @@
 package roost.scan.stats;
 
+import roost.scan.vcf.ColumnList;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -17,6 +18,7 @@ public final class GenotypeSums {
   private static final int AS_DOUBLES = 0;
 
   private final Model model;
+  private final ColumnList listed = new ColumnList();
   private final double[] pass = new double[PASS_WIDTH];
   final double[] products;
   double copies;
@@ -49,16 +51,13 @@ public final class GenotypeSums {
    * @param rows the table's row for each column
    */
   public void addCopy(long[] columns, long[] usable, int[] rows, boolean second) {
-    int count = 0;
-    for (int word = 0; word < usable.length; word++) {
-      count += Long.bitCount(columns[word] & usable[word]);
-    }
+    int count = listed.list(columns, usable, usable.length);
     double weight = count;
     if (products.length == 2 && model.roots == null) {
       products[0] += count;
-      products[1] += sumOutcomes(columns, usable, rows);
+      products[1] += sumOutcomes(count, rows);
     } else {
-      weight = addProducts(columns, usable, rows, null);
+      weight = addProducts(count, rows, null);
     }
     copies += count;
     squares += second ? 3 * weight : weight;
@@ -66,17 +65,16 @@ public final class GenotypeSums {
 
   /** Gives some samples their dosages, which are listed by column. */
   public void addDosages(long[] columns, long[] usable, int[] rows, double[] dosages) {
-    addProducts(columns, usable, rows, dosages);
+    int count = listed.list(columns, usable, usable.length);
+    addProducts(count, rows, dosages);
     double[] roots = model.roots;
     double sum = 0;
     double sumOfSquares = 0;
-    for (int word = 0; word < usable.length; word++) {
-      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
-        int column = word << 6 | Long.numberOfTrailingZeros(bits);
+    for (int i = 0; i < count; i++) {
+        int column = listed.columns()[i];
         double scaled = roots == null ? dosages[column] : dosages[column] * roots[rows[column]];
         sum += dosages[column];
         sumOfSquares += scaled * scaled;
-      }
     }
     copies += sum;
     squares += sumOfSquares;
@@ -84,14 +82,14 @@ public final class GenotypeSums {
 
   /** Returns what it added for the intercept. */
   private double addProducts(
-      long[] columns, long[] usable, int[] rows, double @Nullable [] dosages) {
+      int count, int[] rows, double @Nullable [] dosages) {
     int y = products.length - 1;
     double intercept = 0;
     for (int first = 0; first < y; first += PASS_WIDTH) {
       double outcomes =
           model.roots == null && dosages == null
-              ? sumPass(columns, usable, rows, first)
-              : sumScaledPass(columns, usable, rows, first, dosages);
+              ? sumPass(count, rows, first)
+              : sumScaledPass(count, rows, first, dosages);
       if (first == 0) {
         intercept = pass[0];
         products[y] += outcomes;
@@ -103,33 +101,29 @@ public final class GenotypeSums {
     return intercept;
   }
 
-  private double sumOutcomes(long[] columns, long[] usable, int[] rows) {
+  private double sumOutcomes(int count, int[] rows) {
     double[] outcomes = model.outcomes;
     double sum = 0;
-    for (int word = 0; word < usable.length; word++) {
-      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
-        sum += outcomes[rows[word << 6 | Long.numberOfTrailingZeros(bits)]];
-      }
+    for (int i = 0; i < count; i++) {
+        sum += outcomes[rows[listed.columns()[i]]];
     }
     return sum;
   }
 
   /** Sums some covariates into {@link #pass}, and returns the sum of the outcomes. */
-  private double sumPass(long[] columns, long[] usable, int[] rows, int first) {
+  private double sumPass(int count, int[] rows, int first) {
     double[] x = model.x;
     double[] outcomes = model.outcomes;
     int width = products.length - 1;
     DoubleVector low = DoubleVector.zero(DOUBLES);
     DoubleVector high = low;
     double sum = 0;
-    for (int word = 0; word < usable.length; word++) {
-      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
-        int row = rows[word << 6 | Long.numberOfTrailingZeros(bits)];
+    for (int i = 0; i < count; i++) {
+        int row = rows[listed.columns()[i]];
         int at = width * row + first;
         low = low.add(DoubleVector.fromArray(DOUBLES, x, at));
         high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()));
         sum += outcomes[row];
-      }
     }
     low.intoArray(pass, 0);
     high.intoArray(pass, DOUBLES.length());
@@ -138,15 +132,14 @@ public final class GenotypeSums {
 
   /** The same with weights or dosages, whose multiplications the usual pass is spared. */
   private double sumScaledPass(
-      long[] columns, long[] usable, int[] rows, int first, double @Nullable [] dosages) {
+      int count, int[] rows, int first, double @Nullable [] dosages) {
     double[] x = model.x;
     double[] roots = model.roots;
     DoubleVector low = DoubleVector.zero(DOUBLES);
     DoubleVector high = low;
     double sum = 0;
-    for (int word = 0; word < usable.length; word++) {
-      for (long bits = columns[word] & usable[word]; bits != 0; bits &= bits - 1) {
-        int column = word << 6 | Long.numberOfTrailingZeros(bits);
+    for (int i = 0; i < count; i++) {
+        int column = listed.columns()[i];
         int row = rows[column];
         int at = (products.length - 1) * row + first;
         double root = roots == null ? 1 : roots[row];
@@ -154,7 +147,6 @@ public final class GenotypeSums {
         low = low.add(DoubleVector.fromArray(DOUBLES, x, at).mul(g * root));
         high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()).mul(g * root));
         sum += g * model.outcomes[row];
-      }
     }
     low.intoArray(pass, 0);
     high.intoArray(pass, DOUBLES.length());

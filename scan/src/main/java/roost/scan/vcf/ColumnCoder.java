@@ -13,9 +13,7 @@ import roost.scan.text.ByteWriter;
  * <p>A {@code mask} says which columns count, and {@code columns} is how many there are in all.
  */
 public final class ColumnCoder {
-  private static final int STRIDE = 4;
-
-  private int[] list = {};
+  private final ColumnList list = new ColumnList();
   private long[] code = {};
 
   /** A bit for each carrier: whether it has a second copy. */
@@ -28,44 +26,25 @@ public final class ColumnCoder {
     if (isDense(count, columns)) {
       writeBits(set, mask, columns, out);
     } else if (count > 0) {
-      writeGaps(set, mask, count, lowBits(count, columns), out);
+      list.list(set, mask, Genotypes.wordsFor(columns));
+      writeGaps(list.columns(), count, lowBits(count, columns), out);
     }
     return count;
   }
 
-  private void writeGaps(long[] set, long[] mask, int count, int low, ByteWriter out) {
-    int last = list(set, mask, count);
-    code = cleared(code, count * (low + 1) + (last >>> low));
+  private void writeGaps(int[] columns, int count, int low, ByteWriter out) {
+    code = cleared(code, count * (low + 1) + (columns[count - 1] >>> low));
     long[] words = code;
     int lowAt = 0;
     int highAt = count * low;
-    for (int i = 0, next = 0; i < count; next = list[i++] + 1, lowAt += low) {
-      int gap = list[i] - next;
+    for (int i = 0, next = 0; i < count; next = columns[i++] + 1, lowAt += low) {
+      int gap = columns[i] - next;
       or(words, lowAt, gap & ((1 << low) - 1));
       highAt += gap >>> low;
       words[highAt >>> 6] |= 1L << highAt;
       highAt++;
     }
     writeBits(words, words, highAt, out);
-  }
-
-  /** Lists a set that is not empty, and returns its last column. */
-  private int list(long[] set, long[] mask, int count) {
-    reserve(count);
-    int[] columns = list;
-    for (int word = 0, i = 0; i < count; word++) {
-      long bits = set[word] & mask[word];
-      int end = i + Long.bitCount(bits);
-      // Overshooting is cheaper than a branch for each word's number of bits.
-      do {
-        for (int j = 0; j < STRIDE; j++, bits &= bits - 1) {
-          columns[i + j] = (word << 6) + Long.numberOfTrailingZeros(bits);
-        }
-        i += STRIDE;
-      } while (i < end);
-      i = end;
-    }
-    return columns[count - 1];
   }
 
   private static void writeBits(long[] set, long[] mask, int bits, ByteWriter out) {
@@ -78,13 +57,11 @@ public final class ColumnCoder {
   public int read(ByteReader in, int columns, long[] set) {
     int count = in.getCount();
     if (isDense(count, columns)) {
-      for (int word = 0; word < Genotypes.wordsFor(columns); word++) {
-        set[word] = readWord(in, word, columns);
-      }
+      readBits(in, columns, set);
     } else {
-      readGaps(in, count, columns);
+      int[] found = readGaps(in, count, columns);
       for (int i = 0; i < count; i++) {
-        set[list[i] >>> 6] |= 1L << list[i];
+        set[found[i] >>> 6] |= 1L << found[i];
       }
     }
     return count;
@@ -94,12 +71,9 @@ public final class ColumnCoder {
   public int readList(ByteReader in, int columns) {
     int count = in.getCount();
     if (isDense(count, columns)) {
-      reserve(count);
-      for (int word = 0, i = 0; word < Genotypes.wordsFor(columns); word++) {
-        for (long bits = readWord(in, word, columns); bits != 0; bits &= bits - 1) {
-          list[i++] = word << 6 | Long.numberOfTrailingZeros(bits);
-        }
-      }
+      code = cleared(code, columns);
+      readBits(in, columns, code);
+      list.list(code, code, Genotypes.wordsFor(columns));
     } else {
       readGaps(in, count, columns);
     }
@@ -107,14 +81,13 @@ public final class ColumnCoder {
   }
 
   public int listed(int index) {
-    return list[index];
+    return list.columns()[index];
   }
 
-  private void readGaps(ByteReader in, int count, int columns) {
-    reserve(count);
+  private int[] readGaps(ByteReader in, int count, int columns) {
     int low = lowBits(count, columns);
     int highsAt = count * low;
-    int[] found = list;
+    int[] found = list.reserve(count);
     int end = 0;
     for (int i = 0, at = highsAt; i < count; at = (at & ~7) + Long.SIZE) {
       long bits = in.peek(at >>> 3) >>> (at & 7);
@@ -128,6 +101,7 @@ public final class ColumnCoder {
       found[i] += lows;
     }
     in.skip((end + 7) >>> 3);
+    return found;
   }
 
   /** Writes the carriers, and then which of them are homozygous. */
@@ -190,14 +164,10 @@ public final class ColumnCoder {
     return Math.min(Long.BYTES, ((columns + 7) >>> 3) - Long.BYTES * word);
   }
 
-  private static long readWord(ByteReader in, int word, int columns) {
-    int bytes = bytesIn(word, columns);
-    return in.getLow(bytes) & (-1L >>> (Long.SIZE - 8 * bytes));
-  }
-
-  private void reserve(int count) {
-    if (list.length < count + STRIDE) {
-      list = new int[2 * count + STRIDE];
+  private static void readBits(ByteReader in, int bits, long[] set) {
+    for (int word = 0; word < Genotypes.wordsFor(bits); word++) {
+      int bytes = bytesIn(word, bits);
+      set[word] = in.getLow(bytes) & (-1L >>> (Long.SIZE - 8 * bytes));
     }
   }
 
