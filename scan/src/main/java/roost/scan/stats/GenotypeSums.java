@@ -1,12 +1,12 @@
 package roost.scan.stats;
 
-import roost.scan.vcf.ColumnList;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
+import roost.scan.vcf.ColumnList;
 
 /** Σg, Σg² and Σgz over some called samples. The last two are weighted in the score test. */
 public final class GenotypeSums {
@@ -71,18 +71,17 @@ public final class GenotypeSums {
     double sum = 0;
     double sumOfSquares = 0;
     for (int i = 0; i < count; i++) {
-        int column = listed.columns()[i];
-        double scaled = roots == null ? dosages[column] : dosages[column] * roots[rows[column]];
-        sum += dosages[column];
-        sumOfSquares += scaled * scaled;
+      int column = listed.columns()[i];
+      double scaled = roots == null ? dosages[column] : dosages[column] * roots[rows[column]];
+      sum += dosages[column];
+      sumOfSquares += scaled * scaled;
     }
     copies += sum;
     squares += sumOfSquares;
   }
 
   /** Returns what it added for the intercept. */
-  private double addProducts(
-      int count, int[] rows, double @Nullable [] dosages) {
+  private double addProducts(int count, int[] rows, double @Nullable [] dosages) {
     int y = products.length - 1;
     double intercept = 0;
     for (int first = 0; first < y; first += PASS_WIDTH) {
@@ -105,7 +104,7 @@ public final class GenotypeSums {
     double[] outcomes = model.outcomes;
     double sum = 0;
     for (int i = 0; i < count; i++) {
-        sum += outcomes[rows[listed.columns()[i]]];
+      sum += outcomes[rows[listed.columns()[i]]];
     }
     return sum;
   }
@@ -119,11 +118,11 @@ public final class GenotypeSums {
     DoubleVector high = low;
     double sum = 0;
     for (int i = 0; i < count; i++) {
-        int row = rows[listed.columns()[i]];
-        int at = width * row + first;
-        low = low.add(DoubleVector.fromArray(DOUBLES, x, at));
-        high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()));
-        sum += outcomes[row];
+      int row = rows[listed.columns()[i]];
+      int at = width * row + first;
+      low = low.add(DoubleVector.fromArray(DOUBLES, x, at));
+      high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()));
+      sum += outcomes[row];
     }
     low.intoArray(pass, 0);
     high.intoArray(pass, DOUBLES.length());
@@ -131,22 +130,21 @@ public final class GenotypeSums {
   }
 
   /** The same with weights or dosages, whose multiplications the usual pass is spared. */
-  private double sumScaledPass(
-      int count, int[] rows, int first, double @Nullable [] dosages) {
+  private double sumScaledPass(int count, int[] rows, int first, double @Nullable [] dosages) {
     double[] x = model.x;
     double[] roots = model.roots;
     DoubleVector low = DoubleVector.zero(DOUBLES);
     DoubleVector high = low;
     double sum = 0;
     for (int i = 0; i < count; i++) {
-        int column = listed.columns()[i];
-        int row = rows[column];
-        int at = (products.length - 1) * row + first;
-        double root = roots == null ? 1 : roots[row];
-        double g = dosages == null ? root : root * dosages[column];
-        low = low.add(DoubleVector.fromArray(DOUBLES, x, at).mul(g * root));
-        high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()).mul(g * root));
-        sum += g * model.outcomes[row];
+      int column = listed.columns()[i];
+      int row = rows[column];
+      int at = (products.length - 1) * row + first;
+      double root = roots == null ? 1 : roots[row];
+      double g = dosages == null ? root : root * dosages[column];
+      low = low.add(DoubleVector.fromArray(DOUBLES, x, at).mul(g * root));
+      high = high.add(DoubleVector.fromArray(DOUBLES, x, at + DOUBLES.length()).mul(g * root));
+      sum += g * model.outcomes[row];
     }
     low.intoArray(pass, 0);
     high.intoArray(pass, DOUBLES.length());

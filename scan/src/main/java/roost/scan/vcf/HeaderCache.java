@@ -22,6 +22,7 @@ final class HeaderCache {
 
   /** By that of the line, and by the complement of that of the deflated line. */
   private final Map<Long, VcfHeader> byChecksum = new ConcurrentHashMap<>();
+
   private final Map<String, VcfHeader> byPath = new ConcurrentHashMap<>();
   private final AtomicLong bytes = new AtomicLong();
 

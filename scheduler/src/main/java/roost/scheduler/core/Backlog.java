@@ -74,6 +74,7 @@ final class Backlog {
       site.holders.forEach(name -> share(name).sites.add(site));
     }
     site.tasks.add(task);
+    site.cost += task.cost;
     site.earmarkedFor(holder).add(task);
     share(holder).earmarkedCost += task.cost;
     filings.put(task, new Filing(site, holder));
@@ -88,6 +89,7 @@ final class Backlog {
     if (filing != null) {
       Site site = filing.site;
       site.tasks.remove(task);
+      site.cost -= task.cost;
       site.earmarkedFor(filing.holder).remove(task);
       share(filing.holder).earmarkedCost -= task.cost;
       if (site.tasks.isEmpty()) {
@@ -106,12 +108,14 @@ final class Backlog {
     double ahead = ahead(worker);
     Task own = null;
     Task relief = null;
+    long mostUrgent = -1;
     double widestGap = 0;
     for (Site site : share(worker.name()).sites) {
       for (String holder : site.holders) {
         Task task = firstFor(worker, site.earmarkedFor(holder));
         if (task != null && holder.equals(worker.name())) {
-          own = own == null || task.cost > own.cost ? task : own;
+          own = site.urgencyOf(task) > mostUrgent ? task : own;
+          mostUrgent = Math.max(mostUrgent, site.urgencyOf(task));
         } else if (task != null) {
           Worker other = roster.find(holder);
           double cost = task.cost + task.detour(worker.name()) - task.detour(holder);

@@ -8,15 +8,28 @@ import java.util.TreeSet;
 
 /** The waiting tasks that have the same holders. With no holders, any worker will do. */
 final class Site {
+  private static final int TASKS_LEFT_TO_THE_END = 4;
+
   final List<String> holders;
 
   /** Longest first, as are the sets below. */
   final NavigableSet<Task> tasks = new TreeSet<>(Task.LONGEST_FIRST);
 
+  /** Of all its tasks. */
+  long cost;
+
   private final Map<String, NavigableSet<Task>> earmarked = new HashMap<>();
 
   Site(List<String> holders) {
     this.holders = holders;
+  }
+
+  /**
+   * Long tasks go first, so that short ones are left to even out the end. So do those of a site
+   * with much work, which no one but its few holders could help with then.
+   */
+  long urgencyOf(Task task) {
+    return Math.max(task.cost, cost / TASKS_LEFT_TO_THE_END);
   }
 
   NavigableSet<Task> earmarkedFor(String holder) {

@@ -29,6 +29,20 @@ class PlacementTest {
   }
 
   @Test
+  void aLargeGroupIsNotLeftToTheEndThoughItsTasksAreShorter() {
+    script.groups.put(2, List.of("a1", "a3", "c1"));
+    script.submit(
+        JOB,
+        spec().setMaps(13).setReduces(0),
+        file("/in/big", extent(1, 1, 0, 1000 * MIB), extent(2, 1, 0, 330 * MIB)));
+
+    assertThat(script.runs)
+        .filteredOn(run -> run.worker().equals("a1"))
+        .allMatch(run -> run.id().getTask() < 10)
+        .hasSize(1);
+  }
+
+  @Test
   void aLongerOneSpillsIntoTheHoldersRacks() {
     script.submit(spec().setMaps(12).setReduces(0));
     script.pass(Duration.ofSeconds(1));
