@@ -7,6 +7,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import roost.consensus.StateMachine;
+import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.consensus.storage.BufferedTransaction;
 import roost.consensus.storage.RocksStore;
@@ -18,7 +19,7 @@ import roost.wire.proto.Roster;
  * This member's copy of the state, and how far it has got. One thread at a time applies entries or
  * loads a store; any may read and wait.
  */
-final class Replica implements AutoCloseable {
+public final class Replica implements AutoCloseable {
   private static final byte[] APPLIED_KEY = {0, 'a'};
   private static final byte[] ROSTER_KEY = {0, 'r'};
   private static final byte COMMAND = 0;
@@ -53,6 +54,17 @@ final class Replica implements AutoCloseable {
     return stored == null
         ? TermIndex.INITIAL_VALUE
         : Positions.fromWire(LogPosition.parseFrom(stored));
+  }
+
+  /**
+   * Makes a copied state the start of a new group's history, in its first term. Indexes go on from
+   * the copy's, since the state holds some. Returns the new position's.
+   */
+  public static long beginHistory(Transaction state, long group) throws IOException {
+    TermIndex start = TermIndex.valueOf(1, appliedIn(state).getIndex() + 1);
+    state.put(APPLIED_KEY, Positions.toWire(start).toByteArray());
+    state.put(ROSTER_KEY, Roster.newBuilder().setGroup(group).build().toByteArray());
+    return start.getIndex();
   }
 
   /** Takes up whatever the store holds. */
