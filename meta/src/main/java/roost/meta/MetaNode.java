@@ -1,6 +1,7 @@
 package roost.meta;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,7 @@ public final class MetaNode implements AutoCloseable {
     member =
         RaftMember.start(
             new MemberConfig(
-                config.name(), config.folder().resolve("member"), config.addressesByName()),
+                config.name(), memberFolder(config.folder()), config.addressesByName()),
             server,
             rpc,
             state,
@@ -55,6 +56,10 @@ public final class MetaNode implements AutoCloseable {
     services = new Services(config, member, state, server);
     ready.complete(services);
     server.start();
+  }
+
+  static Path memberFolder(Path nodeFolder) {
+    return nodeFolder.resolve("member");
   }
 
   /** Returns once the node listens. It serves when it has caught up with the other members. */

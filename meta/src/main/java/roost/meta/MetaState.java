@@ -9,6 +9,7 @@ import roost.consensus.View;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
+import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
@@ -73,7 +74,11 @@ public final class MetaState implements StateMachine {
     }
     ClusterRecord cluster = advance(cluster(store), command);
     try {
+      Restoration.admit(command, cluster);
       reply = execute(command, term, index, cluster.getId(), store).toByteArray();
+      if (command.getSurvey().getResume()) {
+        cluster = cluster.toBuilder().clearFrozen().build();
+      }
     } catch (RoostException refusal) {
       store.rollBack();
       reply = Reply.newBuilder().setFailure(refusal.failure()).build().toByteArray();
@@ -133,6 +138,7 @@ public final class MetaState implements StateMachine {
           jobs.recordResults(command.getRecordResults(), command.getTimeMillis());
       case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
       case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
+      case SURVEY -> new Relocation(topology, groups).apply(command.getSurvey());
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();
         upkeep.getSealList().forEach(groups::seal);
@@ -168,7 +174,7 @@ public final class MetaState implements StateMachine {
     blocks.commit(request.getFilesList());
   }
 
-  private static ClusterRecord cluster(View view) {
+  static ClusterRecord cluster(View view) {
     return Values.orEmpty(view, Table.CLUSTER.key(), ClusterRecord.parser());
   }
 

@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import roost.cli.Connection;
 import roost.cli.Terminal;
 import roost.client.RoostClient;
+import roost.client.tree.LostFiles;
 import roost.wire.proto.Health;
 
 /** {@code roost fsck}. */
@@ -24,12 +25,35 @@ public final class FsckCommand implements Callable<Integer> {
       description = "One object: healthy, under_replicated, missing and lost_disks.")
   boolean json;
 
+  @Option(names = "--files", description = "List the files that missing blocks make unreadable.")
+  boolean files;
+
   @Override
   public Integer call() throws IOException {
-    Health health;
     try (RoostClient client = connection.open()) {
-      health = client.health();
+      Health health = client.health();
+      return files ? listLostFiles(client, health) : summarize(health);
     }
+  }
+
+  private int listLostFiles(RoostClient client, Health health) throws IOException {
+    if (health.getMissing() == 0) {
+      return 0;
+    }
+    Stdout.lines(out -> new LostFiles(client, path -> print(path, out)).find(health));
+    return 1;
+  }
+
+  private void print(String path, Stdout.Lines out) throws IOException {
+    if (json) {
+      out.jsonLine().beginObject().name("path").value(path).endObject();
+    } else {
+      out.text(path);
+    }
+    out.endLine();
+  }
+
+  private int summarize(Health health) throws IOException {
     boolean healthy = health.getUnderReplicated() == 0 && health.getMissing() == 0;
     int code =
         Stdout.lines(
@@ -66,6 +90,6 @@ public final class FsckCommand implements Callable<Integer> {
             health.getMissing(),
             health.getMissing() == 0
                 ? "Repair runs by itself while three machines are live."
-                : "Bring back the workers that are down.");
+                : "Bring back the workers that are down. `roost fsck --files` names the files.");
   }
 }

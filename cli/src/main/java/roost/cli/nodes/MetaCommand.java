@@ -25,7 +25,13 @@ import roost.web.WebServer;
     name = "meta",
     preprocessor = FlagsFromFile.class,
     description = "Run one of the five metadata nodes in the foreground.",
-    subcommands = {MetaRecoverCommand.class, MetaReplaceCommand.class},
+    subcommands = {
+      MetaRecoverCommand.class,
+      MetaReplaceCommand.class,
+      MetaBackupCommand.class,
+      MetaRestoreCommand.class,
+      MetaResumeCommand.class
+    },
     footer = "%nExample:%n  roost meta --conf node.conf --name meta1 --dir /var/lib/roost/meta")
 public final class MetaCommand implements Callable<Integer> {
 

@@ -17,8 +17,8 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.StatePage;
 
 /**
- * Fills a new member's folder from a backup. Empty members then go on from it, since its log is
- * the best. It is of a new group, so members with a folder from before stay out and keep it.
+ * Fills a new member's folder from a backup. Empty members then go on from it, since its log is the
+ * best. It is of a new group, so members with a folder from before stay out and keep it.
  */
 public final class Seed {
   private Seed() {}

@@ -14,6 +14,7 @@ import roost.consensus.ReplicatedLog;
 import roost.consensus.StateMachine;
 import roost.consensus.View;
 import roost.consensus.admission.Standing;
+import roost.consensus.backup.StatePages;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
 import roost.wire.RoostException;
@@ -106,6 +107,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.READ_INDEX, readIndex::serve);
     server.stream(
         MemberMethods.SNAPSHOT, new SnapshotReceiver(peers, engine, folder.scratch())::receive);
+    server.stream(MemberMethods.BACKUP, (_, exchange) -> StatePages.send(this, exchange));
     repeat("steward", this::tend);
     repeat("leadership", this::announce);
     repeat("proposer", () -> proposer.logQueued(TICK));

@@ -42,6 +42,7 @@ public final class Groups {
   private final List<WorkerRecord> changedWorkers = new ArrayList<>();
   private final SortedSet<Integer> forgottenGroups = new TreeSet<>();
   private final SortedSet<String> forgottenWorkers = new TreeSet<>();
+  private int lastSpentId;
 
   public Groups(Topology topology, long index) {
     this.topology = topology;
@@ -205,7 +206,15 @@ public final class Groups {
     if (group != null && isEmpty(group)) {
       edited.remove(id);
       forgottenGroups.add(id);
+      forgetIdsUpTo(id);
     }
+  }
+
+  /**
+   * No new group gets one of these ids, and workers free the groups among them that are unknown.
+   */
+  void forgetIdsUpTo(int id) {
+    lastSpentId = Math.max(lastSpentId, id);
   }
 
   public static boolean isEmpty(GroupRecord group) {
@@ -248,8 +257,8 @@ public final class Groups {
     edited.forEach((id, group) -> store.put(Table.GROUPS.key(id), group.build().toByteArray()));
     forgottenWorkers.forEach(name -> store.delete(workerKey(name)));
     forgottenGroups.forEach(id -> store.delete(Table.GROUPS.key(id)));
-    if (!forgottenGroups.isEmpty()) {
-      int last = Math.max(forgottenGroups.last(), Topology.lastForgottenGroup(store));
+    if (lastSpentId > 0) {
+      int last = Math.max(lastSpentId, Topology.lastForgottenGroup(store));
       store.put(Table.GROUP_IDS.key(), ByteBuffer.allocate(Integer.BYTES).putInt(last).array());
     }
   }
@@ -263,6 +272,7 @@ public final class Groups {
     changedWorkers.forEach(topology::put);
     edited.values().forEach(group -> topology.put(group.build()));
     forgottenGroups.forEach(topology::forgetGroup);
+    topology.spendIdsUpTo(lastSpentId);
     forgottenWorkers.forEach(topology::forgetWorker);
   }
 

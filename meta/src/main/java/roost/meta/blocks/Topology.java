@@ -146,8 +146,12 @@ public final class Topology {
         .forEach(member -> groupIds(member).remove(id));
   }
 
+  void spendIdsUpTo(int id) {
+    lastGroupId = Math.max(lastGroupId, id);
+  }
+
   void put(GroupRecord group) {
-    lastGroupId = Math.max(lastGroupId, group.getId());
+    spendIdsUpTo(group.getId());
     GroupRecord old = groups.put(group.getId(), group);
     if (old != null && old.getEpoch() == group.getEpoch()) {
       return;

@@ -52,11 +52,18 @@ public final class Copies {
       long others = group.getLiveBlocks();
       for (long block : damaged(holders, group)) {
         if (others > 0 && hasLiveBytes.test(block)) {
-          count(health, 1, of(block, holders, group));
+          long copies = of(block, holders, group);
+          count(health, 1, copies);
+          if (copies == 0) {
+            health.addDamagedEverywhere(block);
+          }
           others--;
         }
       }
       count(health, others, machines(holders));
+      if (others > 0 && holders.isEmpty()) {
+        health.addUnheldGroups(group.getId());
+      }
     }
     for (WorkerInfo worker : topology.workers()) {
       String name = worker.getName();

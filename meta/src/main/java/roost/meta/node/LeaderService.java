@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.MetaState;
+import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
@@ -37,6 +38,8 @@ final class LeaderService {
 
   /** Less than a caller waits for one member, so that it hears why. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration NEVER = Duration.ofDays(36_500);
 
   private final Proposer proposer;
   private final ReplicatedLog log;
@@ -166,7 +169,8 @@ final class LeaderService {
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))
           .setLocation(withHints(manifest.getLocation()))
-          .setDeleteDelayMillis(settings.deleteDelay().toMillis())
+          .setDeleteDelayMillis(
+              (Restoration.isFrozen(snapshot) ? NEVER : settings.deleteDelay()).toMillis())
           .build();
     }
   }

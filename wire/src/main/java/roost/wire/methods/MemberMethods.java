@@ -10,6 +10,7 @@ import roost.wire.proto.RaftAnswer;
 import roost.wire.proto.RaftCall;
 import roost.wire.proto.RecoverReply;
 import roost.wire.proto.ReplaceRequest;
+import roost.wire.proto.StatePage;
 import roost.wire.rpc.Method;
 
 /** What a metadata node serves as a member of the Raft group. Ids 20 to 39. */
@@ -42,6 +43,10 @@ public final class MemberMethods {
   /** Logs an admission. The caller is a voter once it has applied the position in the reply. */
   public static final Method<JoinRequest, LogPosition> JOIN =
       new Method<>(27, Role.NODE, JoinRequest::parser, LogPosition::parser);
+
+  /** A stream of the whole state, which any member serves. */
+  public static final Method<Empty, StatePage> BACKUP =
+      new Method<>(28, Role.ADMIN, Empty::parser, StatePage::parser);
 
   private MemberMethods() {}
 }

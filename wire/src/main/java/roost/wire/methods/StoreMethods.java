@@ -4,6 +4,7 @@ import roost.wire.access.Role;
 import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
 import roost.wire.proto.FramePosition;
+import roost.wire.proto.Inventory;
 import roost.wire.proto.KeptPack;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
@@ -54,6 +55,9 @@ public final class StoreMethods {
   /** The first good frame that starts near the range's start, or else the range's end. */
   public static final Method<ReadRequest, FramePosition> FIND_FRAME =
       new Method<>(62, Role.NODE, ReadRequest::parser, FramePosition::parser);
+
+  public static final Method<Empty, Inventory> INVENTORY =
+      new Method<>(69, Role.ADMIN, Empty::parser, Inventory::parser);
 
   private StoreMethods() {}
 }

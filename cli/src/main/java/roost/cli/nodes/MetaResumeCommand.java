@@ -1,0 +1,102 @@
+package roost.cli.nodes;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import roost.cli.ConfOption;
+import roost.cli.Terminal;
+import roost.client.RoostClient;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Health;
+import roost.wire.proto.Survey;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerState;
+
+/** {@code roost meta resume}. */
+@Command(
+    name = "resume",
+    description = {
+      "After a restore, find the data on the workers, and let the cluster change again.",
+      "The workers then free all that was written after the backup, for good."
+    },
+    footer = "%nExample:%n  roost meta resume --check")
+public final class MetaResumeCommand implements Callable<Integer> {
+  private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Workers look over their new groups meanwhile. Each answer takes about a second. */
+  private static final int HEALTH_CHECKS = 10;
+
+  @Mixin ConfOption conf = new ConfOption();
+
+  @Option(names = "--check", description = "Only find the data, so that it can be read.")
+  boolean check;
+
+  @Option(names = "--anyway", description = "Resume though workers or blocks are missing.")
+  boolean anyway;
+
+  @Override
+  public Integer call() throws IOException {
+    try (RoostClient client = RoostClient.connect(conf.config(), null)) {
+      List<String> absent = new ArrayList<>();
+      Survey.Builder survey = survey(client.meta(), absent);
+      log(client.meta(), survey);
+      Health health = settledHealth(client);
+      System.out.printf(
+          "%d workers have %d of the backup's %d blocks.%n",
+          survey.getInventoriesCount(),
+          health.getBlocks() - health.getMissing(),
+          health.getBlocks());
+      if (!absent.isEmpty()) {
+        System.out.println(Terminal.printable("No answer from " + String.join(", ", absent) + "."));
+      }
+      if (!anyway && (!absent.isEmpty() || health.getMissing() > 0)) {
+        throw new RoostException(
+            ErrorCode.UNAVAILABLE,
+            "Start every worker, also those added after the backup. Blocks that stay missing are"
+                + " of files removed since, which `roost fsck --files` lists. Then use --anyway");
+      }
+      if (!check) {
+        log(client.meta(), survey.setResume(true));
+        System.out.println("Resumed.");
+      }
+    }
+    return 0;
+  }
+
+  private static Survey.Builder survey(MetaClient meta, List<String> absent) throws IOException {
+    Empty nothing = Empty.getDefaultInstance();
+    Survey.Builder survey = Survey.newBuilder();
+    for (WorkerState state : meta.call(MetaMethods.WORKERS, nothing).getWorkersList()) {
+      WorkerInfo worker = state.getWorker();
+      if (worker.getSilent()) {
+        absent.add(worker.getName());
+      } else {
+        survey.addInventories(
+            meta.rpc().call(worker.getAddress(), StoreMethods.INVENTORY, nothing, LISTING_TIMEOUT));
+      }
+    }
+    return survey;
+  }
+
+  private static void log(MetaClient meta, Survey.Builder survey) throws IOException {
+    meta.mutate(roost.wire.proto.Command.newBuilder().setSurvey(survey));
+  }
+
+  private static Health settledHealth(RoostClient client) throws IOException {
+    Health health = client.health();
+    for (int i = 1; i < HEALTH_CHECKS && health.getMissing() > 0; i++) {
+      health = client.health();
+    }
+    return health;
+  }
+}

@@ -1,0 +1,80 @@
+package roost.meta;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import roost.consensus.Transaction;
+import roost.consensus.View;
+import roost.consensus.backup.Seed;
+import roost.meta.blocks.Blocks;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Relocation;
+import roost.meta.blocks.Topology;
+import roost.meta.jobs.JobRecords;
+import roost.meta.jobs.Jobs;
+import roost.meta.stored.ClusterRecord;
+import roost.meta.tables.Table;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobState;
+
+/**
+ * Going on from a backup. Restored metadata is older than the workers' disks, and would call all
+ * newer bytes garbage. So the cluster is <em>frozen</em> until an admin resumes it: files can be
+ * read but not changed, and workers delete nothing.
+ */
+public final class Restoration {
+  private Restoration() {}
+
+  /** Fills the empty folder of one metadata node. */
+  public static void restore(Path backup, Path nodeFolder, Collection<String> members)
+      throws IOException {
+    Seed.plant(backup, MetaNode.memberFolder(nodeFolder), members, Restoration::freeze);
+  }
+
+  public static boolean isFrozen(View state) {
+    return MetaState.cluster(state).getFrozen();
+  }
+
+  /** Ends the jobs that were running: what their tasks had saved may have been freed since. */
+  private static void freeze(long index, Transaction state) throws RoostException {
+    ClusterRecord cluster = MetaState.cluster(state);
+    if (cluster.getFormat() > MetaState.FORMAT) {
+      throw new RoostException(
+          ErrorCode.INVALID, "A newer Roost made this backup. Restore it with that one");
+    }
+    Topology topology = Topology.load(state);
+    Groups groups = new Groups(topology, index);
+    Blocks blocks = new Blocks(state, groups);
+    Jobs jobs = new Jobs(state, 0, index, blocks);
+    for (JobRecord job : new JobRecords(state).list()) {
+      EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setState(JobState.CANCELLED);
+      end.getReportBuilder()
+          .setError("The metadata was restored from a backup made while this job ran");
+      jobs.end(end.build(), cluster.getStampMillis());
+    }
+    new Relocation(topology, groups).fenceWorkers();
+    blocks.save();
+    groups.save(state);
+    cluster = cluster.toBuilder().setFormat(MetaState.FORMAT).setFrozen(true).build();
+    state.put(Table.CLUSTER.key(), cluster.toByteArray());
+  }
+
+  /** Refuses a command that doesn't suit the cluster's being frozen or not. */
+  static void admit(Command command, ClusterRecord cluster) throws RoostException {
+    if (command.hasSurvey() && !cluster.getFrozen()) {
+      throw new RoostException(
+          ErrorCode.INVALID, "This cluster has resumed already, or was not restored");
+    }
+    if (cluster.getFrozen()
+        && !(command.hasSurvey() || command.hasRegisterWorker() || command.hasUpkeep())) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "The metadata was restored from a backup, and nothing can change until an admin runs"
+              + " `roost meta resume`");
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package roost.meta.blocks;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
+import roost.wire.proto.Inventory;
+import roost.wire.proto.StoredGroup;
+import roost.wire.proto.Survey;
+
+/**
+ * Fits restored groups to workers that have lived on since the backup.
+ *
+ * <p>Groups may have moved, so each goes to the workers that have most of it. And an address must
+ * never get a second content, since an old frame there would pass its check. So new ids start far
+ * beyond any that a worker has, which leaves room for those that only an absent worker has.
+ */
+public final class Relocation {
+  private static final int ID_GAP = 1_000_000;
+
+  private final Topology topology;
+  private final Groups groups;
+
+  public Relocation(Topology topology, Groups groups) {
+    this.topology = topology;
+    this.groups = groups;
+  }
+
+  /** A worker that has run on from before the restore must start again. */
+  public void fenceWorkers() {
+    for (var worker : topology.workers()) {
+      groups.update(topology.worker(worker.getName()).toBuilder().clearIncarnation().build());
+    }
+  }
+
+  public void apply(Survey survey) {
+    Map<Integer, Map<String, StoredGroup>> copies = new HashMap<>();
+    int lastGroup = topology.lastGroupId();
+    for (Inventory inventory : survey.getInventoriesList()) {
+      for (StoredGroup copy : inventory.getGroupsList()) {
+        lastGroup = Math.max(lastGroup, copy.getGroup());
+        if (topology.findWorker(inventory.getWorker()) != null) {
+          copies
+              .computeIfAbsent(copy.getGroup(), _ -> new TreeMap<>())
+              .put(inventory.getWorker(), copy);
+        }
+      }
+    }
+    for (GroupRecord known : topology.groups()) {
+      Map<String, StoredGroup> found = copies.getOrDefault(known.getId(), Map.of());
+      List<String> holders = bestHolders(known.getHoldersList(), found);
+      if (survey.getResume() || !holders.equals(known.getHoldersList())) {
+        known.getOpenList().forEach(groups::seal);
+        GroupRecord.Builder group = groups.edit(known.getId());
+        // A new epoch also starts the workers' delete delay afresh.
+        group.clearHolders().addAllHolders(holders).setEpoch(known.getEpoch() + 1);
+        group.clearJoining().clearRelieving();
+      }
+      if (survey.getResume()) {
+        groups.edit(known.getId()).setNextBlock(lastNumber(known, found) + ID_GAP);
+      }
+    }
+    if (survey.getResume()) {
+      groups.forgetIdsUpTo(lastGroup + ID_GAP);
+    }
+  }
+
+  /** The sort is stable, so a holder gives way only to a worker that has more. */
+  private static List<String> bestHolders(List<String> holders, Map<String, StoredGroup> found) {
+    Set<String> candidates = new LinkedHashSet<>(holders);
+    candidates.addAll(found.keySet());
+    List<String> ranked = new ArrayList<>(candidates);
+    ranked.sort(
+        Comparator.comparingLong(
+            worker -> -found.getOrDefault(worker, StoredGroup.getDefaultInstance()).getBytes()));
+    candidates.retainAll(ranked.subList(0, Groups.COPIES));
+    return List.copyOf(candidates);
+  }
+
+  private static int lastNumber(GroupRecord group, Map<String, StoredGroup> found) {
+    long first = Frames.blockId(group.getId(), 0);
+    return found.values().stream()
+        .mapToInt(copy -> (int) (copy.getLastBlock() - first))
+        .reduce(group.getNextBlock(), Math::max);
+  }
+}
