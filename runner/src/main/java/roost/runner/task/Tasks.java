@@ -20,6 +20,11 @@ import roost.runner.sort.SortLimits;
 public final class Tasks {
   private static final int MOST_SUMMARY_CHARS = 1 << 20;
 
+  /** A runner is started with as many processors as it has slots. */
+  private static final SortLimits LIMITS =
+      SortLimits.forHeap(
+          Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors());
+
   // At most one for each attempt that has run at once. Soft, so that a job may use the memory.
   private final Deque<SoftReference<SortBuffer>> idle = new ConcurrentLinkedDeque<>();
 
@@ -50,7 +55,7 @@ public final class Tasks {
     SoftReference<SortBuffer> kept = idle.poll();
     SortBuffer buffer = kept == null ? null : kept.get();
     if (buffer == null) {
-      buffer = new SortBuffer(SortLimits.STANDARD);
+      buffer = new SortBuffer(LIMITS);
     }
     sorting.run(buffer);
     idle.push(new SoftReference<>(buffer));
