@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.WatchMethods;
@@ -22,6 +24,8 @@ import roost.wire.proto.TimelineRequest;
 
 /** The paths that need a token. None of them changes anything. */
 record Api(Observer observer, Path folder) {
+  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+
   static Tokens.Scope scopeOf(URI uri) {
     return List.of("/metrics", "/health").contains(uri.getPath())
         ? Tokens.Scope.METRICS
@@ -65,7 +69,11 @@ record Api(Observer observer, Path folder) {
     metrics.addOwn(folder);
     metrics.addCluster(overview);
     if (overview.hasWorkers()) {
-      metrics.addJobs(observer.jobs().getJobsList(), Instant.now());
+      try {
+        metrics.addJobs(observer.jobs().getJobsList(), Instant.now());
+      } catch (RoostException e) {
+        LOG.debug("The leader has just gone, so this scrape lacks the jobs", e);
+      }
     }
     return new Response(200, Metrics.CONTENT_TYPE, metrics.text());
   }

@@ -90,6 +90,7 @@ function showFrame() {
 function notices() {
   const notice = (/** @type {string} */ tone, /** @type {(Child | Child[])[]} */ ...text) =>
     h("p", { class: `notice ${tone}` }, ...text);
+  const { problems = [], warnings = [] } = overview ?? {};
   const trouble = troubles.overview ?? troubles.view;
   const others = (overview?.members ?? [])
     .filter((member) => new URL(member.url).host !== location.host)
@@ -97,8 +98,8 @@ function notices() {
   const elsewhere = trouble?.status === 0 && others.length > 0 && [" The page is also on:", ...others];
   return [
     trouble && notice("bad", "What you see may be out of date. ", trouble.message, elsewhere),
-    ...(overview?.problems ?? []).map((text) => notice("bad", text)),
-    ...(overview?.warnings ?? []).map((text) => notice("warn", text)),
+    problems.length > 0 && notice("bad", problems.join(" ")),
+    warnings.length > 0 && notice("warn", warnings.join(" ")),
   ];
 }
 

@@ -111,7 +111,12 @@ function rackRow([rack, workers]) {
     const [text, tone] = stateOf(each);
     return h("span", { class: `cell ${tone}`, title: `${each.worker.name}: ${text}` });
   });
-  return [link("cluster", { rack }, name(rack)), ready(workers), cells, ...spaceCells(workers)];
+  return [
+    link("cluster", { rack }, name(rack)),
+    ready(workers),
+    h("div", { class: "cells" }, cells),
+    ...spaceCells(workers),
+  ];
 }
 
 /** @param {Worker} each */

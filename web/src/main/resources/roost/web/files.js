@@ -41,8 +41,8 @@ const pager = (path, atStart, next) =>
 async function folderSection(path, from) {
   const { entries, next } = await get("folder", { path, from });
   const rows = entries.map((entry) => [
-    link("files", { path: entry.path }, name(entry.path.slice(entry.path.lastIndexOf("/") + 1)), entry.folder && "/"),
     entry.data ? bytes(entry.data.size) : "folder",
+    link("files", { path: entry.path }, name(entry.path.slice(entry.path.lastIndexOf("/") + 1)), entry.folder && "/"),
   ]);
   const seek = h(
     "form",
@@ -56,7 +56,7 @@ async function folderSection(path, from) {
     "section",
     {},
     (next !== "" || from !== "") && [seek, pager(path, !from, next)],
-    rows.length ? table(["Name", "#Size"], rows) : quiet(ifNone),
+    rows.length ? table(["#Size", "Name"], rows) : quiet(ifNone),
   );
 }
 
@@ -93,8 +93,7 @@ function holders(location) {
     name(holder.name),
     " in ",
     link("cluster", { rack: holder.rack }, name(holder.rack)),
-    " ",
-    holder.silent && badge(["silent", "bad"]),
-    location.incomplete.includes(holder.name) && badge(["incomplete", "warn"]),
+    ...(holder.silent ? [" ", badge(["silent", "bad"])] : []),
+    ...(location.incomplete.includes(holder.name) ? [" ", badge(["incomplete", "warn"])] : []),
   ]);
 }

@@ -17,6 +17,13 @@ const KEY = { map: "Map", reduce: "Reduce", other: "Sample, finisher", bad: "Fai
 /** @type {Record<Attempt["outcome"], import("./dom.js").State[1]>} */
 const TONES = { running: "busy", succeeded: "good", failed: "bad", lost: "bad", stopped: "quiet", unknown: "quiet" };
 
+/** @type {Partial<Record<Attempt["outcome"], string>>} */
+const REASONS = {
+  lost: "Its worker went silent or restarted, or a map that it read ran again",
+  stopped: "It was no longer needed",
+  unknown: "It ended during a failover",
+};
+
 /** @type {Record<string, (attempts: Attempt[]) => Attempt[]>} */
 const LISTS = {
   Longest: (attempts) => attempts.toSorted((a, b) => b.end - b.start - (a.end - a.start)),
@@ -130,7 +137,7 @@ const attemptRow = (attempt) => [
   duration(attempt.start),
   duration(attempt.end - attempt.start),
   badge([attempt.outcome, TONES[attempt.outcome]]),
-  name(attempt.reason.split("\n")[0]),
+  name(attempt.reason.split("\n")[0] || (REASONS[attempt.outcome] ?? "")),
 ];
 
 customElements.define("task-timeline", TaskTimeline);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.HomePartitions;
+import roost.wire.proto.Mark;
 import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
@@ -109,7 +110,10 @@ final class Reconciler {
         job.sources.set(task.index, held.getDigest(), worker);
       }
     } else if (!job.partsDone() && job.sources.agreesWith(task.index, held.getDigest())) {
-      if (!task.wasDone && worker.find(held.getAttempt()) == null) {
+      Attempt endStillToCome = worker.find(held.getAttempt());
+      if (endStillToCome != null) {
+        job.chronicle.ended(endStillToCome, Mark.Kind.SUCCEEDED);
+      } else if (!task.wasDone) {
         job.tally.addEarlierMap(task.index, held.getUsage());
       }
       Outcomes.acceptMap(job, task, worker, held);

@@ -81,6 +81,17 @@ class ChronicleTest {
     assertThat(report.getLogsList()).extracting(AttemptLog::getError).containsExactly("it broke");
   }
 
+  @Test
+  void aMapThatEndedBetweenSessionsSucceeded() {
+    Run run = maps.getFirst();
+    script.disconnect(run.worker());
+
+    script.attach(hello(run.worker()).addRunning(run.id()).addHeldMaps(held(run)));
+    script.pass(Duration.ofSeconds(2));
+
+    assertThat(marksOf(run)).containsExactly(Kind.STARTED, Kind.SUCCEEDED);
+  }
+
   private static TaskResult.Builder held(Run run) {
     return Script.resultOf(run).setUsage(Usage.newBuilder().setMetadataCalls(1));
   }
