@@ -21,6 +21,8 @@ import roost.cli.jobs.RunCommand;
 import roost.cli.jobs.ScanCommand;
 import roost.cli.jobs.StreamCommand;
 import roost.cli.local.ClusterCommand;
+import roost.cli.nodes.CanStopCommand;
+import roost.cli.nodes.DrainCommand;
 import roost.cli.nodes.MetaCommand;
 import roost.cli.nodes.StatusCommand;
 import roost.cli.nodes.TokenCommand;
@@ -39,6 +41,8 @@ final class Subcommands {
           "meta",
           "worker",
           "status",
+          "drain",
+          "can-stop",
           "token",
           "put",
           "get",
@@ -78,6 +82,8 @@ final class Subcommands {
       case "worker" -> WorkerCommand.class;
       case "status" -> StatusCommand.class;
       case "token" -> TokenCommand.class;
+      case "drain" -> DrainCommand.class;
+      case "can-stop" -> CanStopCommand.class;
       case "put" -> PutCommand.class;
       case "get" -> GetCommand.class;
       case "cat" -> CatCommand.class;

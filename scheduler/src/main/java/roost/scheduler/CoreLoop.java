@@ -1,6 +1,7 @@
 package roost.scheduler;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,6 +34,7 @@ final class CoreLoop {
   private final Effects effects;
   private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private final AtomicLong sessionIds = new AtomicLong();
+  private Set<String> draining = Set.of();
   private volatile boolean stopped;
 
   CoreLoop(JobLedger ledger, Planner planner, long epoch, int firstAttempt) {
@@ -126,6 +128,12 @@ final class CoreLoop {
   }
 
   private void handle(Event event) {
+    // Before any job that the log holds after the drain: the operator is told that none uses it.
+    Set<String> latest = ledger.draining();
+    if (!latest.equals(draining)) {
+      draining = latest;
+      handle(new Event.Draining(latest));
+    }
     core.on(event, System.nanoTime()).forEach(effects::carryOut);
   }
 }

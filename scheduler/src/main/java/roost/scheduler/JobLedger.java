@@ -2,6 +2,7 @@ package roost.scheduler;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
@@ -27,6 +28,9 @@ public interface JobLedger {
 
   /** A group's holders now. Does no I/O. */
   GroupLocation locate(int group);
+
+  /** The names of the workers that are draining. Does no I/O. */
+  Set<String> draining();
 
   /**
    * Logs a command, giving it a time but no id, since nothing resends it. One whose epoch is not

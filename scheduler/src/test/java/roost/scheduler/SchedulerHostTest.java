@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -194,6 +195,11 @@ class SchedulerHostTest {
         case RuntimeException e -> throw e;
         case null, default -> files.accept(INPUT);
       }
+    }
+
+    @Override
+    public Set<String> draining() {
+      return Set.of();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import roost.cli.nodes.ClusterSettings;
@@ -48,13 +49,24 @@ record Layout(
       port = freePort(host, port + 1);
       nodes.add(new Node("meta" + (i + 1), "meta", "r" + (i % racks + 1), host + ":" + port));
     }
+    List<String> workers = new ArrayList<>();
     for (int rack = 1; rack <= racks; rack++) {
-      for (int worker = 1; worker <= workersPerRack; worker++) {
-        port = freePort(host, port + 1);
-        nodes.add(new Node("r" + rack + "w" + worker, "worker", "r" + rack, host + ":" + port));
-      }
+      workers.addAll(Collections.nCopies(workersPerRack, "r" + rack));
     }
-    return new Layout(VERSION, nodes, List.of(), List.of(), 0);
+    return new Layout(VERSION, nodes, List.of(), List.of(), 0).withWorkersIn(workers);
+  }
+
+  /** Adds a worker for each mention of a rack. */
+  Layout withWorkersIn(List<String> racks) throws IOException {
+    List<Node> more = new ArrayList<>(nodes);
+    for (String rack : racks) {
+      long number = 1 + more.stream().filter(n -> !n.isMeta() && n.rack.equals(rack)).count();
+      String last = more.getLast().address;
+      String host = last.substring(0, last.indexOf(':'));
+      int port = freePort(host, Integer.parseInt(last.substring(host.length() + 1)) + 1);
+      more.add(new Node(rack + "w" + number, "worker", rack, host + ":" + port));
+    }
+    return new Layout(version, more, metaArguments, workerArguments, extraDisks);
   }
 
   private static int freePort(String host, int from) throws IOException {

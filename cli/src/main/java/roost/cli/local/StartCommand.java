@@ -55,10 +55,21 @@ final class StartCommand implements Callable<Integer> {
       description = "Of each worker. It can be raised later. Default: 1.")
   @Nullable Integer disks;
 
+  @Option(
+      names = "--add-workers",
+      paramLabel = "RACK",
+      split = ",",
+      description =
+          "Add a worker for each rack named, such as r1,r5,r5. The cluster may be running.")
+  List<String> added = List.of();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     settings.check();
     throttles.limits();
+    if (!added.stream().allMatch(rack -> rack.matches("r[1-9][0-9]{0,3}"))) {
+      throw new IllegalArgumentException("--add-workers takes racks such as r1,r5, not " + added);
+    }
     ClusterFolder folder = new ClusterFolder(Files.createDirectories(dir).toRealPath());
     Files.createDirectories(folder.logs());
     Files.createDirectories(folder.run());
@@ -68,6 +79,9 @@ final class StartCommand implements Callable<Integer> {
         update(folder);
       } else {
         create(folder);
+      }
+      if (!added.isEmpty()) {
+        Layout.load(folder.layout()).withWorkersIn(added).save(folder.layout());
       }
       try (LocalCluster cluster = new LocalCluster(folder)) {
         int started = cluster.start();
@@ -96,7 +110,7 @@ final class StartCommand implements Callable<Integer> {
     if (Objects.requireNonNullElse(racks, old.racks()) != old.racks()
         || Objects.requireNonNullElse(workersPerRack, perRack) != perRack) {
       throw new IllegalArgumentException(
-          "The cluster in %s has %d racks of %d workers. Use another folder for another size."
+          "The cluster in %s has %d racks of %d workers. Use --add-workers, or another folder."
               .formatted(dir, old.racks(), perRack));
     }
     Layout layout =

@@ -13,12 +13,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
+import roost.cli.ProgressLine;
 import roost.cli.Terminal;
 import roost.client.ClientConfig;
 import roost.web.WebAddresses;
 import roost.wire.Census;
+import roost.wire.proto.Drain;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
 import roost.wire.rpc.Rpc;
 
@@ -34,6 +37,8 @@ public final class StatusCommand implements Callable<Integer> {
   private static final String LEADER = "leader";
   private static final String READY = "ready";
   private static final String CATCHING_UP = "catching up";
+  private static final String DRAINING = "draining";
+  private static final String DRAINED = "drained";
   private static final String SILENT = "silent";
 
   @Mixin ConfOption conf = new ConfOption();
@@ -65,7 +70,9 @@ public final class StatusCommand implements Callable<Integer> {
           .forEach(at -> System.out.println("  " + WebAddresses.url(at, config.tls())));
     }
     List<String> states = rows.stream().map(Row::state).toList();
-    return states.contains(LEADER) && List.of(LEADER, READY).containsAll(states) ? 0 : 1;
+    return states.contains(LEADER) && List.of(LEADER, READY, DRAINING, DRAINED).containsAll(states)
+        ? 0
+        : 1;
   }
 
   private static Row memberRow(String name, String address, Census census) {
@@ -76,13 +83,35 @@ public final class StatusCommand implements Callable<Integer> {
     if (!member.getCaughtUp()) {
       return new Row(name, null, address, CATCHING_UP, member.getWaitingFor());
     }
-    return new Row(name, null, address, member.getLeader() ? LEADER : READY, "");
+    WorkerList workers = census.workerList();
+    return member.getLeader()
+        ? new Row(name, null, address, LEADER, workers == null ? "" : moves(workers))
+        : new Row(name, null, address, READY, "");
+  }
+
+  /** Empty if all data is where it should be. */
+  private static String moves(WorkerList workers) {
+    List<String> parts = new ArrayList<>();
+    if (workers.getRepairing() > 0) {
+      parts.add("repairing: " + workers.getRepairing() + " groups on the move");
+    }
+    if (workers.getUnevenBytes() > 0) {
+      parts.add("rebalancing: up to " + ProgressLine.size(workers.getUnevenBytes()) + " to go");
+    }
+    return String.join("; ", parts);
   }
 
   private static Row workerRow(WorkerState worker) {
     WorkerInfo info = worker.getWorker();
+    if (worker.hasDrain()) {
+      Drain drain = worker.getDrain();
+      String state = drain.getDone() ? DRAINED : info.getSilent() ? SILENT : DRAINING;
+      String remark = DrainCommand.describe(drain);
+      return new Row(info.getName(), info.getRack(), info.getAddress(), state, remark);
+    }
     if (info.getSilent()) {
-      return new Row(info.getName(), info.getRack(), info.getAddress(), SILENT, "");
+      String remark = "if it is gone for good: roost drain " + info.getName();
+      return new Row(info.getName(), info.getRack(), info.getAddress(), SILENT, remark);
     }
     String space =
         "%,d MiB free".formatted(worker.getFreeBytes() >> 20)

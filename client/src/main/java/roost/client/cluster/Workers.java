@@ -69,9 +69,11 @@ public final class Workers {
     return within(USABLE_NANOS).list().getBlockSize();
   }
 
-  /** The workers that the leader hears from. */
+  /** The workers that the leader hears from, and that are not draining. */
   public List<WorkerInfo> live() throws IOException {
-    return select(within(USABLE_NANOS), false);
+    List<WorkerInfo> live = select(within(USABLE_NANOS), false);
+    live.removeIf(WorkerInfo::getDraining);
+    return live;
   }
 
   /** The workers that the leader does not hear from at this moment. */

@@ -98,6 +98,7 @@ final class Pipelines {
     WorkerInfo first = wanted == null ? workers.own() : wanted;
     if (first != null
         && !first.getSilent()
+        && !first.getDraining()
         && !avoid.contains(first.getName())
         && !tried.contains(first.getName())) {
       return first;

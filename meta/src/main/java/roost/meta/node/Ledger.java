@@ -2,6 +2,7 @@ package roost.meta.node;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -59,6 +60,11 @@ record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> h
   @Override
   public GroupLocation locate(int id) {
     return hints.apply(Catalog.location(id, state.topology()));
+  }
+
+  @Override
+  public Set<String> draining() {
+    return state.topology().draining();
   }
 
   /** The command gets no id: nothing sends it twice, so its reply need not be remembered. */

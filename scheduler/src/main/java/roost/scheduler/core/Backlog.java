@@ -159,7 +159,7 @@ final class Backlog {
     }
     // A fourth machine is worth less to a map than a local read.
     boolean bound = task.input != null && !holders.isEmpty();
-    if ((bound ? roster.findAll(holders) : roster.live()).stream().noneMatch(task::suits)) {
+    if ((bound ? roster.findAll(holders) : roster.inService()).stream().noneMatch(task::suits)) {
       task.avoided.clear();
     }
     return task.avoided.containsAll(holders) ? ANYWHERE : holders;

@@ -65,6 +65,9 @@ final class Dispatcher {
   }
 
   private @Nullable Lane laneFor(Job job, Task task, Worker worker) {
+    if (roster.isDraining(worker.name()) && !job.placeOf(task).contains(worker.name())) {
+      return null;
+    }
     Lane lane = job.laneOf(task);
     if (worker.hasRoom(lane) || (lane == Lane.SLOT && worthQueueing(job, task, worker))) {
       return lane;

@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import roost.scheduler.plan.Plan;
 import roost.wire.proto.Attach;
 import roost.wire.proto.Failure;
@@ -28,6 +29,9 @@ public sealed interface Event {
 
   /** Answers an {@link Action.Propose}; with OUTCOME_UNKNOWN if the log gave no answer. */
   record Replied(long job, Reply reply) implements Event {}
+
+  /** All the workers that get no new work from now on. */
+  record Draining(Set<String> workers) implements Event {}
 
   record Attached(long session, Attach attach) implements Event {}
 

@@ -38,7 +38,7 @@ final class Homes {
 
   /** Finds homes and mates for what has no live one. Returns whether anything changed. */
   boolean repair() {
-    if (roster.live().isEmpty()) {
+    if (roster.inService().isEmpty()) {
       return false;
     }
     boolean moved = houseHomeless();
@@ -49,7 +49,7 @@ final class Homes {
   private boolean houseHomeless() {
     Map<Worker, List<Integer>> housed = partitionsByHome();
     int[] homeless = IntStream.range(0, homes.length).filter(p -> !isLive(homes[p])).toArray();
-    List<Worker> workers = new ArrayList<>(roster.live());
+    List<Worker> workers = new ArrayList<>(roster.inService());
     // Small jobs would otherwise all reduce on the first worker.
     Collections.rotate(workers, Math.floorMod(job, workers.size()));
     workers.sort(Comparator.comparingInt(worker -> housed.getOrDefault(worker, List.of()).size()));
@@ -62,7 +62,7 @@ final class Homes {
 
   private boolean pairMates() {
     boolean changed = mates.entrySet().removeIf(e -> !e.getKey().live || !e.getValue().live);
-    List<Worker> everyone = new ArrayList<>(roster.live());
+    List<Worker> everyone = new ArrayList<>(roster.inService());
     Map<String, List<Worker>> byRack = new HashMap<>();
     everyone.forEach(each -> byRack.computeIfAbsent(each.rack(), _ -> new ArrayList<>()).add(each));
     for (Worker home : partitionsByHome().keySet()) {

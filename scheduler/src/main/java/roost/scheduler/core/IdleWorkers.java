@@ -16,7 +16,7 @@ final class IdleWorkers {
 
   IdleWorkers(Roster roster) {
     this.roster = roster;
-    for (Worker worker : roster.live()) {
+    for (Worker worker : roster.inService()) {
       if (worker.hasRoom(Lane.SLOT)) {
         all.add(worker);
         byRack.computeIfAbsent(worker.rack(), _ -> new ArrayList<>()).add(worker);

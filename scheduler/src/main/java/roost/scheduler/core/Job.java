@@ -43,6 +43,7 @@ final class Job {
   final Chronicle chronicle;
   final Losses losses;
   private final Context context;
+  private final Roster roster;
   private JobRecord record;
   private boolean started;
 
@@ -59,6 +60,7 @@ final class Job {
     this.tally = tally;
     id = record.getId();
     sources = new MapSources(id, plan.maps().size());
+    this.roster = roster;
     homes = new Homes(id, plan.reduces(), roster);
     briefings = new Briefings(context, this);
     recorder = new Recorder(context, this);
@@ -109,7 +111,11 @@ final class Job {
     }
     GroupLocation location = context.locate(task.group());
     List<String> all =
-        location.getHoldersList().stream().map(WorkerInfo::getName).sorted().toList();
+        location.getHoldersList().stream()
+            .map(WorkerInfo::getName)
+            .filter(name -> !roster.isDraining(name))
+            .sorted()
+            .toList();
     List<String> complete =
         all.stream().filter(name -> !location.getIncompleteList().contains(name)).toList();
     return complete.isEmpty() ? all : complete;

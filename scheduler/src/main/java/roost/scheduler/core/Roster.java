@@ -25,6 +25,7 @@ final class Roster {
   private final Map<String, Worker> byName = new HashMap<>();
   private final Map<Long, Worker> bySession = new HashMap<>();
   private Set<Worker> woken = new LinkedHashSet<>();
+  private Set<String> draining = Set.of();
   private boolean allWoken;
   private long lastNewcomerAt;
 
@@ -119,6 +120,23 @@ final class Roster {
   /** In name order. */
   Collection<Worker> live() {
     return inNameOrder.values();
+  }
+
+  void setDraining(Set<String> names) {
+    draining = names;
+    wakeAll();
+  }
+
+  /** Such a worker runs only the reducers that had their home there before. */
+  boolean isDraining(String worker) {
+    return draining.contains(worker);
+  }
+
+  /** The live workers that take new work, in name order. */
+  Collection<Worker> inService() {
+    return draining.isEmpty()
+        ? live()
+        : live().stream().filter(worker -> !isDraining(worker.name())).toList();
   }
 
   /** Notes that a worker has new room, or that there is new work for it. */

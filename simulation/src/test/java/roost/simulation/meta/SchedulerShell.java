@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import roost.meta.jobs.JobRecords;
@@ -32,6 +33,7 @@ final class SchedulerShell {
   private final MetaService.Parts parts;
   private final SchedulerCore core;
   private final Map<Long, SchedulerLink.Session> sessions = new TreeMap<>();
+  private Set<String> draining = Set.of();
   private long lastSession;
 
   SchedulerShell(Leader leader) {
@@ -87,6 +89,11 @@ final class SchedulerShell {
   }
 
   private void handle(Event event) {
+    Set<String> latest = leader.replica.state().topology().draining();
+    if (!latest.equals(draining)) {
+      draining = latest;
+      handle(new Event.Draining(latest));
+    }
     parts
         .meter()
         .time(Meter.Work.SCHEDULER, () -> core.on(event, leader.nanoTime()))
