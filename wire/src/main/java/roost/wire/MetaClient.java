@@ -6,6 +6,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -20,6 +24,7 @@ public final class MetaClient {
   public static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
+  private static final long HEAD_START_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 200;
 
   /** One try against one member. It may be run again, against another. */
@@ -27,10 +32,13 @@ public final class MetaClient {
     R against(String address) throws IOException;
   }
 
+  /** A guess is a member that has neither answered nor been named as the leader. */
+  private record Target(String address, boolean guess) {}
+
   private final Rpc rpc;
   private final List<String> members;
   private final Duration patience;
-  private volatile String current;
+  private volatile Target current;
 
   public MetaClient(Rpc rpc, List<String> members) {
     this(rpc, members, DEFAULT_PATIENCE);
@@ -41,7 +49,7 @@ public final class MetaClient {
     this.rpc = rpc;
     this.members = List.copyOf(members);
     this.patience = patience;
-    this.current = members.getFirst();
+    this.current = new Target(members.getFirst(), true);
   }
 
   public Rpc rpc() {
@@ -81,7 +89,7 @@ public final class MetaClient {
     long start = System.nanoTime();
     ErrorCode verdict = ErrorCode.UNAVAILABLE;
     for (int tries = 0; ; tries++) {
-      String address = current;
+      String address = choose();
       try {
         return attempt.against(address);
       } catch (RoostException e) {
@@ -100,11 +108,52 @@ public final class MetaClient {
     }
   }
 
+  private String choose() throws InterruptedIOException {
+    Target target = current;
+    if (target.guess()) {
+      target = new Target(firstToRespond(members.indexOf(target.address())), false);
+      current = target;
+    }
+    return target.address();
+  }
+
+  /**
+   * Connects to one member after another, giving each a head start, so that a silent one costs no
+   * timeout. No request is sent, so nothing can be applied twice.
+   */
+  private String firstToRespond(int from) throws InterruptedIOException {
+    BlockingQueue<String> responded = new ArrayBlockingQueue<>(members.size());
+    try {
+      for (int i = 0; i < members.size(); i++) {
+        String address = members.get((from + i) % members.size());
+        Thread.ofPlatform().daemon().name("meta-probe").start(() -> probe(address, responded));
+        String first = responded.poll(HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
+        if (first != null) {
+          return first;
+        }
+      }
+      return responded.take();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  private void probe(String address, Queue<String> responded) {
+    try {
+      rpc.connect(address, MEMBER_TIMEOUT);
+    } catch (RoostException ignored) {
+      // The call itself meets the same failure, and reports it.
+    } finally {
+      responded.add(address);
+    }
+  }
+
   /** Every so often ignores the hint, which may name a leader that this client can't reach. */
   private void moveOn(String failed, String hint, int tries) {
-    if (current.equals(failed)) {
+    if (current.address().equals(failed)) {
       boolean follow = !hint.isEmpty() && !hint.equals(failed) && tries % 4 != 3;
-      current = follow ? hint : members.get((members.indexOf(failed) + 1) % members.size());
+      String next = members.get((members.indexOf(failed) + 1) % members.size());
+      current = follow ? new Target(hint, false) : new Target(next, true);
     }
   }
 
@@ -112,9 +161,13 @@ public final class MetaClient {
     try {
       Thread.sleep(Math.clamp(10L * (tries - members.size()), 0, LONGEST_PAUSE_MILLIS));
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted while waiting for the metadata service");
+      throw interrupted();
     }
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("Interrupted while waiting for the metadata service");
   }
 
   private static RoostException gaveUp(ErrorCode verdict, RoostException last) {

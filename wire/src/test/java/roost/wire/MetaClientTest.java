@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,18 @@ class MetaClientTest {
     assertThat(outcome(follower)).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(outcome(deposed, follower)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(outcome(deposed, refusing)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void silentMembersDoNotUseUpACallsPatience() throws IOException {
+    String leader = member(_ -> Reply.getDefaultInstance());
+    try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      String silent = "127.0.0.1:" + frozen.getLocalPort();
+      // With no patience, only the first try counts.
+      new MetaClient(rpc, List.of(silent, silent, leader), Duration.ZERO)
+          .mutate(Command.newBuilder());
+    }
+    assertThat(ids).hasSize(1);
   }
 
   private ErrorCode outcome(String... members) {
