@@ -60,6 +60,8 @@ public final class Rehearsal {
     roost(List.of("stream", conf, "--input", table, "--output=/s", "--mapper=cat", "--reducer=wc"));
     roost(List.of("get", conf, "/scan0", dir.resolve("result").toString()));
     roost(List.of("ls", conf, "/in"));
+    roost(List.of("status", conf));
+    roost(List.of("import", conf, dir.resolve("result").toString(), "/imported"));
     roost(List.of("cat", conf, table));
     roost(List.of("mv", conf, table, "/table"));
     roost(List.of("rm", conf, "/table"));

@@ -1,6 +1,9 @@
 package roost.client.cluster;
 
+import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 
 /** Waiting in code that reports an interrupt as an I/O failure. */
 public final class Pause {
@@ -11,6 +14,17 @@ public final class Pause {
       Thread.sleep(millis);
     } catch (InterruptedException e) {
       throw interrupted();
+    }
+  }
+
+  /** Waits for work on another thread, and throws its failure. */
+  public static <T> T until(Future<T> work) throws IOException {
+    try {
+      return work.get();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
     }
   }
 

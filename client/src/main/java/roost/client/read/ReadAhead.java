@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +77,7 @@ final class ReadAhead implements RangeScan {
         while (loads.size() <= index) {
           order(1, Runnable::run);
         }
-        await(loads.get(index));
+        Pause.until(loads.get(index));
         return pages.get(index);
       }
     }
@@ -140,16 +139,6 @@ final class ReadAhead implements RangeScan {
     for (; released < end; released++) {
       Page page = pages.get(released);
       var _ = loads.get(released).whenComplete((_, _) -> page.release());
-    }
-  }
-
-  private static void await(CompletableFuture<?> load) throws IOException {
-    try {
-      load.get();
-    } catch (InterruptedException e) {
-      throw Pause.interrupted();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
     }
   }
 
