@@ -31,6 +31,7 @@ public final class JobShuffle implements AutoCloseable {
   private final SliceStreams streams;
   private final Fetcher fetcher;
   private final Pusher pusher;
+  private final RackRelay relay;
   private final Runnable onClose;
   private volatile BitSet allPartitions = new BitSet();
   private volatile BitSet homedHere = new BitSet();
@@ -42,6 +43,7 @@ public final class JobShuffle implements AutoCloseable {
     holdings = new Holdings(space);
     streams = new SliceStreams(site, space, shelves, holdings);
     fetcher = new Fetcher(job, site, holdings, streams, scheduler);
+    relay = new RackRelay(job, site, streams, fetcher);
     pusher = new Pusher(job, site, streams, scheduler);
   }
 
@@ -54,6 +56,7 @@ public final class JobShuffle implements AutoCloseable {
     shelves.arrange(homes, setup.getReduces());
     fetcher.homes(homes);
     pusher.homes(homes);
+    relay.homes(setup.getHomesList());
   }
 
   /** Tells a new scheduler which outputs have been pushed. */
@@ -62,6 +65,7 @@ public final class JobShuffle implements AutoCloseable {
   }
 
   public void sources(MapOutputs outputs) {
+    relay.ask(outputs, homedHere);
     fetcher.sources(outputs);
   }
 
@@ -84,6 +88,10 @@ public final class JobShuffle implements AutoCloseable {
   /** Returns the bytes received from other racks since the last call. */
   public long takeCrossRackBytes() {
     return streams.takeCrossRackBytes();
+  }
+
+  RackRelay relay() {
+    return relay;
   }
 
   SliceStreams streams() {

@@ -18,6 +18,7 @@ import roost.wire.proto.Piece;
 import roost.wire.proto.PieceBatch;
 import roost.wire.proto.PutMapOutput;
 import roost.wire.proto.ReadPartition;
+import roost.wire.proto.RelaySource;
 import roost.wire.proto.SliceSet;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
@@ -53,7 +54,10 @@ public final class Shuffle {
   public void serveOn(RpcServer server) {
     server.stream(RunnerMethods.PUT_MAP_OUTPUT, this::put);
     server.stream(RunnerMethods.READ_PARTITION, this::read);
-    server.stream(ShuffleMethods.FETCH, this::serveFetch);
+    server.stream(ShuffleMethods.FETCH, (wanted, peer) -> serve(wanted, List.of(), peer));
+    server.stream(
+        ShuffleMethods.RELAY,
+        (request, peer) -> serve(request.getWanted(), request.getSourcesList(), peer));
     server.stream(
         ShuffleMethods.PUSH,
         (offer, peer) -> job(offer.getSlices().getJob()).acceptPush(offer, peer));
@@ -94,12 +98,16 @@ public final class Shuffle {
         .read(request.getAttempt().getTask(), request.getDigest(), runner);
   }
 
-  private void serveFetch(SliceSet request, Exchange peer)
+  /** Sends what it has of the slices, after gathering from the sources if there are any. */
+  private void serve(SliceSet request, List<RelaySource> sources, Exchange peer)
       throws IOException, InterruptedException {
     peer.timeout(PEER_TIMEOUT);
     JobShuffle job = job(request.getJob());
     PieceBatch last;
     try (Pulse _ = Pulse.start(peer, PieceBatch.getDefaultInstance())) {
+      if (!sources.isEmpty()) {
+        job.relay().gather(sources);
+      }
       serving.acquire();
       try {
         last = job.streams().send(peer, Slices.from(request), request.getRack());

@@ -91,7 +91,7 @@ final class Briefings {
       return;
     }
     MapOutputs old = outputs;
-    outputs = job.sources.publish();
+    outputs = job.sources.publish().toBuilder().setBytes(job.tally.shuffleBytes()).build();
     outputsSentAt = context.now();
     SchedulerOrder.Builder order = SchedulerOrder.newBuilder();
     tell(

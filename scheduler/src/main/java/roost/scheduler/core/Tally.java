@@ -74,6 +74,10 @@ final class Tally {
     }
   }
 
+  long shuffleBytes() {
+    return usage.getShuffleBytes();
+  }
+
   void mapRerun() {
     mapsRerun++;
   }

@@ -4,6 +4,7 @@ import roost.wire.access.Role;
 import roost.wire.proto.PieceBatch;
 import roost.wire.proto.PushOffer;
 import roost.wire.proto.PushReply;
+import roost.wire.proto.RelayRequest;
 import roost.wire.proto.SliceSet;
 import roost.wire.rpc.Method;
 
@@ -16,6 +17,10 @@ public final class ShuffleMethods {
   /** A stream. */
   public static final Method<PushOffer, PushReply> PUSH =
       new Method<>(81, Role.NODE, PushOffer::parser, PushReply::parser);
+
+  /** A stream. */
+  public static final Method<RelayRequest, PieceBatch> RELAY =
+      new Method<>(82, Role.NODE, RelayRequest::parser, PieceBatch::parser);
 
   private ShuffleMethods() {}
 }
