@@ -110,31 +110,47 @@ final class Budget {
   private long book(Traffic traffic, long bytes, long seekNanos, long now) {
     double nanosPerByte = nanosPerByte();
     long cost = seekNanos + (long) (bytes * nanosPerByte);
-    SLOT.setOpaque(slots, LAST_USED, now);
-    count(traffic, bytes, cost, seekNanos != 0);
-    long end = cost == 0 ? now : advance(FREE_AT, now - SLACK_NANOS, cost, Long.MAX_VALUE);
+    chargeTurnsUpTo(now);
+    SLOT.getAndAdd(slots, totals(traffic), bytes);
+    SLOT.getAndAdd(slots, SEEKS, seekNanos == 0 ? 0L : 1L);
+    boolean urgent = traffic == Traffic.URGENT_REPAIR;
+    if (traffic != Traffic.FOREGROUND && nanosPerByte != 0 && isWanted(now)) {
+      long spacing = (long) (cost / (urgent ? URGENT_SHARE : REPAIR_SHARE));
+      long nextTurn = advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
+      return nextTurn - spacing + cost;
+    }
+    long end = cost == 0 ? now : occupy(traffic, now - SLACK_NANOS, cost);
     if (traffic == Traffic.FOREGROUND) {
       advance(WANTED_UNTIL, end - cost, DEMAND_FACTOR * cost, end + LONGEST_DEMAND_NANOS);
-      return end;
-    }
-    boolean urgent = traffic == Traffic.URGENT_REPAIR;
-    if (nanosPerByte == 0) {
+    } else if (nanosPerByte == 0) {
       long wallNanos = MILLISECONDS.toNanos(wallMillis.getAsLong());
       return Math.max(end, pace.book(bytes, urgent, foregroundBytes(), now, wallNanos));
     }
-    if (!isWanted(now)) {
-      return end;
-    }
-    long spacing = (long) (cost / (urgent ? URGENT_SHARE : REPAIR_SHARE));
-    long nextTurn = advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
-    return nextTurn - spacing + cost;
+    return end;
   }
 
-  private void count(Traffic traffic, long bytes, long nanos, boolean seek) {
-    int totals = traffic == Traffic.FOREGROUND ? FOREGROUND_TOTALS : REPAIR_TOTALS;
-    SLOT.getAndAdd(slots, totals, bytes);
-    SLOT.getAndAdd(slots, totals + Long.BYTES, nanos);
-    SLOT.getAndAdd(slots, SEEKS, seek ? 1L : 0L);
+  /**
+   * Repair's turns take the device as they pass. Charged when booked, they would come as a burst.
+   */
+  private void chargeTurnsUpTo(long now) {
+    long since = get(LAST_USED);
+    if (since < now && SLOT.compareAndSet(slots, LAST_USED, since, now)) {
+      double nanos =
+          REPAIR_SHARE * Math.clamp(get(REPAIR_TURN) - since, 0, now - since)
+              + URGENT_SHARE * Math.clamp(get(URGENT_TURN) - since, 0, now - since);
+      if (nanos > 0) {
+        occupy(Traffic.REPAIR, since, (long) nanos);
+      }
+    }
+  }
+
+  private long occupy(Traffic traffic, long notBefore, long nanos) {
+    SLOT.getAndAdd(slots, totals(traffic) + Long.BYTES, nanos);
+    return advance(FREE_AT, notBefore, nanos, Long.MAX_VALUE);
+  }
+
+  private static int totals(Traffic traffic) {
+    return traffic == Traffic.FOREGROUND ? FOREGROUND_TOTALS : REPAIR_TOTALS;
   }
 
   private long advance(int slot, long notBefore, long nanos, long notAfter) {

@@ -53,6 +53,17 @@ class BudgetTest {
   }
 
   @Test
+  void repairThatBooksFarAheadDelaysAJobByItsShareAlone() {
+    budget.configure(10, 0, START);
+    long now = budget.bookTransfer(FOREGROUND, MIB, START);
+    budget.bookTransfer(REPAIR, 100 * MIB, START);
+    for (int access = 1; access < 85; access++) {
+      now = budget.bookTransfer(FOREGROUND, MIB, now);
+    }
+    assertThat(now - START).isCloseTo(10 * SECOND, within(50 * MILLI));
+  }
+
+  @Test
   void urgentRepairGetsHalf() {
     assertThat(race(10, 8, URGENT_REPAIR, 4, 0)[1]).isCloseTo(5, within(0.2));
   }
