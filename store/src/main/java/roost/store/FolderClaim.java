@@ -115,7 +115,7 @@ final class FolderClaim implements Closeable {
     if (!Files.exists(root)) {
       throw new IOException("the folder is missing");
     }
-    if (oldMount != null && !oldMount.equals(mount())) {
+    if (oldMount != null && !Path.of(mount()).startsWith(oldMount)) {
       throw new IOException("nothing is mounted at " + oldMount);
     }
     try (Stream<Path> entries = Files.list(root)) {

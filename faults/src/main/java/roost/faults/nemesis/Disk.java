@@ -80,6 +80,15 @@ final class Disk {
     Shell.run("for _ in $(seq 100); do umount \"$1\" && break; sleep 0.1; done; " + MOUNT, mount);
   }
 
+  /** Leaves the bare mount point, as when a device vanishes. */
+  void detach() throws IOException, InterruptedException {
+    Shell.run("umount --lazy \"$1\"", mount);
+  }
+
+  void attach() throws IOException, InterruptedException {
+    Shell.run(MOUNT, mount);
+  }
+
   /** The files in a subfolder that take space. They may vanish at any time. */
   List<Path> files(String subfolder) throws IOException, InterruptedException {
     String script =

@@ -23,6 +23,9 @@ final class Machine {
   private final List<String> command;
   private final Path log;
   private final Path clock;
+  private final Path sparePath;
+  private @Nullable Disk spare;
+  private List<Disk> inUse;
   private @Nullable Process process;
 
   Machine(String name, String rack, String ip, List<String> command, Path disks, Path logs)
@@ -32,6 +35,8 @@ final class Machine {
     this.ip = ip;
     this.command = command;
     disk = new Disk(disks.resolve(name));
+    inUse = List.of(disk);
+    sparePath = disks.resolve(name + "-spare");
     log = logs.resolve(name + ".log");
     clock = disks.resolve(name + ".clock");
     setClock(0);
@@ -51,6 +56,20 @@ final class Machine {
     return name.startsWith("meta");
   }
 
+  /** A second disk, which stays as it is between uses. */
+  Disk spare() throws IOException, InterruptedException {
+    if (spare == null) {
+      spare = new Disk(sparePath);
+    }
+    return spare;
+  }
+
+  void restartOn(List<Disk> disks) throws IOException, InterruptedException {
+    inUse = disks;
+    kill();
+    start();
+  }
+
   /** Starts the node unless it is running. */
   void start() throws IOException {
     if (process != null && process.isAlive()) {
@@ -58,7 +77,8 @@ final class Machine {
     }
     List<String> line = new ArrayList<>(List.of("nsenter", "--net=/run/netns/" + name));
     line.addAll(command);
-    line.addAll(List.of("--name=" + name, "--dir=" + disk.folder()));
+    line.add("--name=" + name);
+    inUse.forEach(used -> line.add("--dir=" + used.folder()));
     ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
     builder.environment().put("LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1");
     builder.environment().put("FAKETIME_TIMESTAMP_FILE", clock.toString());

@@ -61,6 +61,7 @@ public final class Nemesis {
               entry("power-cut-losing-two", PowerFaults::cutLosingTwo),
               entry("power-cut-in-repair", PowerFaults::cutInRepair),
               entry("power-cut-after-repair", PowerFaults::cutAfterRepair),
+              entry("lose-disk", LostDisks::loseOne),
               entry("stall-disk", DiskFaults::stall),
               entry("fill-disk", DiskFaults::fill),
               entry("fill-all", DiskFaults::fillAll),

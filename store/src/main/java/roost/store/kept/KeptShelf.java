@@ -100,10 +100,10 @@ final class KeptShelf {
 
   private void writeWhole(KeptPack pack, KeptFile file) throws IOException {
     Path disk = site.folder().diskOf(file.block());
-    Path unfinished = Files.createDirectories(WorkerFolder.scratch(disk)).resolve("kept");
+    Path unfinished = site.makeFolderFor(WorkerFolder.scratch(disk).resolve("kept"));
     try {
       KeptFile.write(pack, unfinished);
-      Files.createDirectories(file.path().resolveSibling(""));
+      site.makeFolderFor(file.path());
       Files.move(unfinished, file.path(), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(unfinished);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,7 @@ class KeptServiceTest {
   @BeforeEach
   void start(@TempDir Path root) throws IOException {
     folder = new WorkerFolder(root);
+    Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     server = new RpcServer("127.0.0.1:0", "test");
     Site site = new Site(WorkerInfo.getDefaultInstance(), folder, new Disk(), Throttle.NONE);
     kept = new KeptService(site, rpc, _ -> {});
