@@ -66,6 +66,7 @@ public final class Nemesis {
               entry("fill-disk", DiskFaults::fill),
               entry("fill-all", DiskFaults::fillAll),
               entry("flip-blocks", DiskFaults::flipBlocks),
+              entry("spoil-kept", KeptFaults::spoil),
               entry("flip-shuffle", DiskFaults::flipShuffle)));
 
   private final Cluster cluster;

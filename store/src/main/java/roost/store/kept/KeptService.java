@@ -2,7 +2,10 @@ package roost.store.kept;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.store.disk.Site;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
@@ -17,6 +20,7 @@ import roost.wire.rpc.RpcServer;
 
 /** Takes packs from runners and other workers, and decides when they get the disk and how much. */
 public final class KeptService {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptService.class);
   private static final double SHARE_OF_BLOCKS = 0.15;
   private static final long LEAST_LIMIT = 16 << 20;
 
@@ -28,6 +32,7 @@ public final class KeptService {
   private final PackBacklog backlog = new PackBacklog();
   private final KeptShelf shelf;
   private final PackCourier courier;
+  private final ReentrantLock writing = new ReentrantLock();
   private volatile boolean idle;
   private volatile long limit;
 
@@ -77,11 +82,32 @@ public final class KeptService {
     if (pack.getContentsCount() > 0) {
       backlog.offer(pack, System.nanoTime());
     }
+    // Fast disks fill the backlog long before the next regular call.
+    if (backlog.isCrowded() && !writing.isLocked()) {
+      Thread.startVirtualThread(this::writeOrLog);
+    }
     return Empty.getDefaultInstance();
   }
 
   /** Writes the packs that are due. */
   public void write() throws IOException {
+    writing.lock();
+    try {
+      writeWhatIsDue();
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  private void writeOrLog() {
+    try {
+      write();
+    } catch (IOException e) {
+      LOG.warn("Cannot keep decoded input: {}", e.toString());
+    }
+  }
+
+  private void writeWhatIsDue() throws IOException {
     KeptPack pack;
     while ((pack = backlog.take(idle, System.nanoTime())) != null) {
       if (makeRoom(pack)) {

@@ -12,7 +12,7 @@ import roost.wire.proto.KeptPack;
  */
 final class PackBacklog {
   static final long MOST_BYTES = 64 << 20;
-  private static final double SHARE_OF_READS = 0.08;
+  private static final double SHARE_OF_READS = 0.09;
 
   /** Charged for each pack, which thus pays for its seek and for its objects. */
   private static final int OVERHEAD_BYTES = 64 << 10;

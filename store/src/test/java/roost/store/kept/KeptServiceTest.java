@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,7 @@ class KeptServiceTest {
   private static final ByteString CONTENT = ByteString.copyFrom(new byte[MIB]);
 
   private final Rpc rpc = new Rpc("test");
+  private final CountDownLatch written = new CountDownLatch(1);
   private WorkerFolder folder;
   private RpcServer server;
   private KeptService kept;
@@ -41,7 +44,7 @@ class KeptServiceTest {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     server = new RpcServer("127.0.0.1:0", "test");
     Site site = new Site(WorkerInfo.getDefaultInstance(), folder, new Disk(), Throttle.NONE);
-    kept = new KeptService(site, rpc, _ -> {});
+    kept = new KeptService(site, rpc, _ -> written.countDown());
     kept.serveOn(server);
     server.start();
     kept.fitTo(LARGE, LARGE, LARGE);
@@ -56,12 +59,16 @@ class KeptServiceTest {
   /** Offers packs of a MiB, each decoded from five. */
   private void offer(String form, int packs) throws IOException {
     for (int offset = 0; offset < packs; offset++) {
-      KeptCell.Builder cell = KeptCell.newBuilder().setOffset(offset).setLength(MIB);
-      KeptPack.Builder pack = KeptPack.newBuilder().addContents(CONTENT).setSourceBytes(5 * MIB);
-      pack.getIndexBuilder().setForm(form).setBlock(Frames.blockId(1, 0)).addCells(cell);
-      rpc.call(server.address(), StoreMethods.KEEP, pack.build(), Duration.ofMinutes(1));
+      send(form, offset);
       kept.write();
     }
+  }
+
+  private void send(String form, int offset) throws IOException {
+    KeptCell.Builder cell = KeptCell.newBuilder().setOffset(offset).setLength(MIB);
+    KeptPack.Builder pack = KeptPack.newBuilder().addContents(CONTENT).setSourceBytes(5 * MIB);
+    pack.getIndexBuilder().setForm(form).setBlock(Frames.blockId(1, 0)).addCells(cell);
+    rpc.call(server.address(), StoreMethods.KEEP, pack.build(), Duration.ofMinutes(1));
   }
 
   private List<KeptFile> files() {
@@ -79,10 +86,19 @@ class KeptServiceTest {
     kept.setIdle(false);
     offer("b", 300);
     int whileBusy = files().size() - 40;
-    assertThat(whileBusy).isBetween(100, 300 * 5 * 8 / 100);
+    assertThat(whileBusy).isBetween(100, 300 * 5 * 9 / 100);
     kept.setIdle(true);
     kept.write();
     assertThat(files().size() - 40 - whileBusy).isBetween(48, 64);
+  }
+
+  @Test
+  void aCrowdedBacklogIsWrittenWithoutWaitingForTheNextRound() throws Exception {
+    for (int offset = 0; offset < 50; offset++) {
+      send("a", offset);
+    }
+    assertThat(written.await(1, TimeUnit.MINUTES)).isTrue();
+    kept.write();
   }
 
   @Test

@@ -1,0 +1,71 @@
+package roost.faults.nemesis;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import roost.client.jobs.JobClient;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+import roost.faults.workload.JobKind;
+
+/**
+ * Scans with all, some and wrong copies of their decoded input. The checker compares each with the
+ * first scan, for which nothing had been kept.
+ */
+final class KeptFaults {
+  /** These workers are never idle, so what they decode waits two minutes for the disk. */
+  private static final Duration KEEPING = Duration.ofMinutes(4);
+
+  private KeptFaults() {}
+
+  static void spoil(Stage stage) throws IOException, InterruptedException {
+    stage.history().require("a scan reuses what earlier ones kept", KEEPING, () -> reuses(stage));
+    List<Path> files = new ArrayList<>();
+    for (Machine worker : stage.cluster().workers()) {
+      files.addAll(worker.disk.files(DiskFaults.KEPT));
+    }
+    for (Path file : files) {
+      try {
+        spoil(file, files.get(stage.random().nextInt(files.size())), stage.random());
+      } catch (NoSuchFileException ignored) {
+        // A scan has just met damage in it, or its source is gone.
+      }
+    }
+    stage.workload().startJob(JobKind.SCAN).join();
+    stage.tolerate(files.size() + " kept files");
+  }
+
+  private static Result reuses(Stage stage) throws IOException, InterruptedException {
+    JobClient jobs = new JobClient(stage.cluster().client);
+    long before = jobs.list().stream().mapToLong(job -> job.getId()).max().orElse(0);
+    stage.workload().startJob(JobKind.SCAN).join();
+    boolean reused =
+        jobs.list().stream()
+            .anyMatch(
+                job -> job.getId() > before && job.getReport().getUsage().getReusedInput() > 0);
+    return reused ? Result.OK : Result.of(Outcome.FAILED, "it read all its files");
+  }
+
+  /** Removes it, cuts it short, flips a bit, gives it another file's sound bytes, or spares it. */
+  private static void spoil(Path file, Path other, Random random) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    switch (random.nextInt(5)) {
+      case 0 -> Files.delete(file);
+      case 1 -> replace(file, Arrays.copyOf(bytes, random.nextInt(bytes.length + 1)));
+      case 2 -> Disk.flipBit(file, random);
+      case 3 -> replace(file, Files.readAllBytes(other));
+      default -> {}
+    }
+  }
+
+  private static void replace(Path file, byte[] bytes) throws IOException {
+    Files.write(file, bytes, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
+  }
+}
