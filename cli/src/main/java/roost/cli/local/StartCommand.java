@@ -21,6 +21,7 @@ import picocli.CommandLine.Spec;
 import roost.cli.nodes.ClusterSettings;
 import roost.cli.nodes.ThrottleOptions;
 import roost.client.ClientConfig;
+import roost.web.WebAddresses;
 import roost.wire.rpc.Nonces;
 
 /** {@code roost cluster start}. */
@@ -87,6 +88,9 @@ final class StartCommand implements Callable<Integer> {
         int started = cluster.start();
         System.err.printf(
             "Started %d nodes. To use them: export ROOST_CONF=%s%n", started, folder.clientFile());
+        System.err.printf(
+            "To watch them: %s, with what 'roost token' prints%n",
+            WebAddresses.url(Layout.load(folder.layout()).metas().getFirst().address(), true));
       }
     }
     return 0;
