@@ -12,8 +12,7 @@ public final class Jvm {
 
   /** Starts {@code mainClass} with the options in {@code jvm/ROLE.options}, then {@code extra}. */
   public static List<String> command(String role, List<String> extra, Class<?> mainClass) {
-    String home =
-        Objects.requireNonNull(System.getProperty("roost.home"), "Start Roost with bin/roost");
+    String home = home();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + Path.of(home, "jvm", "common.options"));
@@ -28,5 +27,14 @@ public final class Jvm {
     command.addAll(extra);
     command.addAll(List.of("-Droost.home=" + home, "-cp", home + "/lib/*", mainClass.getName()));
     return command;
+  }
+
+  /** The folders that those command lines need. */
+  public static List<Path> installation() {
+    return List.of(Path.of(home()), Path.of(System.getProperty("java.home")));
+  }
+
+  private static String home() {
+    return Objects.requireNonNull(System.getProperty("roost.home"), "Start Roost with bin/roost");
   }
 }

@@ -1,9 +1,9 @@
 package roost.runner;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 import roost.api.Job;
 import roost.wire.proto.JobSpec;
@@ -14,11 +14,11 @@ import roost.wire.proto.RunnerJob;
  * loader, and the code compiled for it, serves all later ones.
  */
 final class JobClasses {
-  private final Path jarFolder;
+  private final Path ownJar;
   private @Nullable JobLoader jarLoader;
 
-  JobClasses(Path jarFolder) {
-    this.jarFolder = jarFolder;
+  JobClasses(Path ownJar) {
+    this.ownJar = ownJar;
   }
 
   Job load(RunnerJob setup) throws IOException {
@@ -31,21 +31,10 @@ final class JobClasses {
     return JobLoader.instantiate(loader, spec.getJobClass());
   }
 
-  /**
-   * The staged jar goes with its job, so the loader gets a link of its own, named by process id.
-   */
+  /** The staged jar goes with its job, so the loader gets a copy, which goes with the runner. */
   private synchronized JobLoader jarLoader(Path staged) throws IOException {
     if (jarLoader == null) {
-      Path own = Files.createDirectories(jarFolder).resolve("" + ProcessHandle.current().pid());
-      try (DirectoryStream<Path> jars = Files.newDirectoryStream(jarFolder)) {
-        for (Path jar : jars) {
-          long owner = Long.parseLong(String.valueOf(jar.getFileName()));
-          if (jar.equals(own) || ProcessHandle.of(owner).isEmpty()) {
-            Files.deleteIfExists(jar);
-          }
-        }
-      }
-      jarLoader = new JobLoader(Files.createLink(own, staged));
+      jarLoader = new JobLoader(Files.copy(staged, ownJar, StandardCopyOption.REPLACE_EXISTING));
     }
     return jarLoader;
   }

@@ -14,6 +14,7 @@ import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
 import roost.runner.task.Tasks;
+import roost.wire.WorkerFolder;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptId;
@@ -49,7 +50,7 @@ final class Runner {
     this.id = id;
     this.machine = machine;
     this.halt = halt;
-    classes = new JobClasses(machine.folder().scratch(0).resolve("runner-jars"));
+    classes = new JobClasses(WorkerFolder.runnerJar(machine.folder().disks().getFirst(), id));
   }
 
   /** Takes orders until the session breaks. */

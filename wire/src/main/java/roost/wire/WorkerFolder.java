@@ -53,6 +53,15 @@ public record WorkerFolder(List<Path> disks) {
     return disk.resolve("scratch");
   }
 
+  /** The only part of a worker's folder that its runners may write to. */
+  public static Path tasks(Path disk) {
+    return scratch(disk).resolve("tasks");
+  }
+
+  public static Path runnerJar(Path disk, long runner) {
+    return tasks(disk).resolve(runner + ".jar");
+  }
+
   /** The scratch folder on one of the disks. Consecutive keys take turns among them. */
   public Path scratch(long key) {
     return scratch(disks.get(Math.floorMod(key, disks.size())));

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.throttle.Throttle;
 import roost.wire.access.Security;
+import roost.worker.runners.Confinement;
 
 /**
  * What a worker needs in order to start.
@@ -28,7 +29,8 @@ public record WorkerConfig(
     int slots,
     Throttle.Limits limits,
     @Nullable Path uplinkFile,
-    List<String> runnerCommand) {
+    List<String> runnerCommand,
+    Confinement confinement) {
 
   public WorkerConfig {
     if (slots < 1) {

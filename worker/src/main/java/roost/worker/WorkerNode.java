@@ -111,13 +111,16 @@ public final class WorkerNode implements AutoCloseable {
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
     RunnerProcesses runners =
         new RunnerProcesses(
-            config.runnerCommand(), runnerConfig(config, self, folder, budgets), server);
+            config.confinement().around(config.runnerCommand(), folder),
+            runnerConfig(config, self, folder, budgets),
+            server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
     TaskAgent agent =
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),
             scratch.resolve("jobs"),
+            WorkerFolder.tasks(folder.disks().getFirst()),
             shuffle,
             cache,
             (file, locations, position, into) ->

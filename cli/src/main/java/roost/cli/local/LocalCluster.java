@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import roost.client.ClientConfig;
 import roost.wire.Census;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.rpc.Rpc;
+import roost.worker.runners.Confinement;
 
 /** Starts, inspects and stops the processes of a local cluster. */
 final class LocalCluster implements AutoCloseable {
@@ -51,11 +53,12 @@ final class LocalCluster implements AutoCloseable {
     int atOnce = Math.max(layout.metas().size() + 3, Runtime.getRuntime().availableProcessors());
     Deque<NodeProcess> waiting = new ArrayDeque<>(down);
     List<NodeProcess> starting = new ArrayList<>();
+    Confinement.Level confine = confinement();
     long lastProgress = System.nanoTime();
     while (!waiting.isEmpty() || !starting.isEmpty() || !serving(down)) {
       while (!waiting.isEmpty() && starting.size() < atOnce) {
         starting.add(waiting.remove());
-        starting.getLast().launch(layout);
+        starting.getLast().launch(layout, confine);
       }
       for (NodeProcess process : List.copyOf(starting)) {
         if (process.started()) {
@@ -69,6 +72,14 @@ final class LocalCluster implements AutoCloseable {
       Thread.sleep(POLL);
     }
     return down.size();
+  }
+
+  /** Its one user owns the secret anyway, so a machine that can't hide it may still run jobs. */
+  private static Confinement.Level confinement() throws IOException, InterruptedException {
+    Optional<String> obstacle = Confinement.obstacle(Confinement.Level.FILES);
+    obstacle.ifPresent(
+        why -> System.err.println("Jobs will be able to read the cluster's folder: " + why));
+    return obstacle.isEmpty() ? Confinement.Level.FILES : Confinement.Level.OFF;
   }
 
   private boolean serving(List<NodeProcess> started) throws IOException {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import roost.cli.Jvm;
 import roost.cli.Main;
 import roost.cli.nodes.Foreground;
+import roost.worker.runners.Confinement;
 
 /** The process of one node of a local cluster. */
 final class NodeProcess {
@@ -51,7 +52,7 @@ final class NodeProcess {
   }
 
   /** Starts it in a session of its own, so that it outlives this command and its terminal. */
-  void launch(Layout layout) throws IOException {
+  void launch(Layout layout, Confinement.Level confine) throws IOException {
     int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), layout.workers().size());
     int slots = Math.clamp(share, 2, 8);
     int metaCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16);
@@ -70,6 +71,7 @@ final class NodeProcess {
       }
       command.addAll(List.of("--rack=" + node.rack(), "--machine=" + node.name()));
       command.addAll(List.of("--address=" + node.address(), "--slots=" + slots));
+      command.add("--confine=" + confine);
       command.add("--uplink-file=" + cluster.run().resolve(node.rack() + ".uplink"));
     }
     File log = log().toFile();

@@ -15,6 +15,7 @@ import roost.cli.SizeConverter;
 import roost.runner.RunnerMain;
 import roost.worker.WorkerConfig;
 import roost.worker.WorkerNode;
+import roost.worker.runners.Confinement;
 
 /** {@code roost worker}. */
 @Command(
@@ -75,6 +76,12 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "With --uplink-mib-s: the budget that the rack's workers on this host share.")
   @Nullable Path uplinkFile;
 
+  @Option(
+      names = "--confine",
+      paramLabel = "LEVEL",
+      description = "How far jobs' code is shut in: ${COMPLETION-CANDIDATES}. Default: full.")
+  Confinement.Level confine = Confinement.Level.FULL;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (slots < 1) {
@@ -86,6 +93,9 @@ public final class WorkerCommand implements Callable<Integer> {
     NodeFile file = NodeFile.load(conf.file());
     String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
     String nodeName = name == null ? machineLabel : name;
+    Confinement confinement =
+        new Confinement(confine, file.secretFolders(), Jvm.installation(), uplinkFile);
+    confinement.check(dirs);
     log.start(nodeName);
     List<String> runnerOptions =
         List.of("-Xmx" + taskMemory * slots, "-XX:ActiveProcessorCount=" + Math.max(2, slots));
@@ -103,7 +113,8 @@ public final class WorkerCommand implements Callable<Integer> {
                 slots,
                 throttles.limits(),
                 uplinkFile,
-                Jvm.command("runner", runnerOptions, RunnerMain.class)));
+                Jvm.command("runner", runnerOptions, RunnerMain.class),
+                confinement));
     Foreground.announce(nodeName);
     throw node.stopped().join();
   }

@@ -24,6 +24,10 @@ final class HostedJob {
 
   final long id;
   final Path folder;
+
+  /** Apart from the staged files, since the worker must create nothing where tasks can write. */
+  final Path tasksFolder;
+
   final JobShuffle shuffle;
   final Outcomes outcomes = new Outcomes();
   volatile JobSetup setup;
@@ -34,10 +38,11 @@ final class HostedJob {
   private final AtomicLong crossRackReferenceBytes = new AtomicLong();
   private int stagings;
 
-  HostedJob(JobSetup setup, Path folder, JobShuffle shuffle) {
+  HostedJob(JobSetup setup, Path folder, Path tasksFolder, JobShuffle shuffle) {
     this.id = setup.getJob().getId();
     this.setup = setup;
     this.folder = folder;
+    this.tasksFolder = tasksFolder;
     this.shuffle = shuffle;
   }
 
@@ -81,7 +86,7 @@ final class HostedJob {
             .setMaps(setup.getMaps())
             .setReduces(setup.getReduces())
             .setStagedFolder(files.folder().path().toString())
-            .setScratchFolder(folder.resolve("runners").toString());
+            .setScratchFolder(tasksFolder.toString());
     return new RunnableJob(description.build(), files.code());
   }
 

@@ -51,6 +51,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   private final Attach identity;
   private final Path jobsFolder;
+  private final Path tasksFolder;
   private final Shuffle shuffle;
   private final StagingCache cache;
   private final SharedReader reader;
@@ -66,6 +67,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   public TaskAgent(
       Attach identity,
       Path jobsFolder,
+      Path tasksFolder,
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
@@ -73,6 +75,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       Function<Runner.Listener, Runner> runners) {
     this.identity = identity;
     this.jobsFolder = jobsFolder;
+    this.tasksFolder = tasksFolder;
     this.shuffle = shuffle;
     this.cache = cache;
     this.reader = reader;
@@ -131,9 +134,13 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     HostedJob job = jobs.get(setup.getJob().getId());
     if (job == null) {
       long id = setup.getJob().getId();
+      String name = id + "-" + ++jobsHosted;
       job =
           new HostedJob(
-              setup, jobsFolder.resolve(id + "-" + ++jobsHosted), shuffle.open(id, this::send));
+              setup,
+              jobsFolder.resolve(name),
+              tasksFolder.resolve(name),
+              shuffle.open(id, this::send));
       jobs.put(id, job);
     }
     job.setup = setup;
@@ -313,6 +320,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   public void removeFolders() throws IOException {
     for (HostedJob job : takeRemovable()) {
       FileUtils.deleteDirectory(job.folder.toFile());
+      FileUtils.deleteDirectory(job.tasksFolder.toFile());
     }
   }
 

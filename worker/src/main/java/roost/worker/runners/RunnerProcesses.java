@@ -1,5 +1,6 @@
 package roost.worker.runners;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -7,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RunnerAttach;
@@ -38,6 +40,9 @@ public final class RunnerProcesses implements AutoCloseable {
         () -> {
           runner.live(command);
           live.remove(id);
+          for (String disk : template.getDisksList()) {
+            WorkerFolder.runnerJar(Path.of(disk), id).toFile().delete();
+          }
         });
     return runner;
   }

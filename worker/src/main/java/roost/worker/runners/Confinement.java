@@ -1,0 +1,129 @@
+package roost.worker.runners;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import roost.wire.WorkerFolder;
+
+/**
+ * Keeps jobs' code from the node's secrets and from the worker, with Linux namespaces that need no
+ * privilege. A runner can read the worker's blocks, and write only to its tasks' folders there.
+ *
+ * @param secrets folders that runners don't see
+ * @param installation folders of Roost and its JDK
+ * @param uplinkFile a budget that runners write to
+ */
+public record Confinement(
+    Level level, List<Path> secrets, List<Path> installation, @Nullable Path uplinkFile) {
+
+  private static final List<String> TEMPORARY = List.of("/tmp", "/var/tmp", "/dev/shm");
+
+  /** A user's own service manager listens here, and starts whatever it is asked to. */
+  private static final Path SESSIONS = Path.of("/run/user");
+
+  public enum Level {
+    /** Also hides other processes, and makes all but temporary folders read-only. */
+    FULL,
+    /** Hides the secrets, and makes Roost's own folders read-only. */
+    FILES,
+    OFF;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Why this machine can't confine at {@code level}, if so. */
+  public static Optional<String> obstacle(Level level) throws IOException, InterruptedException {
+    List<String> trial = wrap(level, Map.of(Path.of("/usr"), "read-only"), List.of("true"));
+    Process process = new ProcessBuilder(trial).redirectErrorStream(true).start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    return process.waitFor() == 0 ? Optional.empty() : Optional.of(said);
+  }
+
+  /** Fails unless runners can be started so, for a worker with these folders. */
+  public void check(List<Path> disks) throws IOException, InterruptedException {
+    if (level == Level.OFF) {
+      return;
+    }
+    List<Path> needed = new ArrayList<>(installation);
+    needed.addAll(disks);
+    needed.addAll(List.of(Path.of("/"), Path.of("/etc")));
+    for (Path folder : needed) {
+      if (secrets.contains(real(folder))) {
+        throw new IllegalArgumentException(
+            "Jobs need %s, so they can't be kept from the node's file there. Give the file a folder"
+                    .formatted(folder)
+                + " of its own, such as /etc/roost.");
+      }
+    }
+    Optional<String> obstacle = obstacle(level);
+    if (obstacle.isPresent()) {
+      throw new IOException(
+          "Cannot confine jobs on this machine (%s). Allow unprivileged user namespaces, or, if"
+                  .formatted(obstacle.get())
+              + " every analyst may hold the cluster's secret, set worker.confine=off.");
+    }
+  }
+
+  /** The command line that runs {@code runner} confined. */
+  public List<String> around(List<String> runner, WorkerFolder worker) throws IOException {
+    // Sorted, so parents come first.
+    Map<Path, String> rules = new TreeMap<>();
+    List<Path> readOnly = new ArrayList<>(installation);
+    readOnly.addAll(worker.disks());
+    if (level == Level.FULL) {
+      for (String folder : TEMPORARY) {
+        rules.put(real(Path.of(folder)), "writable");
+      }
+      if (Files.isDirectory(SESSIONS)) {
+        rules.put(SESSIONS, "hidden");
+      }
+    }
+    for (Path folder : readOnly) {
+      rules.put(real(folder), "read-only");
+    }
+    for (Path disk : worker.disks()) {
+      rules.put(real(Files.createDirectories(WorkerFolder.tasks(disk))), "writable");
+    }
+    if (uplinkFile != null) {
+      rules.put(real(uplinkFile), "writable");
+    }
+    secrets.forEach(folder -> rules.put(folder, "hidden"));
+    return wrap(level, rules, runner);
+  }
+
+  private static List<String> wrap(Level level, Map<Path, String> rules, List<String> command)
+      throws IOException {
+    if (level == Level.OFF) {
+      return command;
+    }
+    // A slave sees later mounts, such as an import's source, and lets go of unmounted disks.
+    List<String> line =
+        new ArrayList<>(List.of("unshare", "--map-root-user", "--mount", "--propagation=slave"));
+    if (level == Level.FULL) {
+      line.addAll(List.of("--pid", "--kill-child", "--mount-proc"));
+    }
+    String script = IOUtils.toString(Confinement.class.getResource("confine.sh"), UTF_8);
+    line.addAll(List.of("bash", "-c", script, "roost-confine"));
+    rules.forEach((folder, rule) -> line.addAll(List.of(rule, folder.toString())));
+    line.add("--");
+    line.addAll(command);
+    return line;
+  }
+
+  private static Path real(Path folder) throws IOException {
+    return folder.toFile().getCanonicalFile().toPath();
+  }
+}

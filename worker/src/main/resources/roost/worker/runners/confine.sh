@@ -1,0 +1,53 @@
+# shellcheck shell=bash
+# Runs as root of new user and mount namespaces, changes what they show, and starts a runner there.
+# Arguments: pairs of a rule and a path, parents first; then --, and the runner's command.
+set -eu
+# A working folder would stay reachable under whatever covers it.
+cd /
+read -r _ user _ </proc/self/uid_map
+read -r _ group _ </proc/self/gid_map
+
+# Every path is opened before any is covered, so that a child can be shown inside a hidden parent.
+declare -A rules sources
+paths=()
+while [[ $1 != -- ]]; do
+  if [[ $1 == hidden || -r $2 ]]; then
+    exec {source}<"$2"
+    paths+=("$2") rules[$2]=$1 sources[$2]=$source
+  fi
+  shift 2
+done
+shift
+
+for path in "${paths[@]}"; do
+  source=${sources[$path]}
+  if [[ ${rules[$path]} == hidden ]]; then
+    mount --no-mtab --types tmpfs --options size=64k hidden "$path"
+  else
+    if [[ -d /proc/self/fd/$source ]]; then
+      [[ -e $path ]] || mkdir --parents "$path"
+    else
+      [[ -e $path ]] || install -D /dev/null "$path"
+    fi
+    mount --no-mtab --no-canonicalize --rbind "/proc/self/fd/$source" "$path"
+  fi
+  exec {source}<&-
+done
+
+# With a namespace of processes, this shell is the first in it, and no other mount stays writable.
+if (($$ == 1)); then
+  mounts=$(findmnt --raw --noheadings --uniq --output TARGET --options rw \
+    --types noproc,devtmpfs,devpts,sysfs,nsfs,autofs)
+  mapfile -t paths <<<"$(printf %b "$mounts")"
+fi
+for path in "${paths[@]}"; do
+  # A mount that has been covered is out of reach.
+  [[ ${rules[$path]:-} == writable ]] || mount --no-mtab --options remount,bind,ro "$path" 2>/dev/null ||
+    ! mountpoint --quiet "$path" || { echo "Cannot make $path read-only" >&2 && exit 1; }
+done
+
+# From a further user namespace, these mounts can't be undone.
+set -- unshare --user --map-user="$user" --map-group="$group" "$@"
+(($$ == 1)) || exec "$@"
+# The first process collects orphans, and its end ends all others.
+"$@" || exit
