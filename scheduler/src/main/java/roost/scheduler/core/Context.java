@@ -1,7 +1,10 @@
 package roost.scheduler.core;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.SchedulerOrder;
@@ -14,6 +17,7 @@ final class Context {
   final long epoch;
   private final IntFunction<GroupLocation> locator;
   private List<Action> actions = new ArrayList<>();
+  private Map<Integer, List<String>> holders = new HashMap<>();
   private long lastReading;
   private long awakeNanos;
 
@@ -26,6 +30,7 @@ final class Context {
   void advanceTo(long nanos) {
     awakeNanos += Math.clamp(nanos - lastReading, 0, LONGEST_STEP_NANOS);
     lastReading = nanos;
+    holders = new HashMap<>();
   }
 
   /** Nanoseconds that this scheduler has been awake, so that no one is blamed for its pauses. */
@@ -35,6 +40,11 @@ final class Context {
 
   GroupLocation locate(int group) {
     return locator.apply(group);
+  }
+
+  /** Locates a group only once in an event, since that takes the metadata leader's lock. */
+  List<String> holdersOf(int group, Function<GroupLocation, List<String>> usable) {
+    return holders.computeIfAbsent(group, _ -> usable.apply(locate(group)));
   }
 
   void act(Action action) {

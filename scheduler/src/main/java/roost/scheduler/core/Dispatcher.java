@@ -53,7 +53,8 @@ final class Dispatcher {
     waiting.sort(Comparator.comparingInt(Job::attemptsRunning).thenComparingLong(job -> job.id));
     for (Job job : waiting) {
       for (Stage stage : job.stages) {
-        Task task = stage.backlog.isEmpty() ? null : stage.backlog.choose(worker);
+        boolean worthAsking = !stage.backlog.isEmpty() && mayHaveRoom(job, stage, worker);
+        Task task = worthAsking ? stage.backlog.choose(worker) : null;
         Lane lane = task == null ? null : laneFor(job, task, worker);
         if (task != null && lane != null) {
           launcher.launch(job, task, worker, lane);
@@ -64,6 +65,14 @@ final class Dispatcher {
     return false;
   }
 
+  /** False only if no task would get a lane. Choosing one is most of the scheduler's work. */
+  private boolean mayHaveRoom(Job job, Stage stage, Worker worker) {
+    return worker.hasRoom(Lane.SLOT)
+        || job.reducersWait()
+        || (stage.nanosPerCost() > 0 && worker.hasRoomInQueue())
+        || crowdedOut(job, worker);
+  }
+
   private @Nullable Lane laneFor(Job job, Task task, Worker worker) {
     if (roster.isDraining(worker.name()) && !job.placeOf(task).contains(worker.name())) {
       return null;
@@ -72,7 +81,7 @@ final class Dispatcher {
     if (worker.hasRoom(lane) || (lane == Lane.SLOT && worthQueueing(job, task, worker))) {
       return lane;
     }
-    return worker.hasRoom(Lane.EXPRESS) && crowdedOut(job, task, worker) ? Lane.EXPRESS : null;
+    return task.cost <= MOST_EXPRESS_COST && crowdedOut(job, worker) ? Lane.EXPRESS : null;
   }
 
   /** Not at the tail, where the task is better left for whichever holder is free first. */
@@ -86,9 +95,11 @@ final class Dispatcher {
         && !worker.runsAny(attempt -> !attempt.stage.equals(stage));
   }
 
-  /** Whether this is a short task, and a job with a far larger share has the worker's slots. */
-  private boolean crowdedOut(Job job, Task task, Worker worker) {
-    return task.cost <= MOST_EXPRESS_COST
+  /**
+   * Whether a job with a far larger share has the worker's slots, and there is room beside them.
+   */
+  private boolean crowdedOut(Job job, Worker worker) {
+    return worker.hasRoom(Lane.EXPRESS)
         && worker.runsAny(
             attempt ->
                 attempt.lane == Lane.SLOT

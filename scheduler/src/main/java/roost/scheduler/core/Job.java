@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -109,16 +110,20 @@ final class Job {
     if (task.group() == PlannedTask.NO_GROUP) {
       return List.of();
     }
-    GroupLocation location = context.locate(task.group());
-    List<String> all =
-        location.getHoldersList().stream()
-            .map(WorkerInfo::getName)
-            .filter(name -> !roster.isDraining(name))
-            .sorted()
-            .toList();
-    List<String> complete =
-        all.stream().filter(name -> !location.getIncompleteList().contains(name)).toList();
-    return complete.isEmpty() ? all : complete;
+    return context.holdersOf(task.group(), this::usableHolders);
+  }
+
+  private List<String> usableHolders(GroupLocation location) {
+    List<String> all = new ArrayList<>();
+    for (WorkerInfo holder : location.getHoldersList()) {
+      if (!roster.isDraining(holder.getName())) {
+        all.add(holder.getName());
+      }
+    }
+    all.sort(null);
+    List<String> complete = new ArrayList<>(all);
+    complete.removeAll(location.getIncompleteList());
+    return List.copyOf(complete.isEmpty() ? all : complete);
   }
 
   JobRecord record() {

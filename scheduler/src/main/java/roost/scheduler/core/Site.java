@@ -1,8 +1,7 @@
 package roost.scheduler.core;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -18,10 +17,13 @@ final class Site {
   /** Of all its tasks. */
   long cost;
 
-  private final Map<String, NavigableSet<Task>> earmarked = new HashMap<>();
+  private final List<NavigableSet<Task>> earmarked = new ArrayList<>();
 
   Site(List<String> holders) {
     this.holders = holders;
+    for (int i = 0; i < Math.max(1, holders.size()); i++) {
+      earmarked.add(new TreeSet<>(Task.LONGEST_FIRST));
+    }
   }
 
   /**
@@ -33,6 +35,6 @@ final class Site {
   }
 
   NavigableSet<Task> earmarkedFor(String holder) {
-    return earmarked.computeIfAbsent(holder, _ -> new TreeSet<>(Task.LONGEST_FIRST));
+    return earmarked.get(holders.isEmpty() ? 0 : holders.indexOf(holder));
   }
 }
