@@ -36,6 +36,7 @@ A lost disk stays lost until the process is restarted. Otherwise one that fails 
   moved to `/dev/shm`. My first version gave the file no name and passed it through `/proc`, so that nothing is left behind, but runners in
   their own process namespace can't open that.
 - An emptied disk and a bare mount point both look like an empty folder. They differ in the mount that they lie under, which the other disks remember.
+  That was not enough: a worker that exits on losing its last disk is restarted by systemd, and would have refilled the root file system. So the metadata service remembers too.
 - A disk that comes back holds blocks that have since been fetched again. Deleting either copy unseen could destroy the last good frames. The longer
   one is read, and is verified and mended before the other goes.
 - Counting failed reads and writes would give up a disk for a bad sector or for being full. A probe decides instead. A hang counts only while another

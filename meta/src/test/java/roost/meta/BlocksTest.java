@@ -93,6 +93,20 @@ class BlocksTest {
   }
 
   @Test
+  void aWorkerWithOnlyNewFoldersIsRefusedWhereItsDiskIsNotMounted() throws IOException {
+    RegisterWorker.Builder request =
+        RegisterWorker.newBuilder().setWorker(log.state.topology().info("a"));
+    for (String mount : List.of("/", "/data", "/data/1", "/data/1")) {
+      log.run(Command.newBuilder().setRegisterWorker(request.putMounts("/data/1/roost", mount)));
+    }
+    request.putMounts("/data/1/roost", "/data");
+    assertRefused(
+        INVALID,
+        "Nothing is mounted at /data/1",
+        () -> log.run(Command.newBuilder().setRegisterWorker(request)));
+  }
+
+  @Test
   void aWorkerOfAnotherClusterIsRefusedAndSealsNothing() throws IOException {
     RegisterWorker.Builder request =
         RegisterWorker.newBuilder().setWorker(log.state.topology().info("a")).setClusterId("other");

@@ -90,7 +90,7 @@ public final class BlockStore implements AutoCloseable {
 
   static BlockStore start(Site site, DiskSet disks, RpcServer server, MetaClient meta)
       throws IOException {
-    Registration registration = register(site.self(), disks.clusterId(), meta);
+    Registration registration = register(disks.registration().setWorker(site.self()).build(), meta);
     disks.join(registration.getClusterId());
     BlockStore store = new BlockStore(site, disks.lost(), registration, meta);
     store.serveOn(server);
@@ -117,10 +117,8 @@ public final class BlockStore implements AutoCloseable {
     reconciler.scrub();
   }
 
-  private static Registration register(WorkerInfo self, String clusterId, MetaClient meta)
+  private static Registration register(RegisterWorker register, MetaClient meta)
       throws IOException {
-    RegisterWorker register =
-        RegisterWorker.newBuilder().setWorker(self).setClusterId(clusterId).build();
     // One command id for all tries: a first one that landed late would fence this very process.
     Command command =
         Command.newBuilder()

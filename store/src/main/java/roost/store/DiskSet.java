@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.RegisterWorker;
 
 /**
  * The disks that one incarnation of a worker uses, and those that it does without. The set never
@@ -29,6 +31,7 @@ public final class DiskSet implements Closeable {
 
   private final List<FolderClaim> claims = new ArrayList<>();
   private final Map<Path, String> lost;
+  private final Map<Path, String> mounts = new HashMap<>();
   private final DiskWatch watch = new DiskWatch();
 
   private DiskSet(Map<Path, String> lost) {
@@ -75,6 +78,13 @@ public final class DiskSet implements Closeable {
     return lost.entrySet().stream().map(disk -> disk.getKey() + ": " + disk.getValue()).toList();
   }
 
+  /** What the folders say of themselves. */
+  RegisterWorker.Builder registration() {
+    RegisterWorker.Builder request = RegisterWorker.newBuilder().setClusterId(clusterId());
+    mounts.forEach((folder, mount) -> request.putMounts(folder.toString(), mount));
+    return request;
+  }
+
   /** Empty until the worker has first registered. */
   String clusterId() {
     return claims.stream().map(FolderClaim::clusterId).max(String::compareTo).orElse("");
@@ -96,8 +106,10 @@ public final class DiskSet implements Closeable {
         survive(folder, _ -> claims.add(FolderClaim.inspect(folder, name)));
       }
     }
-    Map<Path, String> mounts = new HashMap<>();
-    claims.forEach(claim -> mounts.putAll(claim.mounts()));
+    // A folder that never joined may be a bare mount point, so the others' word comes last.
+    claims.stream()
+        .sorted(Comparator.comparing(FolderClaim::clusterId))
+        .forEach(claim -> mounts.putAll(claim.mounts()));
     mounts.keySet().retainAll(folders);
     onEach(claim -> claim.requireUsable(mounts.get(claim.root())));
     onEach(claim -> claim.requireCluster(clusterId()));

@@ -104,12 +104,12 @@ final class FolderClaim implements Closeable {
   }
 
   /**
-   * Checks that a folder without an identity may be taken as a new disk.
+   * Checks that a folder that has joined no cluster may be taken as a new disk.
    *
    * @param oldMount what other disks remember of it, if it has been used before
    */
   void requireUsable(@Nullable String oldMount) throws IOException {
-    if (saved || (oldMount == null && !Files.exists(root))) {
+    if (!clusterId().isEmpty() || (oldMount == null && !Files.exists(root))) {
       return;
     }
     if (!Files.exists(root)) {
@@ -118,19 +118,23 @@ final class FolderClaim implements Closeable {
     if (oldMount != null && !Path.of(mount()).startsWith(oldMount)) {
       throw new IOException("nothing is mounted at " + oldMount);
     }
+    if (!saved) {
+      requireUnused(oldMount != null);
+    }
+  }
+
+  private void requireUnused(boolean known) throws IOException {
     try (Stream<Path> entries = Files.list(root)) {
       Optional<String> foreign =
           entries
               // A task may have made it in the moment after the disk was emptied.
-              .filter(entry -> oldMount == null || !entry.equals(WorkerFolder.scratch(root)))
+              .filter(entry -> !known || !entry.equals(WorkerFolder.scratch(root)))
               .map(entry -> root.relativize(entry).toString())
               .filter(FOUND_IN_NEW_FOLDERS.asMatchPredicate().negate())
               .findFirst();
       if (foreign.isPresent()) {
         String cause = "holds '" + foreign.get() + "' but no " + WorkerFolder.IDENTITY;
-        throw oldMount == null
-            ? refusal(cause, "Use an empty folder")
-            : new IOException("it " + cause);
+        throw !known ? refusal(cause, "Use an empty folder") : new IOException("it " + cause);
       }
     }
   }

@@ -68,8 +68,13 @@ public final class Groups {
     WorkerRecord before =
         Objects.requireNonNullElse(
             topology.findWorker(worker.getName()), WorkerRecord.getDefaultInstance());
+    if (request.getClusterId().isEmpty()) {
+      requireMounted(request, before);
+    }
     update(
         before.toBuilder()
+            .clearMounts()
+            .putAllMounts(request.getMountsMap())
             .setInfo(worker.toBuilder().clearSilent().setDraining(before.getInfo().getDraining()))
             .setIncarnation(index)
             .build());
@@ -77,6 +82,20 @@ public final class Groups {
       group.getOpenList().forEach(this::seal);
     }
     return Registration.newBuilder().setClusterId(clusterId).setIncarnation(index).build();
+  }
+
+  /** A worker whose folders all look new can't itself tell new disks from bare mount points. */
+  private static void requireMounted(RegisterWorker request, WorkerRecord before)
+      throws RoostException {
+    for (String folder : new TreeSet<>(request.getMountsMap().keySet())) {
+      String old = before.getMountsOrDefault(folder, "/");
+      if (!old.equals("/") && !(request.getMountsOrThrow(folder) + "/").startsWith(old + "/")) {
+        throw new RoostException(
+            ErrorCode.INVALID,
+            "Nothing is mounted at %s, where worker %s kept %s. Mount a disk there, or use another folder"
+                .formatted(old, request.getWorker().getName(), folder));
+      }
+    }
   }
 
   /** Opens a block in the group that has the chosen members, which is made if there is none. */
