@@ -247,6 +247,24 @@ class PullTest extends ShuffleFixture {
   }
 
   @Test
+  void aSliceThatIsDamagedAtItsStartIsFetchedAgainWhileTheReducerGoesOn() throws Exception {
+    TestWorker reducer = worker("a", SCARCE);
+    TestWorker source = worker("a", PLENTY);
+    for (int map = 0; map < 2; map++) {
+      reducer.put(map, 1, List.of(new byte[300_000]));
+      source.put(map, 1, List.of(new byte[300_000]));
+    }
+    try (var spill = new RandomAccessFile(reducer.folder.resolve("1.spill").toFile(), "rw")) {
+      spill.write(1);
+    }
+    MapOutputs outputs = outputs(new long[] {1, 1}, source.info, source.info);
+    reducer.job.sources(outputs);
+
+    assertThat(reducer.read(0, outputs.getDigest())).isEqualTo(new byte[600_000]);
+    assertThat(reducer.events).noneMatch(WorkerEvent::hasOutputsMissing);
+  }
+
+  @Test
   void aDamagedPieceFromARunnerIsRefused() throws Exception {
     TestWorker worker = worker("a", PLENTY);
     try (Exchange put = worker.openPut(0)) {
