@@ -59,3 +59,27 @@ their holders' racks: 111 s, with nothing read across racks.
 Cutting files at an eighth of a share would spread such reruns. But it would also cut every file of a tree with one file for each
 worker, which costs plain gzip and whole-file tools their locality. With files of up to 2 GB and shares of 667 GB neither case arises, so
 it stayed as it is.
+
+## The sample and the tail, again
+
+These are single runs on a host at a load of 11 to 42: 1.86 GB of `night` on disks of 5 MiB/s, with a floor of about 30 s.
+
+**The sample** took from 0.4 to 4.5 s, in which no map can start. A window of 64 KiB cost 600 KB: the BGZF search reads on, the reader
+doubles its read-ahead, the format steps back and loads the same frames again, and then it looks for the window's end. Now a window
+loads each frame once, shares the file's top with the next window, and stops at its end if it has a key. The job read 67 MB less, and the
+sample ends at 2.9 s, or at 1.8 s when the table is already on the workers. Sampling from the kept form would make it free on later nights.
+But the keys must be the same without it, and a cell is checked whole, at seven times a window's size.
+
+**Short last tasks**, once more: each group's last task at 0.3 of the others. It was worse: 37.4 and 36.1 s against 36.5 and 35.1, and
+workers ended up to 4 s apart. The attempts' log showed why. One large file made a group of some twenty tasks, a little shorter than most, so
+"longest first" left them to the end, when only three workers could take them. That happens without tapering too.
+
+Always taking from the group with the most work left cured it, but lost the short tasks at the end: the simulated night with six slow
+workers went from 109.0 to 113.5 s, and failed its test. So a task ranks by its length or by a quarter of its group's backlog, whichever is
+more. That night is at 109.0 s again, and the one with a death among 12 went from 107.9 to 105.0.
+
+With that in place, short last tasks gave 37.5, 35.5 and 35.6 s against 37.0, 36.9 and 35.4. Holders that relieve each other take the
+short tasks early, so long ones still end the phase. It is not in the product.
+
+Of a night of 36.3 s, what lay beyond the floor was 1.4 s of idle disks at the start, 1.5 s for the sample, the table and split ends,
+0.9 s of seeks, 1.1 s between the mean worker's end and the last one's, and 1.3 s for the reduces.

@@ -46,3 +46,14 @@ is, and separators are found eight bytes a step. DS values are still parsed one 
 The kernel's benchmark became `bench/kernel`. For bgzip GT I did nothing more, after this arithmetic. Inflating costs about 1.2 ns a
 call, so 1.3 times leaves 0.36 ns. Plain text, which needs the same decoding and sums, costs 1.5 to 2.5 ns a call with 10 covariates.
 Moving the sums to the reducers would meet the figure and gain nothing.
+
+## bgzip, again
+Best of eight passes, on a busy host. GT:DP:GQ was at 1.41 to 1.46 times inflating, and GT at 2.08 to 2.14.
+
+I fused the search for tabs with the copy of each field's head, eight fields at a time, and listed carriers before summing them, four at a
+time. Both avoid a mispredicted branch for each vector or word. GT:DP:GQ then gave 1.37 to 1.58 and GT 1.99 to 2.29, so any gain is within
+the noise. The list stays because the coder of sets shares it. Outside inflating, the profile's largest parts are the decoder and the carriers' sums, but it
+includes the passes before C2, which overstate the decoder.
+
+Compressing the heads out of a vector in one instruction would remove the search. It needs AVX-512 VBMI2, and elsewhere the Vector API
+falls back to objects, so it would need a second path. I did not try it.

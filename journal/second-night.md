@@ -39,3 +39,70 @@ dead cells are punched out. A pack can arrive after its source has gone, so each
 The bar was a second night of half the first, and the first two runs missed it, at 0.54 and 0.60. The third nights of those runs took
 0.52 and 0.45, though a worker died in them. The difference was in bytes across racks (150 against 111 MB), not in the kept form. I kept
 the mechanism on that evidence. Plain text then took 0.25. My estimate had left out the sample, the reducers' time and the scheduler's backups.
+
+## Reaching a third
+A timeline settled what the earlier guesses had not. The runs below are single ones on a busy host (load 11 to 52), so only indicative:
+1.86 GB of `night` in 4,000 files, disks of 5 MiB/s and uplinks of 3. That takes as long as the full shape, but fixed costs in bytes
+count twice. Attempts' starts and ends came from a temporary log line, and the devices' load from their budgets.
+
+| Second night, seconds | At `422ed2b` | After | What changed |
+|---|---|---|---|
+| Client, plan, table and sample | 0 to 4.0 | 0 to 1.8 | The sample, which reads source files on every night: [night.md](night.md) |
+| Maps | to 9.4 | to 6.1 | 8.8% kept in place of 10.7% |
+| The first reducer ends | 12.7 | 8.2 | 100 MB shuffled in place of 153: [scan-shuffle.md](scan-shuffle.md) |
+| The last does | 21.5 | 12.0 | No backups in place of 8, so 77 MB crossed racks in place of 160 |
+| The first night | 37.6 | 37.4 | |
+
+The bottleneck is the uplinks, from the first map's end on. I had expected the backups to be most of the miss. They were about half:
+the uplinks also stood idle for the first 4 s, and the shuffle alone needed a quarter of a first night.
+
+**Backups.** When maps outrun the uplinks, reducers start long before their input has arrived. The first few finish, set the pace, and the
+rest look slow. Each backup then pulled a whole partition through the same uplinks. Now there are none while more than one worker, and
+more than an eighth of them, are still receiving, nor for one reducer's time after that. I considered "none until every map is pushed",
+but one slow home would then block all backups, its own included.
+
+**What is left** is the busiest rack's inbound link. It took 7.6 to 10.0 s in three runs, where the mean was 6.2 to 6.8, and the
+worst of those nights took 13.4 s. Boundaries come from 230 windows, drawn by input bytes, while the shuffle follows records. I expected
+weighing windows by their output, or dealing neighbouring partitions to different racks, to even that out. A model of the generator
+and the sample (40 seeds) said no:
+
+| Busiest rack over the mean | Contiguous homes | Dealt by worker | Dealt by partition |
+|---|---|---|---|
+| Windows weigh the same, as now | 1.17 | 1.16 | 1.16 |
+| By the square root of their output | 1.16 | 1.18 | 1.18 |
+| By their output | 1.23 | 1.28 | 1.29 |
+| The same weight, twice the windows | 1.14 | 1.13 | 1.13 |
+
+A tenth of the windows fall in bgzip GT and would carry half the weight, so what is gained in bias is lost in noise. Twice the windows
+cost what they save. None was built. With 100 partitions in a rack, the noise is a quarter of this.
+
+## The scheduler's preference
+Copies on all three holders need idle time, which a busy cluster lacks, and a new holder has none. So the scheduler now also knows.
+
+- **Workers report all that they keep.** That is a range for each block, 8 million at full size, for every job however small. Not built.
+- **The scheduler remembers where it last ran each task.** Lost in a failover, wrong after an eviction, and blind to the copies. Not built.
+- **It asks**, chosen. At a job's start each holder gets its maps' stretches of blocks, and answers from the kept files' names and sizes.
+  That is three small entries for each map. A job with a sample has the answers before its first map; others refile as they come.
+
+A holder that lacks the form counts as busier by four times the task. The true price is nearer nine, but a task that is decoded
+elsewhere also uses a disk that would have idled; I did not tune it. A scan started straight after a first night, with no time to copy and with
+part of the form dropped (below), reused 79% of its input. One holder in three would have given at most a third.
+
+The copies stay. With them a death costs no decoding, and balance is as free as on a first night.
+
+## A backlog that overflows
+The benchmark's packs fit in memory, so I cut the backlog from 64 to 4 MiB to see a real cohort's first night. It took 38.6 s against
+36.9 to 37.0 without keeping, and dropped about a fifth of the packs, though their share of the disk was not used up. Packs were written once a
+second, and more than the backlog's spare quarter arrived in between. A disk of 200 MB/s would do the same to 64 MiB. Now a crowded
+backlog is written at once. The share went from 8% to 9%, since the form is now 8.8% of `night`. I did not repeat the run after that.
+
+Building the rest on idle disks is still not done: it needs the job's code after the job. The next scan builds it.
+
+## Brief tasks
+Each brief task kept its first 4 MiB, which on `small` is a quarter of the input, encoded for a replay that was no faster than parsing.
+Now only jobs of up to 32 maps do that. Others keep only if decoding is slow. A task must know that before its first cell, which may be
+a quarter of it, so it times the read of its first byte. Replaying `small` was slow because each file inflated its header again; that is cached now.
+
+## The rack cache
+Caches kept a removed file's chunks until they had been unused for 10 minutes, and the delete delay is one. Shortening that time would
+send a hot file across racks again for each wave of maps. So a cache asks for the manifest of each group that it has on disk, every 30 s.
