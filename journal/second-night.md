@@ -53,8 +53,8 @@ count twice. Attempts' starts and ends came from a temporary log line, and the d
 | The last does | 21.5 | 12.0 | No backups in place of 8, so 77 MB crossed racks in place of 160 |
 | The first night | 37.6 | 37.4 | |
 
-The bottleneck is the uplinks, from the first map's end on. I had expected the backups to be most of the miss. They were about half:
-the uplinks also stood idle for the first 4 s, and the shuffle alone needed a quarter of a first night.
+The bottleneck is the uplinks, from the first map's end on. The backups had been the suspect, but their 50 MB are only 4 s of the 10 that
+were saved. The uplinks also stood idle for the first 4 s, and the shuffle alone needed a quarter of a first night.
 
 **Backups.** When maps outrun the uplinks, reducers start long before their input has arrived. The first few finish, set the pace, and the
 rest look slow. Each backup then pulled a whole partition through the same uplinks. Now there are none while more than one worker, and
@@ -92,7 +92,7 @@ The copies stay. With them a death costs no decoding, and balance is as free as 
 
 ## A backlog that overflows
 The benchmark's packs fit in memory, so I cut the backlog from 64 to 4 MiB to see a real cohort's first night. It took 38.6 s against
-36.9 to 37.0 without keeping, and dropped about a fifth of the packs, though their share of the disk was not used up. Packs were written once a
+36.9 to 37.0 without keeping, and the next scan found a fifth of its input uncovered, though the packs' share of the disk was not used up. Packs were written once a
 second, and more than the backlog's spare quarter arrived in between. A disk of 200 MB/s would do the same to 64 MiB. Now a crowded
 backlog is written at once. The share went from 8% to 9%, since the form is now 8.8% of `night`. I did not repeat the run after that.
 
