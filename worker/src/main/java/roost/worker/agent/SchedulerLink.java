@@ -48,7 +48,9 @@ public final class SchedulerLink implements AutoCloseable {
   public SchedulerLink(Rpc rpc, List<String> members, Agent agent) {
     this.rpc = rpc;
     this.agent = agent;
-    threads = members.stream().map(m -> Thread.ofVirtual().unstarted(() -> keepTrying(m))).toList();
+    // Virtual threads take turns, and in a busy shuffle a turn can come later than a timeout.
+    Thread.Builder builder = Thread.ofPlatform().daemon().name("scheduler-link");
+    threads = members.stream().map(member -> builder.unstarted(() -> keepTrying(member))).toList();
     threads.forEach(Thread::start);
   }
 

@@ -25,9 +25,12 @@ public final class Outbox<M extends Message> {
     queue.add(message);
   }
 
-  /** Starts sending, until the exchange breaks. */
+  /**
+   * Starts sending, until the exchange breaks. A virtual thread could wait its turn for so long that
+   * the peer takes this worker for dead.
+   */
   public void drainTo(Exchange exchange) {
-    Thread.startVirtualThread(
+    Thread.ofPlatform().daemon().name("outbox").start(
         () -> {
           try (exchange) {
             while (true) {
