@@ -51,7 +51,7 @@ final class FakeMeta {
     server.handle(MetaMethods.MUTATE, command -> create(command.getCreateFiles()));
     server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
     server.stream(MetaMethods.LIST, this::list);
-    server.handle(MetaMethods.WORKERS, _ -> workers());
+    server.handle(MetaMethods.PEERS, _ -> workers());
     server.handle(
         MetaMethods.LOCATE,
         request ->

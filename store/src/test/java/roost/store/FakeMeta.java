@@ -44,7 +44,7 @@ final class FakeMeta implements AutoCloseable {
     server.handle(MetaMethods.MUTATE, this::apply);
     server.handle(MetaMethods.HEARTBEAT, this::hear);
     server.handle(MetaMethods.MANIFEST, _ -> manifest());
-    server.handle(MetaMethods.WORKERS, _ -> workerList());
+    server.handle(MetaMethods.PEERS, _ -> workerList());
     server.start();
   }
 

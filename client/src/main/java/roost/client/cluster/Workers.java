@@ -99,7 +99,7 @@ public final class Workers {
   private Snapshot within(long ageNanos) throws IOException {
     Snapshot known = snapshot;
     if (known == null || System.nanoTime() - known.takenNanos() > ageNanos) {
-      WorkerList list = meta.call(MetaMethods.WORKERS, Empty.getDefaultInstance());
+      WorkerList list = meta.call(MetaMethods.PEERS, Empty.getDefaultInstance());
       known = new Snapshot(list, self == null ? findOwn(list) : self, System.nanoTime());
       snapshot = known;
     }

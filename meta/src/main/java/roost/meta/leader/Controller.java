@@ -156,6 +156,15 @@ public final class Controller {
         .filter(health -> settled || health.getUnderReplicated() + health.getMissing() == 0);
   }
 
+  public WorkerList peers() {
+    readClock();
+    WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(settings.blockSize);
+    for (WorkerInfo worker : topology.workers()) {
+      list.addWorkers(WorkerState.newBuilder().setWorker(withHint(worker)));
+    }
+    return list.build();
+  }
+
   public WorkerList workers() {
     readClock();
     WorkerList.Builder list = moves.summary().setBlockSize(settings.blockSize);

@@ -57,6 +57,7 @@ final class LeaderService {
   void serveOn(RpcServer server) {
     server.handle(MetaMethods.MUTATE, this::mutate);
     server.handle(MetaMethods.WORKERS, _ -> workers());
+    server.handle(MetaMethods.PEERS, _ -> term().call(Controller::peers));
     server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);

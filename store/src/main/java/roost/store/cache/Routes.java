@@ -123,7 +123,7 @@ final class Routes {
   private void refresh() {
     try {
       List<WorkerState> workers =
-          meta.call(MetaMethods.WORKERS, Empty.getDefaultInstance()).getWorkersList();
+          meta.call(MetaMethods.PEERS, Empty.getDefaultInstance()).getWorkersList();
       topology = new Topology(workers.stream().map(WorkerState::getWorker).toList());
     } catch (IOException e) {
       LOG.info("The rack cache keeps its old list of workers: {}", e.getMessage());

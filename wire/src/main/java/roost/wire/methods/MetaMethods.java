@@ -43,6 +43,13 @@ public final class MetaMethods {
   public static final Method<Empty, WorkerList> WORKERS =
       new Method<>(5, Role.TASK, Empty::parser, WorkerList::parser);
 
+  /**
+   * Leader only. Like {@link #WORKERS}, but only the block size and who is where. Every worker asks
+   * for this when a job starts, so it must not cost a look at every group.
+   */
+  public static final Method<Empty, WorkerList> PEERS =
+      new Method<>(17, Role.TASK, Empty::parser, WorkerList::parser);
+
   /** Leader only. */
   public static final Method<KeepBlocks, Empty> KEEP_BLOCKS =
       new Method<>(6, Role.TASK, KeepBlocks::parser, Empty::parser);
