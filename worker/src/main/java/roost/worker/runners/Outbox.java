@@ -26,20 +26,23 @@ public final class Outbox<M extends Message> {
   }
 
   /**
-   * Starts sending, until the exchange breaks. A virtual thread could wait its turn for so long that
-   * the peer takes this worker for dead.
+   * Starts sending, until the exchange breaks. A virtual thread could wait its turn for so long
+   * that the peer takes this worker for dead.
    */
   public void drainTo(Exchange exchange) {
-    Thread.ofPlatform().daemon().name("outbox").start(
-        () -> {
-          try (exchange) {
-            while (true) {
-              M message = queue.poll(QUIET_MILLIS, TimeUnit.MILLISECONDS);
-              exchange.send(message == null ? signOfLife : message);
-            }
-          } catch (RoostException | InterruptedException ignored) {
-            // The session's receiver finds the exchange closed, and reports it.
-          }
-        });
+    Thread.ofPlatform()
+        .daemon()
+        .name("outbox")
+        .start(
+            () -> {
+              try (exchange) {
+                while (true) {
+                  M message = queue.poll(QUIET_MILLIS, TimeUnit.MILLISECONDS);
+                  exchange.send(message == null ? signOfLife : message);
+                }
+              } catch (RoostException | InterruptedException ignored) {
+                // The session's receiver finds the exchange closed, and reports it.
+              }
+            });
   }
 }
