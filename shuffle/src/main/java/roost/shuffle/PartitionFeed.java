@@ -67,11 +67,12 @@ final class PartitionFeed {
   }
 
   private void send(List<OutputPieces> slices) throws RoostException {
-    PieceReader reader = site.store().reader(slices);
-    int first = 0;
-    for (OutputPieces slice : slices) {
-      send(slice, reader, first);
-      first += slice.pieces().size();
+    try (PieceReader reader = site.store().reader(slices)) {
+      int first = 0;
+      for (OutputPieces slice : slices) {
+        send(slice, reader, first);
+        first += slice.pieces().size();
+      }
     }
   }
 

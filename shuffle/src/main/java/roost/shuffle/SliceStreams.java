@@ -62,12 +62,13 @@ final class SliceStreams {
     }
     held.sort(OutputPieces.AS_SPILLED);
 
-    PieceReader reader = site.store().reader(held);
     Batch batch = new Batch(exchange, crossesRacks(peerRack));
-    int first = 0;
-    for (OutputPieces pieces : held) {
-      send(pieces, Objects.requireNonNull(indexes.get(pieces.output())), reader, first, batch);
-      first += pieces.pieces().size();
+    try (PieceReader reader = site.store().reader(held)) {
+      int first = 0;
+      for (OutputPieces pieces : held) {
+        send(pieces, Objects.requireNonNull(indexes.get(pieces.output())), reader, first, batch);
+        first += pieces.pieces().size();
+      }
     }
     batch.flush();
     return PieceBatch.newBuilder().setLast(true).build();

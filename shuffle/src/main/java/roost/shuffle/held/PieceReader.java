@@ -21,7 +21,7 @@ import roost.wire.proto.Traffic;
  * Reads a list of pieces in order, on one thread. It looks ahead in the list, so that pieces that
  * lie close together in a spill cost one read even where the list alternates between spills.
  */
-public final class PieceReader {
+public final class PieceReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PieceReader.class);
 
   /** Reading this much costs less than a seek. Gaps arise where only part of a shelf is wanted. */
@@ -29,15 +29,17 @@ public final class PieceReader {
 
   private final List<HeldPiece> pieces;
   private final Throttle throttle;
-  private final int windowBytes;
+  private final ReadMemory memory;
   private final LongAdder reads;
   private final Map<HeldPiece, ByteBuffer> window = new HashMap<>();
+  private int windowBytes;
 
-  PieceReader(List<HeldPiece> pieces, Throttle throttle, int windowBytes, LongAdder reads) {
+  PieceReader(List<HeldPiece> pieces, Throttle throttle, ReadMemory memory, LongAdder reads) {
     this.reads = reads;
     this.pieces = pieces;
     this.throttle = throttle;
-    this.windowBytes = windowBytes;
+    this.memory = memory;
+    memory.join();
   }
 
   /** Returns the verified bytes of the piece at this index, or null if they are damaged or gone. */
@@ -53,6 +55,7 @@ public final class PieceReader {
 
   private void fillWindow(int from) {
     window.clear();
+    windowBytes = memory.windowBytes();
     Map<SpillFile, List<HeldPiece>> bySpill = new LinkedHashMap<>();
     long bytes = 0;
     for (int i = from; i < pieces.size() && bytes < windowBytes; i++) {
@@ -103,6 +106,11 @@ public final class PieceReader {
               ? ByteBuffer.wrap(Arrays.copyOfRange(bytes, from, from + piece.length()))
               : ByteBuffer.wrap(bytes, from, piece.length()));
     }
+  }
+
+  @Override
+  public void close() {
+    memory.leave();
   }
 
   private static long end(HeldPiece piece) {

@@ -43,6 +43,7 @@ public final class PieceStore {
   /** The size of one read or write: long beside a seek, and small beside the budget. */
   private final int accessBytes;
 
+  private final ReadMemory readMemory;
   private final List<Space> spaces = new ArrayList<>();
   private final LongAdder reads = new LongAdder();
   private long usedBytes;
@@ -62,7 +63,8 @@ public final class PieceStore {
     this.folders = List.copyOf(folders);
     this.throttle = throttle;
     this.budgetBytes = budgetBytes;
-    accessBytes = Math.clamp(budgetBytes / 32, 1 << 18, 16 << 20);
+    accessBytes = Math.clamp(budgetBytes / 32, ReadMemory.SHORTEST_ACCESS, 16 << 20);
+    readMemory = new ReadMemory(accessBytes);
   }
 
   public long budgetBytes() {
@@ -83,7 +85,7 @@ public final class PieceStore {
   public PieceReader reader(List<OutputPieces> outputs) {
     List<HeldPiece> pieces = new ArrayList<>();
     outputs.forEach(output -> pieces.addAll(output.pieces()));
-    return new PieceReader(pieces, throttle, accessBytes, reads);
+    return new PieceReader(pieces, throttle, readMemory, reads);
   }
 
   /** One job's share of the store. Its state is guarded by the store's lock. */
