@@ -46,7 +46,7 @@ public record Confinement(
 
   /** Why this machine can't confine at {@code level}, if so. */
   public static Optional<String> obstacle(Level level) throws IOException, InterruptedException {
-    List<String> trial = wrap(level, Map.of(Path.of("/usr"), "read-only"), List.of("true"));
+    List<String> trial = wrap(level, commonRules(level), List.of("true"));
     Process process = new ProcessBuilder(trial).redirectErrorStream(true).start();
     String said = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     return process.waitFor() == 0 ? Optional.empty() : Optional.of(said);
@@ -79,10 +79,24 @@ public record Confinement(
 
   /** The command line that runs {@code runner} confined. */
   public List<String> around(List<String> runner, WorkerFolder worker) throws IOException {
-    // Sorted, so parents come first.
-    Map<Path, String> rules = new TreeMap<>();
-    List<Path> readOnly = new ArrayList<>(installation);
-    readOnly.addAll(worker.disks());
+    Map<Path, String> rules = commonRules(level);
+    for (Path folder : installation) {
+      rules.put(real(folder), "read-only");
+    }
+    for (Path disk : worker.disks()) {
+      rules.put(real(disk), "read-only");
+      rules.put(real(Files.createDirectories(WorkerFolder.tasks(disk))), "writable");
+    }
+    if (uplinkFile != null) {
+      rules.put(real(uplinkFile), "writable");
+    }
+    secrets.forEach(folder -> rules.put(folder, "hidden"));
+    return wrap(level, rules, runner);
+  }
+
+  /** Sorted, so that parents come first. */
+  private static Map<Path, String> commonRules(Level level) throws IOException {
+    Map<Path, String> rules = new TreeMap<>(Map.of(real(Path.of("/etc")), "read-only"));
     if (level == Level.FULL) {
       for (String folder : TEMPORARY) {
         rules.put(real(Path.of(folder)), "writable");
@@ -91,17 +105,7 @@ public record Confinement(
         rules.put(SESSIONS, "hidden");
       }
     }
-    for (Path folder : readOnly) {
-      rules.put(real(folder), "read-only");
-    }
-    for (Path disk : worker.disks()) {
-      rules.put(real(Files.createDirectories(WorkerFolder.tasks(disk))), "writable");
-    }
-    if (uplinkFile != null) {
-      rules.put(real(uplinkFile), "writable");
-    }
-    secrets.forEach(folder -> rules.put(folder, "hidden"));
-    return wrap(level, rules, runner);
+    return rules;
   }
 
   private static List<String> wrap(Level level, Map<Path, String> rules, List<String> command)
