@@ -120,7 +120,7 @@ public final class WorkerNode implements AutoCloseable {
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),
             scratch.resolve("jobs"),
-            WorkerFolder.tasks(folder.disks().getFirst()),
+            folder.disks().stream().map(WorkerFolder::tasks).toList(),
             shuffle,
             cache,
             (file, locations, position, into) ->

@@ -57,8 +57,10 @@ public final class Attempt {
     this.machine = machine;
     this.job = job;
     this.launch = launch;
-    Path folder = Path.of(job.setup().getScratchFolder(), name());
-    scratch = new Scratch(folder, machine.throttle(), faults, progress);
+    List<String> onEachDisk = job.setup().getScratchFoldersList();
+    Path folder =
+        Path.of(onEachDisk.get(launch.getAttempt().getTask() % onEachDisk.size()), name());
+    scratch = new Scratch(folder, machine.throttle().on(folder), faults, progress);
     outputFiles = new OutputFiles(machine.client(), faults, progress);
     context = new AttemptContext(this, List.of());
   }

@@ -36,7 +36,7 @@ class AttemptTest {
 
   @BeforeEach
   void defineJob() {
-    RunnerJob.Builder setup = RunnerJob.newBuilder().setReduces(1).setScratchFolder("" + scratch);
+    RunnerJob.Builder setup = RunnerJob.newBuilder().setReduces(1).addScratchFolders("" + scratch);
     setup.getJobBuilder().getSpecBuilder().setInput("/_in/");
     Job idle = _ -> Pipeline.map((_, _) -> {}, Codec.LONG, Codec.LONG, _ -> (_, _) -> {});
     job = new RunningJob(setup.build(), _ -> idle);

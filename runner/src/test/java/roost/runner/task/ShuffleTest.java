@@ -180,7 +180,7 @@ class ShuffleTest {
 
   /** Always as a map, which leaves no part and so needs no block store. */
   private AttemptEnded run(int task, Attempt.Work work) {
-    RunnerJob setup = RunnerJob.newBuilder().setReduces(1).setScratchFolder("" + scratch).build();
+    RunnerJob setup = RunnerJob.newBuilder().setReduces(1).addScratchFolders("" + scratch).build();
     AttemptId id = AttemptId.newBuilder().setPhase(Phase.MAP).setTask(task).build();
     return new Attempt(
             new Machine(null, rpc, worker.address(), null, Throttle.NONE),

@@ -26,7 +26,7 @@ final class HostedJob {
   final Path folder;
 
   /** Apart from the staged files, since the worker must create nothing where tasks can write. */
-  final Path tasksFolder;
+  final List<Path> tasksFolders;
 
   final JobShuffle shuffle;
   final Outcomes outcomes = new Outcomes();
@@ -38,11 +38,11 @@ final class HostedJob {
   private final AtomicLong crossRackReferenceBytes = new AtomicLong();
   private int stagings;
 
-  HostedJob(JobSetup setup, Path folder, Path tasksFolder, JobShuffle shuffle) {
+  HostedJob(JobSetup setup, Path folder, List<Path> tasksFolders, JobShuffle shuffle) {
     this.id = setup.getJob().getId();
     this.setup = setup;
     this.folder = folder;
-    this.tasksFolder = tasksFolder;
+    this.tasksFolders = tasksFolders;
     this.shuffle = shuffle;
   }
 
@@ -86,7 +86,7 @@ final class HostedJob {
             .setMaps(setup.getMaps())
             .setReduces(setup.getReduces())
             .setStagedFolder(files.folder().path().toString())
-            .setScratchFolder(tasksFolder.toString());
+            .addAllScratchFolders(tasksFolders.stream().map(Path::toString).toList());
     return new RunnableJob(description.build(), files.code());
   }
 

@@ -51,7 +51,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   private final Attach identity;
   private final Path jobsFolder;
-  private final Path tasksFolder;
+  private final List<Path> tasksFolders;
   private final Shuffle shuffle;
   private final StagingCache cache;
   private final SharedReader reader;
@@ -67,7 +67,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   public TaskAgent(
       Attach identity,
       Path jobsFolder,
-      Path tasksFolder,
+      List<Path> tasksFolders,
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
@@ -75,7 +75,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       Function<Runner.Listener, Runner> runners) {
     this.identity = identity;
     this.jobsFolder = jobsFolder;
-    this.tasksFolder = tasksFolder;
+    this.tasksFolders = tasksFolders;
     this.shuffle = shuffle;
     this.cache = cache;
     this.reader = reader;
@@ -139,7 +139,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
           new HostedJob(
               setup,
               jobsFolder.resolve(name),
-              tasksFolder.resolve(name),
+              tasksFolders.stream().map(folder -> folder.resolve(name)).toList(),
               shuffle.open(id, this::send));
       jobs.put(id, job);
     }
@@ -320,7 +320,9 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   public void removeFolders() throws IOException {
     for (HostedJob job : takeRemovable()) {
       FileUtils.deleteDirectory(job.folder.toFile());
-      FileUtils.deleteDirectory(job.tasksFolder.toFile());
+      for (Path folder : job.tasksFolders) {
+        FileUtils.deleteDirectory(folder.toFile());
+      }
     }
   }
 

@@ -5,7 +5,7 @@ import roost.wire.proto.RunnerJob;
 /**
  * A job whose files are staged.
  *
- * @param description each runner gets a folder of its own inside its scratch folder
+ * @param description each runner gets a folder of its own inside each scratch folder
  * @param code a hash of the job's jar, or {@link #BUILT_IN}
  */
 public record RunnableJob(RunnerJob description, String code) {

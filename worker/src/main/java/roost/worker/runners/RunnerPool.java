@@ -55,8 +55,10 @@ final class RunnerPool {
     use.exclusive = alone;
     use.idleSeconds = 0;
     if (!job.equals(use.jobs.put(job.id(), job))) {
-      RunnerJob.Builder description = job.description().toBuilder();
-      description.setScratchFolder(description.getScratchFolder() + "/" + runner.id());
+      RunnerJob.Builder description = job.description().toBuilder().clearScratchFolders();
+      for (String folder : job.description().getScratchFoldersList()) {
+        description.addScratchFolders(folder + "/" + runner.id());
+      }
       runner.send(RunnerOrder.newBuilder().setJob(description).build());
     }
     return runner;

@@ -82,7 +82,7 @@ class TaskAgentTest {
         new TaskAgent(
             Attach.newBuilder().setSlots(2).build(),
             folder.resolve("jobs"),
-            folder.resolve("tasks"),
+            List.of(folder.resolve("tasks")),
             new Shuffle(
                 WorkerInfo.getDefaultInstance(), List.of(folder), 1 << 20, rpc, Throttle.NONE),
             new StagingCache(folder.resolve("staged"), 0, Throttle.NONE),
