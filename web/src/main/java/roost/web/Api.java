@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +24,24 @@ import roost.wire.proto.StatRequest;
 import roost.wire.proto.TimelineRequest;
 
 /** The paths that need a token. None of them changes anything. */
-record Api(Observer observer, Path folder) {
+final class Api {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+
+  /** Bounds the cores and memory that watchers take from the node. */
+  private static final int MOST_AT_ONCE = 4;
+
+  private interface Answer<T> {
+    Response about(T subject) throws IOException;
+  }
+
+  private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
+  private final Observer observer;
+  private final Path folder;
+
+  Api(Observer observer, Path folder) {
+    this.observer = observer;
+    this.folder = folder;
+  }
 
   static Tokens.Scope scopeOf(URI uri) {
     return List.of("/metrics", "/health").contains(uri.getPath())
@@ -32,11 +49,27 @@ record Api(Observer observer, Path folder) {
         : Tokens.Scope.PAGE;
   }
 
+  /** An overview waits for the workers' next heartbeats, and holds no turn meanwhile. */
   Response get(URI uri) throws IOException {
     return switch (uri.getPath()) {
-      case "/metrics" -> metrics();
-      case "/health" -> health();
-      case "/api/overview" -> Response.json(observer.overview());
+      case "/health" -> health(observer.overview());
+      case "/metrics" -> inTurn(observer.overview(), this::metrics);
+      case "/api/overview" -> inTurn(observer.overview(), Response::json);
+      default -> inTurn(uri, this::lookUp);
+    };
+  }
+
+  private <T> Response inTurn(T subject, Answer<T> answer) throws IOException {
+    turns.acquireUninterruptibly();
+    try {
+      return answer.about(subject);
+    } finally {
+      turns.release();
+    }
+  }
+
+  private Response lookUp(URI uri) throws IOException {
+    return switch (uri.getPath()) {
       case "/api/jobs" -> Response.json(observer.jobs());
       case "/api/job" -> Response.json(observer.job(number(uri, "id")));
       case "/api/timeline" ->
@@ -63,8 +96,7 @@ record Api(Observer observer, Path folder) {
     };
   }
 
-  private Response metrics() throws IOException {
-    Overview overview = observer.overview();
+  private Response metrics(Overview overview) throws IOException {
     Metrics metrics = new Metrics();
     metrics.addOwn(folder);
     metrics.addCluster(overview);
@@ -78,8 +110,7 @@ record Api(Observer observer, Path folder) {
     return new Response(200, Metrics.CONTENT_TYPE, metrics.text());
   }
 
-  private Response health() throws IOException {
-    Overview overview = observer.overview();
+  private static Response health(Overview overview) {
     boolean healthy = overview.getProblemsCount() == 0;
     List<String> lines = new ArrayList<>(List.of(healthy ? "ok" : "failing"));
     lines.addAll(overview.getProblemsList());

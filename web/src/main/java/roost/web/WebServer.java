@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -38,9 +37,6 @@ public final class WebServer implements AutoCloseable {
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
   private static final String BEARER = "Bearer ";
 
-  /** Bounds the cores and memory that watchers take from the node. */
-  private static final int MOST_AT_ONCE = 4;
-
   static {
     // The JDK's server takes its limits only this way. Each connection may hold a thread.
     System.setProperty("jdk.httpserver.maxConnections", "256");
@@ -54,7 +50,6 @@ public final class WebServer implements AutoCloseable {
   private final HttpServer server;
   private final Rpc rpc;
   private final Api api;
-  private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
 
   /** Not virtual threads, whose carriers also serve the workers' sessions. */
   private final ExecutorService threads =
@@ -122,11 +117,10 @@ public final class WebServer implements AutoCloseable {
       return Response.text(
           403, "This token is for metrics only. 'roost token' prints one for the page.");
     }
-    return inTurn(exchange);
+    return answer(exchange);
   }
 
-  private Response inTurn(HttpExchange exchange) {
-    turns.acquireUninterruptibly();
+  private Response answer(HttpExchange exchange) {
     try {
       return api.get(exchange.getRequestURI());
     } catch (RoostException e) {
@@ -140,8 +134,6 @@ public final class WebServer implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot answer {}", exchange.getRequestURI().getRawPath(), e);
       return Response.text(500, "The node failed to answer. Its log says why.");
-    } finally {
-      turns.release();
     }
   }
 
