@@ -62,6 +62,7 @@ final class NodeProcess {
     command.addAll(Jvm.command(node.role(), List.of(cores), Main.class));
     command.addAll(List.of(node.role(), "--name", node.name(), "--dir", folder().toString()));
     command.add("--conf=" + cluster.clientFile());
+    command.add("--log-dir=" + cluster.logs());
     if (node.isMeta()) {
       command.addAll(layout.metaArguments());
     } else {
@@ -104,8 +105,9 @@ final class NodeProcess {
     }
   }
 
+  /** What the process prints: a line when it has started, and why if it ends. */
   private Path log() {
-    return cluster.logs().resolve(node.name() + ".log");
+    return cluster.logs().resolve(node.name() + ".out");
   }
 
   private Path pidFile() {
