@@ -65,7 +65,7 @@ public final class JobShuffle implements AutoCloseable {
   }
 
   public void sources(MapOutputs outputs) {
-    relay.ask(outputs, homedHere);
+    relay.sources(outputs);
     fetcher.sources(outputs);
   }
 
@@ -73,6 +73,7 @@ public final class JobShuffle implements AutoCloseable {
   public void expect(int partition) {
     BitSet partitions = (BitSet) homedHere.clone();
     partitions.set(partition);
+    relay.ask(partitions);
     fetcher.want(partitions);
   }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.Message;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -24,7 +23,7 @@ import roost.wire.rpc.Method;
  * Moves a small shuffle through one relay in each rack, so that a worker talks to its rack mates
  * and to one worker of every other rack, and not to all. Thread-safe.
  *
- * <p>It is tried once, and no answer depends on it. Like a push it claims the slices that it
+ * <p>Each partition is asked for once, and no answer depends on it. Like a push it claims the slices that it
  * expects, and the {@link Fetcher} then gets whatever has not come, and reports what is missing.
  */
 final class RackRelay {
@@ -35,10 +34,11 @@ final class RackRelay {
   private final Site site;
   private final SliceStreams streams;
   private final Fetcher fetcher;
-  private final AtomicBoolean asked = new AtomicBoolean();
+  private final BitSet asked = new BitSet();
   private final ReentrantLock gathering = new ReentrantLock();
   private boolean gathered;
   private volatile List<PartitionHome> homes = List.of();
+  private volatile MapOutputs outputs = MapOutputs.getDefaultInstance();
 
   RackRelay(long job, Site site, SliceStreams streams, Fetcher fetcher) {
     this.job = job;
@@ -51,18 +51,33 @@ final class RackRelay {
     homes = latest;
   }
 
-  /** Starts to ask this worker's relays for its partitions. Comes before any fetch of them. */
-  void ask(MapOutputs outputs, BitSet partitions) {
-    if (!asked.getAndSet(true)) {
-      new RelayPlan(site.self(), homes)
-          .toAsk(outputs)
-          .forEach((relay, sources) -> ask(relay, sources, partitions));
+  void sources(MapOutputs latest) {
+    outputs = latest;
+  }
+
+  /**
+   * Starts to ask for these partitions, and comes before any fetch of them. A reducer away from its
+   * home asks the home's relays, which are the ones that gather its partition.
+   */
+  synchronized void ask(BitSet partitions) {
+    BitSet fresh = (BitSet) partitions.clone();
+    fresh.andNot(asked);
+    asked.or(fresh);
+    List<PartitionHome> all = homes;
+    for (PartitionHome home : all) {
+      BitSet wanted = new BitSet();
+      home.getPartitionsList().stream().filter(fresh::get).forEach(wanted::set);
+      if (!wanted.isEmpty()) {
+        new RelayPlan(home.getWorker(), all)
+            .toAsk(outputs)
+            .forEach((relay, sources) -> ask(relay, sources, wanted));
+      }
     }
   }
 
   private void ask(WorkerInfo relay, Map<WorkerInfo, List<OutputId>> sources, BitSet partitions) {
-    List<OutputId> outputs = sources.values().stream().flatMap(List::stream).toList();
-    Slices claimed = fetcher.pushStarts(new Slices(outputs, partitions));
+    List<OutputId> inRack = sources.values().stream().flatMap(List::stream).toList();
+    Slices claimed = fetcher.pushStarts(new Slices(inRack, partitions));
     if (claimed.outputs().isEmpty()) {
       return;
     }
@@ -81,11 +96,11 @@ final class RackRelay {
     RelayRequest.Builder request =
         RelayRequest.newBuilder().setWanted(wanted.toMessage(job, site.self().getRack()));
     sources.forEach(
-        (source, outputs) ->
+        (source, held) ->
             request
                 .addSourcesBuilder()
                 .setWorker(source)
-                .setOutputs(new Slices(outputs, new BitSet()).toMessage(job, "")));
+                .setOutputs(new Slices(held, new BitSet()).toMessage(job, "")));
     return request.build();
   }
 

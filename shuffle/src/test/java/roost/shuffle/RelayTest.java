@@ -60,6 +60,17 @@ class RelayTest extends ShuffleFixture {
   }
 
   @Test
+  void aReducerAwayFromItsHomeUsesTheHomesRelay() throws Exception {
+    assertReads(first, 0);
+    for (TestWorker source : workers.subList(0, SOURCES)) {
+      source.close();
+    }
+    second.close();
+
+    assertReads(first, 1);
+  }
+
+  @Test
   void aDeadRelayIsPassedByAndNoSourceIsBlamed() throws Exception {
     relay.close();
 
