@@ -23,8 +23,9 @@ import roost.wire.rpc.Method;
  * Moves a small shuffle through one relay in each rack, so that a worker talks to its rack mates
  * and to one worker of every other rack, and not to all. Thread-safe.
  *
- * <p>Each partition is asked for once, and no answer depends on it. Like a push it claims the slices that it
- * expects, and the {@link Fetcher} then gets whatever has not come, and reports what is missing.
+ * <p>Each partition is asked for once, and no answer depends on it. Like a push it claims the
+ * slices that it expects, and the {@link Fetcher} then gets whatever has not come, and reports what
+ * is missing.
  */
 final class RackRelay {
   private static final Logger LOG = LoggerFactory.getLogger(RackRelay.class);
