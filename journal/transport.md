@@ -32,3 +32,33 @@ clock: otherwise a process that wakes from a pause would time out every peer at 
 
 Every connection starts with a mutual HMAC challenge, so the secret never travels. Raft runs over the same transport, which
 gives its port the same check.
+
+## TLS
+
+`SSLSocket` would have been shorter, but it takes byte arrays and makes a system call for each 16 KiB record. We drive `SSLEngine`
+instead: four or five records a call, on the caller's buffers, with large buffers borrowed only while bytes flow. Only that was built.
+
+The surprise was the compiler. Workers and commands run with C1 alone, because their hot loops are intrinsics. But the AES and
+GHASH intrinsics exist only in C2. One stream of 1 MiB messages between two addresses, both ends in one JVM, on 10 cores of a
+busy machine, one run each (indicative only):
+
+| | MB/s in the first 16 MB | Later | CPU seconds a GB, both ends |
+|---|---|---|---|
+| Plain, C1 | 1,573 | 2,413 | 0.8 |
+| TLS, C1 | 29 | 38 | 52 |
+| TLS, default tiers | 57 | 810 | 5.2 |
+| TLS, the ciphers' thresholds scaled by 0.003 and all others raised | 259 | 1,578 | 2.0 |
+
+The last is `machines.options`. C2 also means profiling code in every other method, which the local cluster's commands had been
+tuned to avoid, and the choice can't be made once the JVM runs. So the launcher makes it, from the client file's first line.
+
+We expected resumed sessions to make handshakes cheap. They skip the signature but not the key exchange, which is plain Java and
+led the profile. A new connection cost 15 ms of CPU for both ends at first and 5 to 8 ms after a thousand, against 1.4 ms without TLS.
+Offering one group rather than two is all that we could take off. The rest has to come from keeping connections.
+
+## A relay on the same machine
+
+"Plain on loopback" was the first rule, and on paper it has a hole. A fetch names the holders to read from, so an analyst can send
+a worker to a port that their job listens on. The job passes the handshake on to a real node, and then owns a plain connection with a
+node's role. So each greeting names the server's address as that end sees it, the proofs cover both greetings, and ends that
+disagree must use TLS. It also gave the tests a way to get TLS on loopback: put a relay in between.
