@@ -29,7 +29,7 @@ both: an analyst may cancel, but `SUCCEEDED` would publish half an output. Both 
 | A separate task user | Needs root |
 | Landlock | Lists what is allowed. Hiding one folder means listing all its siblings, and then an import's source that is made after the warm runner started is out of reach. Not built |
 | bubblewrap | The right tool, but one more package on every machine. Not built |
-| **`unshare` and `mount`** | util-linux was needed already. A 55-line script; 75 ms for a runner's start with `files` and 133 ms with `full`, one run each on a busy machine |
+| **`unshare` and `mount`** | util-linux was needed already. A 53-line script; 75 ms for a runner's start with `files` and 133 ms with `full`, one run each on a busy machine |
 
 What we found on the way:
 
@@ -53,5 +53,5 @@ plain gzip member:
   went missing. A header that says BGZF but has an impossible size is now damage.
 - Seed 4240: a file cut between blocks, whose last header was also damaged, passed without its end-of-file block.
 
-Both seeds now always run. 20,000 seeds each of VCF text and phenotype tables found nothing. Nor did the tests of frames, handshakes,
+Both seeds now always run, and 40,000 pass. 20,000 seeds each of VCF text and phenotype tables found nothing. Nor did the tests of frames, handshakes,
 shuffle runs, kept forms, configuration and paths, which ran with 400 to 3,000 seeds, or random requests from an analyst.

@@ -35,8 +35,7 @@ final class BgzfBlocks {
     long field = position + FIXED_HEADER;
     for (; field + SIZE_FIELD <= headerEnd; field += 4 + stored.number(field + 2, 2)) {
       if (stored.number(field, 4) == SIZE_FIELD_TAG) {
-        int size = stored.number(field + 4, 2) + 1;
-        return size > header + TRAILER ? size : -1;
+        return stored.number(field + 4, 2) + 1;
       }
     }
     return -1;
@@ -46,6 +45,9 @@ final class BgzfBlocks {
   int inflate(long position, int size, byte[] into, int offset) throws IOException {
     int index = stored.load(position, size);
     int header = FIXED_HEADER + stored.number(position + 10, 2);
+    if (size <= header + TRAILER) {
+      return -1;
+    }
     int length = stored.number(position + size - 4, 4);
     if (length < 0 || length > MAX_BLOCK) {
       return -1;

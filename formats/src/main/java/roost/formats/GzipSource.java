@@ -23,6 +23,9 @@ final class GzipSource implements TextSource {
 
   private boolean pastSplit;
 
+  /** The last BGZF block held text, so an empty one must still come. */
+  private boolean endBlockDue;
+
   GzipSource(
       StoredBytes stored, BgzfBlocks blocks, GzipMember plain, long start, long end, byte[] scratch)
       throws IOException {
@@ -73,11 +76,8 @@ final class GzipSource implements TextSource {
     if (length < 0) {
       throw stored.bad("the BGZF block at byte " + position + " is damaged (bad data or CRC)");
     }
-    long next = afterPadding(position + size);
-    if (next == stored.size() && length > 0) {
-      throw stored.bad("it lacks the BGZF end-of-file block, so it was cut short");
-    }
-    moveTo(next);
+    endBlockDue = length > 0;
+    moveTo(afterPadding(position + size));
     return length;
   }
 
@@ -91,6 +91,9 @@ final class GzipSource implements TextSource {
   }
 
   private void moveTo(long member) throws IOException {
+    if (member == stored.size() && endBlockDue) {
+      throw stored.bad("it lacks the BGZF end-of-file block, so it was cut short");
+    }
     position = member;
     if (!pastSplit && member >= border) {
       long found = blocks.find(border, Math.min(member + 1, stored.size()), scratch);
