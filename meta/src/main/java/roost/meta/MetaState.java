@@ -13,6 +13,7 @@ import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
+import roost.meta.jobs.Pins;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Reaper;
@@ -122,13 +123,8 @@ public final class MetaState implements StateMachine {
     Reply.Builder reply = Reply.newBuilder();
     switch (command.getKindCase()) {
       case CREATE_FILES -> create(command.getCreateFiles(), store, names, blocks);
-      case REMOVE ->
-          names.remove(
-              FilePath.parse(command.getRemove().getPath()), command.getRemove().getRecursive());
-      case MOVE ->
-          names.move(
-              FilePath.parse(command.getMove().getFrom()),
-              FilePath.parse(command.getMove().getTo()));
+      case REMOVE -> new Pins(store, names).remove(command.getRemove());
+      case MOVE -> new Pins(store, names).move(command.getMove());
       case OPEN_BLOCK -> reply.setOpenedBlock(groups.openBlock(command.getOpenBlock()));
       case REGISTER_WORKER ->
           reply.setRegistration(groups.register(command.getRegisterWorker(), clusterId));
@@ -166,10 +162,10 @@ public final class MetaState implements StateMachine {
       new JobRecords(state).requireRunning(request.getJob());
     }
     for (String folder : request.getFoldersList()) {
-      names.makeFolder(FilePath.parse(folder));
+      names.makeFolder(FilePath.parseNew(folder));
     }
     for (NamedFile file : request.getFilesList()) {
-      names.createFile(FilePath.parse(file.getPath()), file.getData());
+      names.createFile(FilePath.parseNew(file.getPath()), file.getData());
     }
     blocks.commit(request.getFilesList());
   }

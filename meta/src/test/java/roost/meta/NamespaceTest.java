@@ -186,6 +186,36 @@ class NamespaceTest {
   }
 
   @Test
+  void aJobHoldsOnlyTheSpaceOfItsInputAndReferences() throws IOException {
+    log.put("/a/in/f", "/a/input", "/ref/r", "/ref/other", "/old/x", "/old/y");
+    JobRecord job =
+        log.submit(
+            JobSpec.newBuilder().setInput("//a/in/").addReferences("/ref/r").setOutput("/o"));
+    List<NamedFile> input = log.input(job);
+
+    log.run(move("/old", "/older"));
+    for (String path : List.of("/a/input", "/a", "/ref/other", "/ref", "/older")) {
+      log.run(remove(path, true));
+    }
+    log.reap(100);
+
+    assertThat(log.liveBytes()).isEqualTo(2 * 108);
+    assertThat(log.input(job)).hasSize(1).isEqualTo(input);
+  }
+
+  @Test
+  void whatAMoveBuriesBeyondTheLongestPathCanBeMovedOutOrRemoved() throws IOException {
+    String deep = ("/" + "n".repeat(1000)).repeat(10);
+    log.put("/a" + deep + "/kept", "/a" + deep + "/gone");
+    log.run(move("/a", deep));
+
+    assertRefused(INVALID, "16384 bytes", () -> log.put(deep + deep + "/new"));
+    log.run(move(deep + deep + "/kept", "/kept"));
+    log.run(remove(deep + deep + "/gone", false));
+    assertThat(log.paths()).contains("/kept").noneMatch(path -> path.endsWith("/gone"));
+  }
+
+  @Test
   void aJobThatReadsNothingHoldsNoSpace() throws IOException {
     log.put("/x");
     log.submit(JobSpec.newBuilder().setOutput("/out"));

@@ -60,7 +60,7 @@ public final class Jobs {
     }
     List<NamedFile> staged = stage(request);
     if (!spec.getOutput().isEmpty()) {
-      names.requireFree(FilePath.parse(spec.getOutput()));
+      names.requireFree(FilePath.parseNew(spec.getOutput()));
     }
     blocks.commit(request.getAttachmentsList());
     save(
@@ -69,7 +69,8 @@ public final class Jobs {
                 RunningJob.newBuilder()
                     .setId(index)
                     .setFolder(names.newHiddenFolder())
-                    .setPins(!spec.getInput().isEmpty() || spec.getReferencesCount() > 0)));
+                    .setPins(!spec.getInput().isEmpty() || spec.getReferencesCount() > 0)
+                    .addAllPaths(Pins.pathsOf(spec))));
     return save(
         JobRecord.newBuilder()
             .setId(index)

@@ -11,15 +11,28 @@ import roost.wire.proto.ErrorCode;
 public record FilePath(List<String> names) {
   public static final int MOST_NAME_BYTES = 1024;
   public static final int MOST_PATH_BYTES = 16 << 10;
+
+  /** A move can't afford to look at what lies below, which must still be within reach after it. */
+  private static final int MOST_BURIED_PATH_BYTES = 256 << 10;
+
   private static final int SHOWN_CHARS = 200;
 
   /** Parses an absolute path. Doubled and trailing slashes mean nothing. */
   public static FilePath parse(String text) throws RoostException {
+    return parse(text, MOST_BURIED_PATH_BYTES);
+  }
+
+  /** Parses the path of an entry that is to be made. */
+  public static FilePath parseNew(String text) throws RoostException {
+    return parse(text, MOST_PATH_BYTES);
+  }
+
+  private static FilePath parse(String text, int mostBytes) throws RoostException {
     if (!text.startsWith("/")) {
       throw invalid(text, "it is not absolute. Start it with /");
     }
-    if (exceeds(text, MOST_PATH_BYTES)) {
-      throw invalid(text, "a path may have " + MOST_PATH_BYTES + " bytes at most. Shorten it");
+    if (exceeds(text, mostBytes)) {
+      throw invalid(text, "a path may have " + mostBytes + " bytes at most. Shorten it");
     }
     if (text.indexOf(0) >= 0) {
       throw invalid(text, "it holds a NUL character. Remove that");
@@ -44,7 +57,7 @@ public record FilePath(List<String> names) {
 
   /** Parses a path that starts at some folder other than the root. */
   public static FilePath parseRelative(String text) throws RoostException {
-    return parse("/" + text);
+    return parseNew("/" + text);
   }
 
   public boolean isRoot() {

@@ -81,6 +81,24 @@ public final class Namespace {
   }
 
   public void remove(FilePath path, boolean recursive) throws RoostException {
+    unlink(path, removable(path, recursive), true);
+  }
+
+  /** Removes an entry that no running job can see. It needs no history, and waits for no job. */
+  public void removeUnpinned(FilePath path, boolean recursive) throws RoostException {
+    Link link = removable(path, recursive);
+    store.delete(key(tree.get(path.parent()).getFolder(), path.name()));
+    knownFolders.clear();
+    if (link.hasFolder()) {
+      discard(link.getFolder());
+    } else {
+      long bin = newHiddenFolder();
+      store.put(key(bin, path.name()), link.toByteArray());
+      discard(bin);
+    }
+  }
+
+  private Link removable(FilePath path, boolean recursive) throws RoostException {
     if (path.isRoot()) {
       throw new RoostException(
           ErrorCode.INVALID, "Cannot remove the root folder. Remove its entries one by one");
@@ -91,7 +109,7 @@ public final class Namespace {
           ErrorCode.INVALID,
           "Cannot remove " + path + ": the folder is not empty. Use -r to remove its content too");
     }
-    unlink(path, link, true);
+    return link;
   }
 
   /** Removes a file, and the folders that held nothing else. */
