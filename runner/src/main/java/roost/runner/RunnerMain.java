@@ -25,10 +25,6 @@ public final class RunnerMain {
 
   private RunnerMain() {}
 
-  public static void main(String[] args) {
-    run(() -> {});
-  }
-
   /** Never returns. {@code warmUp} gets a thread, which is interrupted when the first job comes. */
   public static void run(Runnable warmUp) {
     var stderr = System.err;

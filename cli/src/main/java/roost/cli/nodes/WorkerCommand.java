@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.Jvm;
 import roost.cli.SizeConverter;
-import roost.runner.RunnerMain;
 import roost.worker.WorkerConfig;
 import roost.worker.WorkerNode;
 import roost.worker.runners.Confinement;
@@ -113,7 +112,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 slots,
                 throttles.limits(),
                 uplinkFile,
-                Jvm.command("runner", runnerOptions, RunnerMain.class),
+                Jvm.command("runner", runnerOptions, WarmRunner.class),
                 confinement));
     Foreground.announce(nodeName);
     throw node.stopped().join();
