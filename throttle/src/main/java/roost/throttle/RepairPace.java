@@ -17,16 +17,22 @@ final class RepairPace {
   private static final long WINDOW_NANOS = SECOND / 2;
   private static final int JOB_BYTES_PER_REPAIR_BYTE = 9;
 
-  /** Twice the number of repairs that run at once, so that crowding out one job is not enough. */
-  private static final int OUTRUN_FACTOR = 8;
+  /**
+   * Jobs move bytes in bursts, so rates are averaged over about this time, and a pause is shorter.
+   */
+  private static final long MEMORY_NANOS = 3 * SECOND;
+
+  /** Well over the number of repairs that run at once, so that crowding a job out is not enough. */
+  private static final int OUTRUN_FACTOR = 12;
 
   /** In bytes a second. No disk or link is so slow that this is more than its share. */
-  private static final double LEAST_RATE = 1 << 20;
+  private static final double LEAST_RATE = 256 << 10;
 
   private long windowStart;
   private long jobBytesAtStart;
   private long repairBytes;
   private double jobRate;
+  private long jobsSeenAt;
   private boolean wanted;
   private long nextTurn;
 
@@ -54,11 +60,18 @@ final class RepairPace {
   }
 
   private void endWindow(long jobBytes, long now) {
+    long nanos = now - windowStart;
     long moved = jobBytes - jobBytesAtStart;
+    double weight = 1 - Math.exp(-(double) nanos / MEMORY_NANOS);
+    jobRate += weight * ((double) moved * SECOND / nanos - jobRate);
     // After a long gap the average says nothing of the present, so repair starts free.
-    boolean recent = now - windowStart < 2 * CYCLE_NANOS;
-    jobRate = (double) moved * SECOND / (now - windowStart);
-    wanted = recent && jobRate >= LEAST_RATE && OUTRUN_FACTOR * moved > repairBytes;
+    if (moved > 0 && nanos < 2 * CYCLE_NANOS) {
+      jobsSeenAt = now;
+    }
+    wanted =
+        now - jobsSeenAt < MEMORY_NANOS
+            && jobRate >= LEAST_RATE
+            && OUTRUN_FACTOR * jobRate > (double) repairBytes * SECOND / nanos;
     windowStart = now;
     jobBytesAtStart = jobBytes;
     repairBytes = 0;

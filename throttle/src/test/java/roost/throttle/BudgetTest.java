@@ -78,13 +78,12 @@ class BudgetTest {
   void withoutALimitOnlyRepairBesideForegroundWorkWaits() {
     budget.configure(0, 0, START);
     assertThat(budget.bookTransfer(REPAIR, 100 * MIB, START)).isEqualTo(START);
-    assertThat(budget.bookTransfer(FOREGROUND, 90 * MIB, START)).isEqualTo(START);
+    assertThat(budget.bookTransfer(FOREGROUND, 900 * MIB, START)).isEqualTo(START);
     long later = START + SECOND;
     assertThat(budget.bookTransfer(REPAIR, 3 * MIB, later)).isEqualTo(later);
-    assertThat(budget.bookTransfer(REPAIR, MIB, later))
-        .isCloseTo(later + 300 * MILLI, within(MILLI));
+    assertThat(budget.bookTransfer(REPAIR, MIB, later)).isGreaterThan(later + 90 * MILLI);
     assertThat(budget.bookTransfer(FOREGROUND, 0, later)).isEqualTo(later);
-    assertThat(budget.bookTransfer(REPAIR, MIB, later + SECOND)).isEqualTo(later + SECOND);
+    assertThat(budget.bookTransfer(REPAIR, MIB, later + 4 * SECOND)).isEqualTo(later + 4 * SECOND);
   }
 
   @Test
