@@ -48,16 +48,52 @@ clear. That of the runners' thresholds is not: their last two scans took 3.9 s a
 288 maps and 24 reducers make 6,900 slices of a few KB. Each was a write and a wake-up from runner to worker, and again from worker
 to reducer. Sending took a third of the maps' summed time. `Exchange.sendSoon` now gathers up to 128 KiB into one write.
 
+## A second look at the compilers
+
+`bench/timeline` replaced the temporary stamps. These figures are from 3 or 4 workers on 8 or 10 reserved cores of a busy machine,
+with 330 MB for each worker, one series for each row. The same set-up varied by a quarter between series, so they are indicative.
+
+The runners' CPU for a new cluster's scans was 14.6, 5.8, 4.3, 4.3 and 4.0 s, and the compilers had 35 to 43% of each. In the first scan, 14% of
+their CPU was the parser's vector code running uncompiled, mostly in the sample. The one optimising thread spent 160 ms on a version
+of that method for entering in mid-loop before it began the real one.
+
+| Change | Result | Kept |
+|---|---|---|
+| The Vector API from a jar on the boot class path, so that the start-up cache has linked classes and profiles | Runners' CPU in the first scan 14.6 to 9.9 s; wall time 2.28 to 1.62 s | Yes |
+| The same, without replaying the profiles | First scan 1.96 s against 1.78 s | No |
+| Parsing a made-up file for 0.7 s when a runner starts | First scan 1.75 to 1.36 s, and 1.30 to 1.06 s | Yes |
+| `InlineSmallCode=500`, `FreqInlineSize=100` | Compilers' CPU in scans two to four 5.0 to 2.0 s. But a warm word count of 64 million words took 4.2 s against 3.1 and 3.2 s | At first |
+| `InlineSmallCode=1000`, `FreqInlineSize=200` | Compilers' CPU 6.7 to 2.3 s in another series. The word count took 3.5 and 3.3 s, and a small `night` 0.7 to 0.8 s against 0.6 to 0.8 s | Yes |
+| Huge pages and a larger young generation | No gain; the kernel's CPU in the first scan rose from 0.9 to 1.6 s | No |
+| No compiling for entry in mid-loop | Little change, and it would strand any job with one long loop | No |
+
+The boot class path is a trick: it needs four experimental flags and four exports, and a new JDK may change them. The alternative was
+to drop the Vector API, which would cost every long scan. The effect of the inlining limits on a scan of hours was not measured.
+
+**The gains did not carry over as hoped.** With 12 workers on an idle 32-core VM, [a first scan](../docs/performance.md#a-new-clusters-scans)
+took 2.2 to 2.9 s, against 2.6 to 3.2 s in an earlier sitting, so no gain is established there. Each runner used 3.2 to 3.6 s of CPU, against 1.5 to 2.4 s
+on the reserved cores. Why is not known. The workers added 9 to 11 s, half of it compiling.
+
+| The quietest of three clusters on that VM, ms | First scan | Fifth |
+|---|---|---|
+| The client's start, and the plan | 364 | 247 |
+| Sample, and the commit of the boundaries | 530 | 62 |
+| Maps | 872 | 291 |
+| Reduces | 418 | 105 |
+| Finisher, two commits and the client's exit | 38 | 29 |
+
+Only a whole job warms the mapper, the sort, the shuffle and the reducer. A rehearsal inside the runner would need a stand-in for the
+cluster, and the compiler would throw its code away on meeting the real classes.
+
 ## Not done
 
 | Idea | Worth | Why not |
 |---|---|---|
 | Fewer, larger maps by default | About 0.7 s of CPU | The plan can't know the disks' speed, and slow disks need small tasks for an even tail |
-| Warming the kernel when a runner starts | Up to 2 s of a new cluster's first scan | It would cost every start seconds of CPU for each worker, and a real night lasts hours |
+| Warming the whole job when a runner starts | Up to 2 s of a new cluster's first scan | It would cost every start seconds of CPU for each worker, and a real night lasts hours |
 | Copying references while the job is planned | Not measured | No time |
 | Maps that start before the boundaries are known | Up to 0.1 s | The scan's mapper asks for each key's partition |
 | Logging the last results with the job's end | About 10 ms | No time |
-| Larger heaps and huge pages for runners | Not measured | No time; collections were about 2% of a runner's CPU |
 
 ## The harness
 

@@ -33,6 +33,15 @@ reasoning, without having been seen. A write in the same clock tick as the last 
 
 A changed file is never replaced. Files are write-once, and a scan of last night must stay repeatable.
 
+## A task that outlives its job
+Tasks commit their own files, so one that was paused during a cancel could save more afterwards, even into a folder that the user had just
+removed. Each commit now names its job, and the log refuses it unless that job is running.
+
+## Why it took 22 s
+An import of 4 GB once took four times as long as a `put`. In six more runs it took 5.1 to 22.1 s, while the workers' CPU stayed within 34 to 48 s
+and the runners' within 24 to 28 s. So the slow ones were waiting, and the runs that held them waited longest for the disk. The benchmark
+imports just after it has removed the `put`'s 12 GB, on a file system mounted with `discard`. That is the suspect; it was not tested apart.
+
 ## An empty mount point
 It looks like a source with nothing new, and the import would succeed every night. So an empty source fails the task.
 

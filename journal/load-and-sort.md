@@ -13,8 +13,19 @@ Before, each client sat in one long stall, which was under 1% of the calls. Now 
 the blame arrives. Under load the worst close only fell from 3,858 to 2,714 ms, as the usual time was long too.
 
 ## Closes from separate clients
-They reach 2,120 a second against a goal of 3,000. The disk's 12,000 syncs a second would allow 4,000 if the log needed none. Threads of
-one client share syncs and reach 5,461. The same sharing at the head of the pipeline is the likely cure, and was not built.
+They reached 2,120 a second against a goal of 3,000. **Wrong guess:** that syncs were the limit, and that sharing them at the pipeline's
+head was the cure. With 6 workers on 10 reserved cores of a busy machine, the cores were full: a close cost 4.9 ms of CPU in the five
+metadata nodes, 3.2 ms in the workers and 1.4 ms in the client. Syncs were 17% of the workers' share, and the compilers 31% of the leader's.
+By arithmetic, at 3,000 closes a second each of 12 heads has about one session under way, so there would be little to share.
+
+| Two rounds on those cores, indicative | Closes a second | One thread's median, ms |
+|---|---|---|
+| As it was | 750, 899 | 13.3 |
+| Metadata nodes inline less, and optimise later | 884, 1,253 | 11.8 |
+| And platform threads watch the sockets | 1,168, 1,119 | 8.7 |
+
+Both were kept, with milder inlining limits than in this table. On the idle VM they gave 1,910 to 2,068 against 1,407 to 1,537, and
+nothing for one thread. Several commands in one log entry is the next step. It needs a rollback for each command, and was not built.
 
 A lone close takes 6.5 ms on the idle machine, where a bare sync takes 0.25 ms. So the 6.8 ms seen earlier under load was not just
 waiting for cores, though that figure left out the commit. How it divides between the pipeline and the log was not measured.
@@ -43,6 +54,15 @@ Importing 3 million empty files from one folder, under load, took 132 s, and 50 
 calls. It showed that `Spread`, which counts bytes, gave all empty files to one task. Each now weighs a byte. In an import of about a
 million, no runner's live heap passed 222 MB.
 
-## Left as it is
-A single file waits for a sync at each block's end. By arithmetic that is one sync in 73 at the default block size, so it doesn't explain
-the 285 MB/s of one `put`, or the 250 MB/s of one `get`. These and the 22 s import are the widest gaps that remain.
+## One large file
+A `put` and a `get` each moved about 300 MB/s. Every hop handles 256 KiB at a time and hands it between threads, so one connection is
+bound by wake-ups. Rather than deepen each hop, the client now uses several: four pipelines for a `put`, and three or four sweeps at once
+for a long read. The pipelines start in one group, since pieces in different groups would make a whole-file tool read across machines.
+
+`get` went from 2.1 to 1.3 s for 1 GiB. `put` took 1.8, 2.0 and 4.6 s against 2.9 to 3.2 s. On the busy machine it gained nothing,
+and three `dd`s took as long there. `cat` into a pipe is bound by the pipe. A `put` of stdin, and the Java client's stream, still have one pipeline.
+
+## Commands on inputs that nobody had tuned to
+Twenty commands were timed on 3 workers and 10 reserved cores: jobs on 1 KB, on 20,000 files of 1 KB, on 500 MB of words and on 20 million short lines,
+with up to 500 reducers. The worst gap was `cat` of 2,000 small files: 7.0 s, against 1.7 s for a `get` of all 20,000. It made each file's
+round trips in turn, and now opens 16 ahead. Next is the word count, at about 0.5 µs of CPU a word, which was left.

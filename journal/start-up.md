@@ -22,7 +22,8 @@ a client has no use for Ratis's.
   in Java 5's format, which a linked cache leaves out. `ClassFileUpgrade` rewrites the build's copy.
 - With one record file for each role, the nodes' records came out empty. It seems that a recording JVM makes the file anew when it
   starts, so all but the last write to a file that is gone. Each now has its own.
-- The runner's cache has no linked classes. The Vector API is an incubator module, and the JVM links nothing in advance with one.
+- The runner's cache had no linked classes, since the JVM links nothing in advance with an incubator module such as the Vector API.
+  [It has them now](critical-path.md#a-second-look-at-the-compilers).
 - G1, huge pages, two compiler threads and skipping verification gave the client nothing above the noise. Huge pages were slower.
 
 ## What was left
@@ -40,10 +41,22 @@ A profile of `roost scan` with the cache, as shares of its main thread:
 `HeadStart` holds those threads. A resident process that runs commands for a thin client would remove nearly all the rest. It was
 not built: it would be one more thing to start, upgrade and secure, for a tenth of a second.
 
+A later look found `HeadStart` itself missing from the cache, as the rehearsal never ran it. Of a scan's 120 ms between `main` and the
+logged job, 82 ms are picocli, a third of that in making annotation classes. Seven sets of JVM flags were tried, 20 runs each. Later
+compiling had the best median, 168 against 196 ms, but the fastest runs differed by as much between flags that should not matter, so none was kept.
+
+## A silent metadata node
+
+A new command waited 3 s for each silent address ahead of a live one. Sending the request to several members would be safe, as commands
+carry an id, but streams can't be raced. So the client races only connections: it gives each member 0.1 s, and calls the first that responds.
+With the first two members frozen, `ls` took 0.83 and 0.84 s against 0.37 s with none, at a load of 130. A frozen leader that the others
+still name costs 3 s as before.
+
 ## Costs
 
 - A build takes about 20 s longer on the busy machine, and 140 MB more disk. `ROOST_TRAIN=no` skips the training.
 - Memory fell a little, since the caches are mapped at their own address and so are shared. Private dirty memory of idle nodes, as
   medians in a cluster of 12 workers: worker 55 to 48 MB, runner 34 to 29 MB, metadata node 190 to 159 MB.
-- A cache is tied to its jars' paths and times. In a copied build it is skipped without a word.
+- With the parser's warm-up, an idle runner has 52 MB of private dirty memory.
+- A cache is tied to its jars' times. If they change, it is skipped without a word.
 - The JVM refuses the cache with a heap of 32 GB or more, as in a runner of 32 slots. That runner only starts more slowly.
