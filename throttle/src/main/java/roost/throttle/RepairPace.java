@@ -4,15 +4,15 @@ package roost.throttle;
  * Repair's share of a device whose speed nobody has given. Thread-safe, and handed the time.
  *
  * <p>Beside jobs, repair gets a tenth of the bytes, which needs no speed. But a job that leaves the
- * device mostly idle would starve it that way, so it also runs free for one second in ten. If it
+ * device mostly idle would starve it that way, so it also runs free for 0.7 s in every 10. If it
  * then outruns the jobs by far, they don't want the device, and it stays free.
  *
- * <p>A copy passes two disks and two uplinks. The free second follows the wall clock so that it is
+ * <p>A copy passes two disks and two uplinks. The free time follows the wall clock so that it is
  * the same for all of them. Machines whose clocks disagree only repair more slowly.
  */
 final class RepairPace {
   private static final long SECOND = 1_000_000_000;
-  private static final long FREE_NANOS = SECOND;
+  private static final long FREE_NANOS = 7 * SECOND / 10;
   private static final long CYCLE_NANOS = 10 * SECOND;
   private static final long WINDOW_NANOS = SECOND / 2;
   private static final int JOB_BYTES_PER_REPAIR_BYTE = 9;
