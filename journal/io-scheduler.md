@@ -33,8 +33,37 @@ while two readers ran on each other holder, and the new copy's length was sample
 Repair kept to its share for about 4 s after the readers were killed, because their read-ahead was already booked. Bookings are
 not handed back.
 
-An unthrottled disk has no known speed, so the same rule runs on an assumed 200 MiB/s, and only repair ever waits. A fast SSD
-therefore repairs more slowly beside a job than it could. Timing the real accesses would fix that, and was not tried.
+## Bursts
+
+Over the first 10 s of a job, repair took up to 47% of a disk. Each stream booked 4 MiB at a time and one unit ahead. I took the unit for the
+whole cause and cut it to 0.1 s of the disk's time. Over 8 s of a scan the shares were then still 15 to 26%. The rest came from adding a turn's
+cost to the queue when it was booked, seconds before the turn. Now turns are charged as they pass, and the shares were 8 to 17% over 13 s
+(real processes, busy machine).
+
+## A device of unknown speed
+
+At first the same rule ran on an assumed 200 MiB/s, and not at all on real uplinks. So it was right only on test disks. These were reasoned
+through, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| Take the speed from the kernel's disk statistics | There are none for an uplink, nor for many file systems |
+| Learn the speed from the best rate seen | The page cache makes any disk look fast |
+| Time repair's own accesses, and rest in between | Writes take no time until the sync, and a target can't see that its source is busy |
+| A fixed part of the jobs' bytes | Exact on a full device, but a light job starves repair |
+| **A tenth of the bytes, plus some free time in which repair sees whether it outruns the jobs** | Chosen |
+
+In a model of one device, at 10 to 2,000 MiB/s, the first version gave 10 to 20% (`RepairPaceTest`). On a real link that the kernel capped
+at 50 MiB/s (`bench/repair-share`, busy machine, one run each) it did worse:
+
+| Version | Repair's share over the whole sort | In the seconds in which the sort used the link |
+|---|---|---|
+| Jobs' rate over the last 0.5 s, at least 1 MiB/s for repair, 1 s free | 35.5% | |
+| Rate over 3 s, at least 256 KiB/s, 1 s free | 30.2%, and 28.8% with a smaller sort | 21.3% with the smaller sort |
+
+The model's jobs never pause, and real ones move bytes in bursts, so I let the pace remember them for longer. A trace by second then showed two more
+things. The sort left the link idle for up to 8 s, which repair rightly took. And bytes in flight stretch the free second to about 1.5 s, so it
+became 0.7 s. A worker sees only its own part of an uplink, so one whose tasks send nothing repairs at full speed beside its rack mates' shuffle.
 
 ## Reboots
 
