@@ -27,10 +27,71 @@ losses bypassed it. The simulations could not show this, since messages cost the
 | Option | Verdict |
 |---|---|
 | Wait longer before giving a worker up | No: every real death would cost more |
-| Send only what changed | The right end, but it changes the protocol. Not built |
+| Send only what changed | The right end, but it changes the protocol. Built later, in `b56eb48`, which removed the budget |
 | **Give each job's news a budget of 24 MiB/s** | Chosen. A first loss goes at once, and a new digest always does. Small clusters never reach the budget |
 
 The next scan finished, with 43 workers given up. That run also had workers without the optimising compiler, and with heaps of 128 MiB since
 the VMs' memory had run out, so the pacing's part was not measured alone. The price is that at full size the news of a second loss can be about 5 s late.
 
-Still open: why a starved worker stays silent for 3 s. Its session shares two carrier threads with its fetches, which is a guess.
+## Three times the cores
+
+The next runs had 21 VMs of 8 cores: one for each rack, and one for the five metadata nodes and the client. The unchanged code (`3809a6e`,
+before TLS) took 53.4 s, then 42.9 s, and 38.7 s with a silent death. So most of the 257 s had been the cores. Each was checked.
+
+| In the second scan, by JFR | Share | What was done |
+|---|---|---|
+| The leader unpacks and encodes a message for each of 30 million files | 25% of its Java samples | Runs of files stay packed until the runner (`36e4513`) |
+| The sampler unpacks nearly every run to draw 20,000 files | With the cutter's share, 6.5% | It steps over them |
+| After each fetch that **succeeded**, a worker splits the empty rest among 600 homes | 24% of a worker's samples | It returns early |
+| 360,000 fetches of 11 kB, each on a new connection | About 12 s | Nothing, at first: on real machines that is under a second |
+
+I had expected the lists of map outputs to lead the profile. They did not show in a clean run. They now go whole once in a session and
+then as changes, which matters only when many workers are lost: 20 losses cost a worker under 20 kB, where one whole round was 180 kB.
+
+## "No live worker has a good copy"
+
+Workers had logged this after the earlier restart, and nobody had run `fsck`. A restart spread over 60 s did not bring it back, but showed
+something worse. Fifteen seconds after the election, every group with one holder up counted as a last copy, and **3,783 moves** began
+among 4,800 groups, towards the workers that had started first. Killing everything in the middle of those, and starting the racks in
+another order, gave the message 49 times. A joiner of an unfinished move had started before the group's three holders, and all 147
+reasons were "Connection refused". Nothing was lost: `fsck` was healthy once all were up, and a scan was right.
+
+The message was true, and harmless. The moves were the bug: at 400 TB they would copy a good part of the cluster after each power cut. Repair
+now waits while many workers are coming back ([placement](placement-and-repair.md)). A restart over 30 s had started 2,571 moves, and then started none.
+
+## Encryption brought the collapse back
+
+With TLS, the default between machines, the first scan after a restart was cancelled at 200 s, with 5,729 maps run again. There were three causes.
+
+**Every pair of workers shook hands.** A handshake costs milliseconds in a JVM that has not yet compiled it. At 200 workers handshakes
+were a third of a worker's samples.
+
+| Option | Verdict |
+|---|---|
+| Keep a connection to every worker | No help for a first scan, and 1,200 sockets a worker, each with a probe every 2 s. Not built |
+| Pass each fetch through a proxy in the source's rack | Few handshakes, but still 360,000 exchanges. Not built |
+| **One relay in each rack gathers for all the homes that ask it** | Chosen (`94ecaa2`). About 80 exchanges a worker in place of 600, 19 of them across racks |
+
+The relay is a prefetch that claims slices as a push does. Whatever it fails to bring is fetched the old way, so it has no part in finding
+lost outputs. Its bytes move twice, so it is used only where a pair of workers has under 64 KiB to move. At 400 TB a pair has 85 MB, and it is idle.
+These VMs flatter it: a rack's workers share a machine, and so talk without TLS. Its first version left backups of reducers to open 600
+connections each. They now ask their home's relays.
+
+**Live workers were given up.** With the relay alone, 54 still were, and the scan took 166 s. A worker's signs of life were sent by a virtual
+thread. Virtual threads are not preempted, so it queued behind the shuffle's on two carriers with a quarter of a core. That had been my guess for
+the earlier run too. The session now has threads of its own (`cf4d64d`), and no live worker has been given up since.
+
+**The leader lost its heartbeats when a job began.** In one second it started 1,072 repairs, and cancelled them seconds later. Workers sat idle for up to 40 s
+before their first maps. I blamed the building of launches for taking the carriers. The profile showed otherwise: each worker asks for the list
+of workers when it first reads through the rack's cache, and each answer checked every group of every worker, under the controller's lock. That
+was 26 s of CPU, for a field that only `roost status` reads. Peers now get a list without it (`f047b7c`). It is quadratic in the workers, and the
+simulation has no rack cache, so only a real run at this size could show it.
+
+With all three the first scan after a restart took 67.6 s and the second 40.6 s, on data that the restarts had left uneven. The last two fixes
+went in together, so their parts were not measured alone.
+
+## Two mistakes of set-up
+
+To profile one worker I started it as a rack of one, which gave it an uplink of 2 MiB/s in its rack's shared budget. Scans of 200 workers went
+from 16 s to 64 s, and I searched the day's commits for the cause. Later a profiler's option reached a runner that was not allowed to write
+the file, so that worker's attempts failed in the two scans above. No figure in the manual comes from either.
