@@ -35,6 +35,9 @@ final class Operator {
   /** Above the numbers of the workers that a cluster starts with. */
   private static final int FIRST_NUMBER = 10;
 
+  /** Moves that go back and forth leave shorter lulls than this. */
+  private static final long CALM = 10 * SECOND;
+
   private final Cluster cluster;
   private final World world;
   private final MetaCaller caller;
@@ -45,6 +48,7 @@ final class Operator {
   private final Set<String> toSwitchOff = new TreeSet<>();
   private final List<Machine> yetToRestart = new ArrayList<>();
   private int added;
+  private long lastStepAt;
 
   Operator(Cluster cluster) {
     this.cluster = cluster;
@@ -120,7 +124,9 @@ final class Operator {
         .filter(state -> state.hasDrain() && !state.getDrain().getDone())
         .forEach(left::add);
     Leader leader = cluster.meta.leader();
-    if (leader == null || leader.workers().getUnevenBytes() > 0) {
+    if (leader == null
+        || leader.workers().getUnevenBytes() > 0
+        || world.now() - lastStepAt < CALM) {
       left.add("uneven");
     }
     return left;
@@ -163,6 +169,7 @@ final class Operator {
   private void watch(Command command, Reply reply) {
     Upkeep upkeep = command.getUpkeep();
     for (GroupStep step : upkeep.getStepsList()) {
+      lastStepAt = world.now();
       if (!step.getRelieving().isEmpty()) {
         boolean draining = cluster.meta.topology().draining().contains(step.getRelieving());
         world.reach(draining ? RarePath.GROUP_DRAINED : RarePath.GROUP_REBALANCED);

@@ -38,6 +38,7 @@ public final class GroupState {
   private @Nullable Assignment assignment;
   private @Nullable GroupCopy complete;
   private long usedBytes;
+  private long liveBytes;
   private Map<Long, Set<Long>> suspects = new HashMap<>();
 
   /** The suspects that this round took on, and has not dealt with yet. */
@@ -85,7 +86,7 @@ public final class GroupState {
 
   public synchronized void report(Heartbeat.Builder heartbeat) {
     if (complete != null) {
-      heartbeat.addComplete(complete.toBuilder().setBytes(usedBytes)).addAllDamagedBlocks(damaged);
+      heartbeat.addComplete(complete.toBuilder().setBytes(liveBytes)).addAllDamagedBlocks(damaged);
     }
     heartbeat.setUsedBytes(heartbeat.getUsedBytes() + usedBytes);
   }
@@ -164,6 +165,7 @@ public final class GroupState {
   public synchronized void finish(
       Manifest manifest, Plan plan, SortedMap<Long, Copy> left, long now) {
     usedBytes = left.values().stream().mapToLong(Copy::length).sum() - planner.bytesPunched();
+    liveBytes = Range.liveByBlock(manifest).values().stream().mapToLong(Range::bytes).sum();
     if (plan.member()) {
       GroupCopy copy = GroupCopy.newBuilder().setGroup(group).setEpoch(manifest.getEpoch()).build();
       news |= !copy.equals(complete);

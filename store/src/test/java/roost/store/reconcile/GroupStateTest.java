@@ -3,11 +3,15 @@ package roost.store.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import roost.store.reconcile.GroupPlanner.Copy;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
+import roost.wire.proto.BlockState;
 import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.WorkerInfo;
 
@@ -40,15 +44,31 @@ class GroupStateTest {
     assertThat(state.isDue(10 * MINUTE)).isFalse();
   }
 
+  @Test
+  void aGroupsSizeLeavesOutHolesAndGarbage() throws RoostException {
+    BlockState.Builder block = BlockState.newBuilder().setBlock(7).addLive(900).addLive(1000);
+    reconcile(manifest().addBlocks(block).build(), Map.of(7L, new Copy(5000, false)), 0);
+    Heartbeat.Builder beat = Heartbeat.newBuilder();
+
+    state.report(beat);
+
+    assertThat(beat.getComplete(0).getBytes()).isEqualTo(100);
+  }
+
   private void reconcileAsHolder(long now) throws RoostException {
-    Manifest manifest =
-        Manifest.newBuilder()
-            .setClusterId("ours")
-            .setEpoch(1)
-            .setLocation(
-                GroupLocation.newBuilder().addHolders(WorkerInfo.newBuilder().setName("me")))
-            .build();
+    reconcile(manifest().build(), Map.of(), now);
+  }
+
+  private static Manifest.Builder manifest() {
+    return Manifest.newBuilder()
+        .setClusterId("ours")
+        .setEpoch(1)
+        .setLocation(GroupLocation.newBuilder().addHolders(WorkerInfo.newBuilder().setName("me")));
+  }
+
+  private void reconcile(Manifest manifest, Map<Long, Copy> files, long now) throws RoostException {
+    TreeMap<Long, Copy> copies = new TreeMap<>(files);
     state.begin();
-    state.finish(manifest, state.plan(manifest, new TreeMap<>(), now, now), new TreeMap<>(), now);
+    state.finish(manifest, state.plan(manifest, copies, now, now), copies, now);
   }
 }
