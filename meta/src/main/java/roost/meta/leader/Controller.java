@@ -69,9 +69,10 @@ public final class Controller {
   public HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {
     Groups.requireCurrent(topology, beat.getWorker(), beat.getIncarnation());
     keep(beat.getOpenBlocksList());
-    roster.hear(beat);
+    List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
+    roster.hear(beat, groups);
     HeartbeatReply.Builder reply = HeartbeatReply.newBuilder();
-    for (GroupRecord group : topology.groupsOf(beat.getWorker())) {
+    for (GroupRecord group : groups) {
       reply.addAssignments(
           Assignment.newBuilder()
               .setGroup(group.getId())

@@ -39,6 +39,7 @@ public final class Roster {
     final long incarnation;
     final Set<Integer> everComplete = new HashSet<>();
     boolean reported;
+    boolean wasCaughtUp;
 
     /** This leader knew an earlier process of the worker. */
     boolean restarted;
@@ -84,8 +85,8 @@ public final class Roster {
     return nowMillis;
   }
 
-  /** Takes a registered worker's report, unless it is from an earlier incarnation. */
-  public void hear(Heartbeat beat) {
+  /** Takes the report of the worker that is in these groups, unless an earlier process sent it. */
+  public void hear(Heartbeat beat, List<GroupRecord> groups) {
     Contact contact = contact(beat.getWorker());
     if (contact.incarnation != beat.getIncarnation()) {
       return;
@@ -106,6 +107,7 @@ public final class Roster {
     contact.damagedByGroup =
         beat.getDamagedBlocksList().stream()
             .collect(Collectors.groupingBy(Frames::group, Collectors.toCollection(TreeSet::new)));
+    contact.wasCaughtUp = isCaughtUp(beat.getWorker(), groups);
   }
 
   /** How often a worker has come back from silence or a restart. */
@@ -174,7 +176,7 @@ public final class Roster {
     return contact(worker).capacityBytes;
   }
 
-  /** The size of a group's largest copy, when last heard of. It lags behind open blocks. */
+  /** A group's live bytes, by its holders' reports. They lag behind open blocks. */
   public long bytes(GroupRecord group) {
     long bytes = 0;
     for (String holder : group.getHoldersList()) {
@@ -191,18 +193,29 @@ public final class Roster {
 
   /** Whether a holder is live and has a good copy of every block of the group. */
   public boolean isWhole(String holder, GroupRecord group) {
-    Contact contact = contact(holder);
+    return isWhole(contact(holder), group);
+  }
+
+  private boolean isWhole(Contact contact, GroupRecord group) {
     return serves(contact, group) && !contact.damagedByGroup.containsKey(group.getId());
   }
 
   /** Whether a worker is live and has a good copy of all that it should hold. */
   public boolean isCaughtUp(String worker) {
-    if (!isLive(worker)) {
-      return false;
-    }
-    for (GroupRecord group : topology.groupsOf(worker)) {
+    return isLive(worker) && isCaughtUp(worker, topology.groupsOf(worker));
+  }
+
+  /** Whether a worker is live, and had caught up at its last report. It looks at no group. */
+  public boolean seemsWell(String worker) {
+    Contact contact = contact(worker);
+    return status(contact) == Status.LIVE && contact.wasCaughtUp;
+  }
+
+  private boolean isCaughtUp(String worker, List<GroupRecord> groups) {
+    Contact contact = contact(worker);
+    for (GroupRecord group : groups) {
       if (group.getLiveBlocks() > 0
-          && !isWhole(worker, group)
+          && !isWhole(contact, group)
           && !group.getJoining().equals(worker)) {
         return false;
       }

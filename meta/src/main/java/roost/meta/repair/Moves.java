@@ -30,6 +30,7 @@ public final class Moves {
   private final Rebalancing rebalancing;
   private Round last;
   private Map<String, String> drainBlockers = Map.of();
+  private long rounds;
   private long nextChoiceMillis;
 
   public Moves(
@@ -48,7 +49,7 @@ public final class Moves {
   public List<GroupStep> plan() {
     comeback.look();
     Round round = new Round(topology, roster, delayMillis, random);
-    for (GroupRecord group : new Repair(round).plan(!comeback.isUnderWay())) {
+    for (GroupRecord group : new Repair(round).plan(!comeback.isUnderWay(), rounds++)) {
       Relief.underWayIn(group).follow(round);
     }
     if (roster.nowMillis() >= nextChoiceMillis
@@ -68,7 +69,8 @@ public final class Moves {
    * are no reason: each change of the answer sends all three for a manifest.
    */
   public boolean isUrgent(GroupRecord group) {
-    return copies.isUrgent(group)
+    return last.isDoubtful(group)
+        && copies.isUrgent(group)
         && !comeback.isUnderWay()
         && group.getHoldersList().stream()
             .noneMatch(holder -> roster.status(holder) == Roster.Status.AWAITED);

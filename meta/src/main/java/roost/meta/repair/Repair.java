@@ -43,6 +43,9 @@ public final class Repair {
   /** While a cluster starts, a group with one live holder is no emergency. */
   private static final long LONGEST_START_MILLIS = 15_000;
 
+  /** A group whose workers seem well may be bunched. It gets a look once in this many rounds. */
+  private static final int SWEEP_ROUNDS = 8;
+
   private final Round round;
   private final Topology topology;
   private final Roster roster;
@@ -73,14 +76,16 @@ public final class Repair {
   /**
    * Follows the repairs that are under way, and starts those that are due if {@code mayStart}.
    *
+   * @param turn counts the rounds
    * @return the groups that are moving for another reason, and need no repair
    */
-  List<GroupRecord> plan(boolean mayStart) {
+  List<GroupRecord> plan(boolean mayStart, long turn) {
     List<GroupRecord> waiting = new ArrayList<>();
     List<GroupRecord> others = new ArrayList<>();
     for (GroupRecord group : topology.groups()) {
       if (group.getJoining().isEmpty()) {
-        if (mayStart && isDue(group) && !awaitsMember(group)) {
+        boolean worthALook = round.isDoubtful(group) || (group.getId() + turn) % SWEEP_ROUNDS == 0;
+        if (mayStart && worthALook && isDue(group) && !awaitsMember(group)) {
           waiting.add(group);
         }
       } else if (!group.getRelieving().isEmpty() && !(mayStart && isDue(group))) {

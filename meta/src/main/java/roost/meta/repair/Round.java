@@ -34,6 +34,7 @@ final class Round {
   private final Map<String, Integer> movesByTarget = new HashMap<>();
   private final Set<String> busyWithRepair = new HashSet<>();
   private final Set<Integer> stepped = new HashSet<>();
+  private final Set<Integer> doubtful = new HashSet<>();
 
   Round(Topology topology, Roster roster, long delayMillis, RandomGenerator random) {
     this.topology = topology;
@@ -41,6 +42,16 @@ final class Round {
     this.copies = new Copies(topology, roster);
     this.delayMillis = delayMillis;
     this.random = random;
+    for (WorkerInfo worker : topology.workers()) {
+      if (!roster.seemsWell(worker.getName())) {
+        topology.groupsOf(worker.getName()).forEach(group -> doubtful.add(group.getId()));
+      }
+    }
+  }
+
+  /** False if all its workers seemed well, which spares looking each of them up. */
+  boolean isDoubtful(GroupRecord group) {
+    return doubtful.contains(group.getId());
   }
 
   /** {@code relieving} is empty for a repair, which picks its leaver at the swap. */

@@ -41,7 +41,14 @@ import roost.wire.proto.WorkerInfo;
 final class PaperWorker implements SchedulerLink.Party {
   static final double DISK_BYTES_PER_SECOND = 200e6;
   private static final int SLOTS = 8;
-  private static final long COPYING_NANOS = 300 * SECOND;
+
+  /** Of 1 PB in 8,000 groups. */
+  private static final long GROUP_BYTES = 125_000_000_000L;
+
+  private static final long DISK_BYTES = 32 * GROUP_BYTES;
+
+  /** Far below a real copy's, so that the leader has the same moves to choose in less time. */
+  private static final long COPYING_NANOS = 10 * SECOND;
 
   private static final class Attempt {
     final AttemptId id;
@@ -162,13 +169,17 @@ final class PaperWorker implements SchedulerLink.Party {
         Heartbeat.newBuilder()
             .setWorker(info.getName())
             .setIncarnation(incarnation)
+            .setCapacityBytes(DISK_BYTES)
             .setFreeBytes(Long.MAX_VALUE);
     for (Assignment assignment : assignments) {
       boolean moved = assignment.getEpoch() > 1;
       if (completeAt.computeIfAbsent(assignment.getGroup(), _ -> now + (moved ? COPYING_NANOS : 0))
           <= now) {
         beat.addComplete(
-            GroupCopy.newBuilder().setGroup(assignment.getGroup()).setEpoch(assignment.getEpoch()));
+            GroupCopy.newBuilder()
+                .setGroup(assignment.getGroup())
+                .setEpoch(assignment.getEpoch())
+                .setBytes(GROUP_BYTES));
       }
     }
     Heartbeat built = beat.build();

@@ -32,10 +32,13 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Locality;
 import roost.wire.proto.Reply;
+import roost.wire.proto.SetDraining;
 import roost.wire.proto.SubmitJob;
+import roost.wire.proto.WorkerList;
 
 /**
  * A night at a large shape: one big job, small ones all the while, and a death late in the maps.
+ * Then a rack is drained, and a quarter more are added.
  */
 public final class ScaleRun {
   private static final int WORKERS_PER_RACK = 25;
@@ -55,6 +58,7 @@ public final class ScaleRun {
   private final List<Long> smallJobMillis = new ArrayList<>();
   private JobRecord night;
   private int jobs;
+  private long swaps;
 
   private ScaleRun(RocksStore store, Path scratch, Consumer<String> out) {
     this.out = out;
@@ -80,16 +84,21 @@ public final class ScaleRun {
       long scanned = (long) (files * SCANNED_SHARE);
       run.load(racks, scanned, files - scanned);
       run.scan(scanned);
+      run.change(racks);
       return run.night;
     }
   }
 
-  private void load(int racks, long scanned, long others) throws RoostException {
-    for (int i = 0; i < racks * WORKERS_PER_RACK; i++) {
+  private void growTo(int racks) {
+    for (int i = workers.size(); i < racks * WORKERS_PER_RACK; i++) {
       workers.add(
           new PaperWorker(meta, Machines.info(1 + i / WORKERS_PER_RACK, 1 + i % WORKERS_PER_RACK)));
     }
     world.runFor(3 * SECOND);
+  }
+
+  private void load(int racks, long scanned, long others) throws RoostException {
+    growTo(racks);
     Loader loader = new Loader(meta, workers);
     meter.reset();
     loader.load("/night", scanned);
@@ -156,6 +165,41 @@ public final class ScaleRun {
     Arrays.stream(Meter.Work.values()).map(work -> meter.describe(work, start)).forEach(out);
   }
 
+  private void change(int racks) {
+    meter.reset();
+    long start = world.now() / SECOND;
+    List<String> leaving =
+        workers.subList(0, WORKERS_PER_RACK).stream().map(worker -> worker.node.name).toList();
+    growTo(racks + Math.ceilDiv(racks, 4));
+    user.mutate(
+        Command.newBuilder()
+            .setSetDraining(SetDraining.newBuilder().addAllWorkers(leaving).setDraining(true)),
+        _ -> {});
+    for (boolean even = false; !even; ) {
+      world.runFor(5 * SECOND);
+      WorkerList state = meta.leader().workers();
+      even = state.getUnevenBytes() == 0 && state.getDraining() == 0;
+      require(world.now() / SECOND - start < 1000, "Rebalancing ends");
+    }
+    List<PaperWorker> staying = workers.subList(WORKERS_PER_RACK, workers.size());
+    IntSummaryStatistics groups =
+        staying.stream()
+            .mapToInt(worker -> meta.topology().groupsOf(worker.node.name).size())
+            .summaryStatistics();
+    IntSummaryStatistics partners = staying.stream().mapToInt(this::partners).summaryStatistics();
+    out.accept(
+        "A rack drained and %,d workers evened out in %,d moves and %d simulated s; groups per worker: %d to %d; partners: %d to %d"
+            .formatted(
+                staying.size(),
+                swaps,
+                world.now() / SECOND - start,
+                groups.getMin(),
+                groups.getMax(),
+                partners.getMin(),
+                partners.getMax()));
+    out.accept(meter.describe(Meter.Work.CONTROLLER, start));
+  }
+
   /** Its argument is the number of bytes that it shuffles. */
   private static JobSpec.Builder spec(String input, long files) {
     long shuffled = (long) (SHUFFLED_SHARE * files * Loader.MEAN_FILE_BYTES);
@@ -168,6 +212,10 @@ public final class ScaleRun {
   }
 
   private void noteEnd(Command command, Reply reply) {
+    swaps +=
+        command.getUpkeep().getStepsList().stream()
+            .filter(step -> !step.getLeaving().isEmpty())
+            .count();
     JobRecord job = reply.getJob();
     if (command.hasEndJob() && job.getSpec().hasMaps()) {
       night = job;
