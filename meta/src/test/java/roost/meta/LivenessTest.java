@@ -41,7 +41,7 @@ class LivenessTest {
     cluster.run(1);
     cluster.workers.values().forEach(worker -> worker.copies.clear());
     cluster.run(1);
-    assertThat(cluster.health()).isEqualTo(health(1, 0, 1));
+    assertThat(cluster.health()).isEqualTo(health(1, 0, 1).toBuilder().addUnheldGroups(1).build());
   }
 
   @Test
@@ -54,7 +54,7 @@ class LivenessTest {
     cluster.stop("r1w1", "r1w2", "r1w3");
     cluster.failOver();
     cluster.run(5);
-    assertThat(cluster.health()).isEqualTo(health(1, 0, 1));
+    assertThat(cluster.health()).isEqualTo(health(1, 0, 1).toBuilder().addUnheldGroups(1).build());
   }
 
   @Test
@@ -80,7 +80,8 @@ class LivenessTest {
     cluster.workers.get("r1w2").damaged.addAll(List.of(second, second + 99));
     cluster.run(1);
 
-    assertThat(cluster.health()).isEqualTo(health(3, 1, 1));
+    assertThat(cluster.health())
+        .isEqualTo(health(3, 1, 1).toBuilder().addDamagedEverywhere(first).build());
   }
 
   @Test
