@@ -44,6 +44,8 @@ public final class Nemesis {
               entry("limp", ProcessFaults::limp),
               entry("jump-clocks", ProcessFaults::jumpClocks),
               entry("recover", ProcessFaults::recover),
+              entry("drain-and-refill", OperatorFaults::drainAndRefill),
+              entry("rolling-restart", OperatorFaults::rollingRestart),
               entry("partition", NetworkFaults::partition),
               entry("partition-leader", NetworkFaults::partitionLeader),
               entry("partition-rack", NetworkFaults::partitionRack),

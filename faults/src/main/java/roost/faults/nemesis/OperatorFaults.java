@@ -1,0 +1,70 @@
+package roost.faults.nemesis;
+
+import static roost.faults.nemesis.Cluster.each;
+
+import java.io.IOException;
+import java.util.List;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Empty;
+
+/** What an operator does to a cluster on purpose, going only by what the commands say. */
+final class OperatorFaults {
+  private OperatorFaults() {}
+
+  /**
+   * Drains a worker through the leader's death, then destroys it and two others at once. It returns
+   * empty, as a new worker would, and is killed while rebalancing fills it.
+   */
+  static void drainAndRefill(Stage stage) throws InterruptedException {
+    List<Machine> victims = stage.pick(stage.cluster().workers(), 3);
+    List<Machine> drained = victims.subList(0, 1);
+    String name = drained.getFirst().name;
+    stage.awaitMoment();
+    command(stage, "drain", "--detach", name);
+    List<Machine> leader = List.of(stage.leader());
+    each(leader, Machine::kill);
+    each(leader, Machine::start);
+    command(stage, "drain", name);
+    command(stage, "can-stop", name);
+
+    DiskFaults.wipe(victims);
+    each(victims, Machine::start);
+    command(stage, "drain", "--undo", name);
+    stage.tolerate(victims);
+    stage.history().require(name + " is filled", Stage.HEALING, () -> holdsData(stage, name));
+    each(drained, Machine::kill);
+    stage.tolerate(drained);
+  }
+
+  static void rollingRestart(Stage stage) throws InterruptedException {
+    List<Machine> all = stage.cluster().all;
+    for (Machine machine : stage.pick(all, all.size())) {
+      command(stage, "can-stop", machine.name);
+      each(List.of(machine), Machine::kill);
+      each(List.of(machine), Machine::start);
+    }
+    stage.tolerate("all, one by one");
+  }
+
+  private static void command(Stage stage, String... args) {
+    stage
+        .history()
+        .require(String.join(" ", args), Stage.HEALING, () -> stage.cluster().cli.run(args));
+  }
+
+  private static Result holdsData(Stage stage, String name) throws IOException {
+    boolean filled =
+        stage
+            .cluster()
+            .client
+            .meta()
+            .call(MetaMethods.WORKERS, Empty.getDefaultInstance())
+            .getWorkersList()
+            .stream()
+            .anyMatch(
+                state -> state.getWorker().getName().equals(name) && state.getUsedBytes() > 0);
+    return filled ? Result.OK : Result.of(Outcome.FAILED, "it holds nothing");
+  }
+}
