@@ -15,8 +15,14 @@ A job must see its input as it was at submission, after `mv`, `rm -r` and a fail
 
 The reaper frees a departed link only when no running job is older than its departure. A finer rule is tempting, since a link
 that came after every pin looks invisible to them. It is wrong: an old file can be moved into a new folder, which is then removed,
-while a job still reaches the file by its old name. The price of the plain rule is that a night-long job holds back the space of
-everything removed during it. `NamespaceModelTest` checks random histories against a map of paths.
+while a job still reaches the file by its old name. Under that plain rule a night-long job held back the space of
+everything removed during it. So each running job now also lists its input's and references' paths, and a removal that is neither at,
+above nor below any of them skips history. The moved file defeats that rule too, so a move from such a path makes the job pin
+everything again. Following the moved paths was not built: it is exact, but the list would grow with each move.
+`NamespaceModelTest` checks random histories against a map of paths.
+
+`mv` can make a path longer than the limit. Refusing that needs a walk of the tree, or each folder's depth kept up to date at every
+create. Neither was built. The limit now applies to new entries only, so a buried one can still be read, moved out or removed.
 
 ## Live ranges: one value for a block, then one key for a range
 
