@@ -1,0 +1,322 @@
+package roost.system;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.apache.commons.io.input.TeeInputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import roost.client.ClientConfig;
+import roost.system.TestCluster.Outcome;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.access.Role;
+import roost.wire.access.Security;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobState;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.StatRequest;
+import roost.wire.rpc.Addresses;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Method;
+import roost.wire.rpc.Rpc;
+
+/** The guards of a cluster from {@code roost init}. */
+@Timeout(300)
+class SecurityTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String TEXT = "somebody's genotypes\n";
+
+  @TempDir static Path scratch;
+  private static RealCluster cluster;
+  private static int jobs;
+
+  @BeforeAll
+  @Timeout(300)
+  static void start() throws IOException {
+    cluster = new RealCluster(scratch);
+    for (String name : List.of("ann", "gone")) {
+      assertThat(as("admin", "credential", name, cluster.keys.resolve(name + ".conf")).exitCode())
+          .isZero();
+    }
+    Path nodeFile = cluster.nodeFile();
+    Files.writeString(nodeFile, Files.readString(nodeFile).replace("withdrawn=", "withdrawn=gone"));
+    cluster.start();
+    Path text = Files.writeString(scratch.resolve("text"), TEXT);
+    assertThat(as("ann", "put", text, "/kept/text").exitCode()).isZero();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anAnalystRunsNoAdminCommand() {
+    Path file = scratch.resolve("more.conf");
+    assertThat(as("ann", "credential", "bob", file).exitCode()).isEqualTo(5);
+    assertThat(file).doesNotExist();
+    Outcome recover = as("ann", "meta", "recover");
+    assertThat(recover.exitCode()).isEqualTo(5);
+    assertThat(recover.err()).contains("'admin'", "'analyst'");
+    assertThat(as("admin", "meta", "recover").out()).contains("No recovery was needed");
+  }
+
+  @Test
+  void aWithdrawnForgedOrForeignCredentialGetsNothing() throws IOException {
+    ClientConfig ann = cluster.config("ann.conf");
+    String key = ann.secret().substring("analyst:ann:".length());
+    String gone = cluster.config("gone.conf").secret();
+    for (String secret :
+        List.of(gone, gone.replace("gone", "back"), key, "admin:" + key, "task:x:" + key)) {
+      try (Rpc rpc = new Rpc(secret)) {
+        for (String node : List.of(cluster.metas.getFirst(), cluster.workers.getFirst())) {
+          assertThatThrownBy(() -> rpc.connect(node, TIMEOUT)).hasMessageContaining("not accept");
+        }
+      }
+    }
+  }
+
+  @Test
+  void everyMethodAboveACallersRoleIsRefused() throws Exception {
+    ClientConfig node = cluster.config("node/node.conf");
+    Map<Role, ClientConfig> callers =
+        Map.of(
+            Role.TASK, node.with(Security.of(node.secret()).taskCredential()),
+            Role.ANALYST, cluster.config("ann.conf"),
+            Role.ADMIN, cluster.config("admin.conf"));
+    for (Map.Entry<Role, ClientConfig> caller : callers.entrySet()) {
+      try (Rpc rpc = caller.getValue().rpc()) {
+        for (Map.Entry<String, Method<?, ?>> method : methods().entrySet()) {
+          if (!caller.getKey().covers(method.getValue().least())) {
+            assertThat(askEachKindOfNode(rpc, method.getValue(), 0))
+                .as("%s calls %s", caller.getKey(), method.getKey())
+                .containsExactlyInAnyOrder("DENIED", "INVALID");
+          }
+        }
+      }
+    }
+    assertThat(methods())
+        .extractingByKeys("HEARTBEAT", "APPEND", "REPLICATE", "PUSH", "KEEP", "PUT_MAP_OUTPUT")
+        .noneMatch(method -> Role.ADMIN.covers(method.least()));
+  }
+
+  @Test
+  void anAnalystSmugglesNothingIntoTheLog() throws IOException {
+    Set<String> allowed = Set.of("create_files", "remove", "move", "submit_job");
+    try (Rpc rpc = cluster.config("ann.conf").rpc()) {
+      MetaClient meta = new MetaClient(rpc, cluster.metas);
+      for (FieldDescriptor kind : Command.getDescriptor().getOneofs().getFirst().getFields()) {
+        Command.Builder command = Command.newBuilder();
+        command.setField(kind, command.newBuilderForField(kind).build());
+        if (command.hasEndJob()) {
+          command.setEndJob(EndJob.newBuilder().setState(JobState.SUCCEEDED));
+        }
+        if (!allowed.contains(kind.getName())) {
+          assertThatThrownBy(() -> meta.mutate(command), kind.getName())
+              .hasMessageContaining("takes a credential of role");
+        }
+      }
+    }
+  }
+
+  @Test
+  void noRequestOfAnAnalystHarmsANode() throws Exception {
+    try (Rpc rpc = cluster.config("ann.conf").rpc()) {
+      for (Method<?, ?> method : methods().values()) {
+        int seeds = method.request().get() == Empty.parser() ? 1 : 40;
+        for (int seed = 1; seed <= seeds && Role.ANALYST.covers(method.least()); seed++) {
+          askEachKindOfNode(rpc, method, seed);
+        }
+      }
+      MetaClient meta = new MetaClient(rpc, cluster.metas);
+      List<FieldDescriptor> kinds =
+          Stream.of("create_files", "remove", "move", "submit_job", "end_job")
+              .map(Command.getDescriptor()::findFieldByName)
+              .toList();
+      for (int seed = 0; seed < 500; seed++) {
+        Command.Builder command = Command.newBuilder();
+        FieldDescriptor kind = kinds.get(seed % kinds.size());
+        command.setField(kind, new RandomMessages(seed).fill(command.newBuilderForField(kind)));
+        try {
+          meta.mutate(command);
+        } catch (RoostException refusal) {
+          assertThat(refusal.code())
+              .as("%s for %s", refusal, command)
+              .isNotIn(ErrorCode.INTERNAL, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE);
+        }
+      }
+    }
+    assertThat(cluster.nodes).allMatch(Process::isAlive);
+    assertThat(job("cat")).isEqualTo(TEXT);
+  }
+
+  @Test
+  void whatPassesThroughARelayIsEncrypted() throws Exception {
+    ByteArrayOutputStream seen = new ByteArrayOutputStream();
+    try (ServerSocket relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket node = new Socket();
+        Rpc rpc = cluster.config("ann.conf").rpc()) {
+      node.connect(Addresses.resolve(cluster.metas.getFirst()));
+      var stat = StatRequest.newBuilder().setPath("/kept/text").build();
+      var call =
+          new FutureTask<>(
+              () -> rpc.call("127.0.0.1:" + relay.getLocalPort(), MetaMethods.STAT, stat, TIMEOUT));
+      Thread.startVirtualThread(call);
+      try (Socket client = relay.accept()) {
+        for (List<Socket> way : List.of(List.of(client, node), List.of(node, client))) {
+          var in = new TeeInputStream(way.getFirst().getInputStream(), seen);
+          Thread.startVirtualThread(
+              new FutureTask<>(() -> in.transferTo(way.getLast().getOutputStream())));
+        }
+        assertThat(call.get().getEntry().getPath()).isEqualTo("/kept/text");
+      }
+    }
+    assertThat(seen.toString(ISO_8859_1)).contains("Roos").doesNotContain("/kept", "analyst");
+  }
+
+  @Test
+  void aJobReachesNeitherTheSecretNorTheWorker() throws IOException {
+    Path nodeFile = cluster.nodeFile();
+    long worker = cluster.nodes.getLast().pid();
+    List<String> forbidden =
+        List.of(
+            "cat " + nodeFile,
+            "cat " + nodeFile.resolveSibling("node.p12"),
+            "umount " + nodeFile.getParent(),
+            "cat /proc/*/cwd/node.conf",
+            "grep -q roost.cli.Main /proc/" + worker + "/cmdline",
+            "test -w " + TestCluster.CHECKOUT + "/build/current/lib",
+            "test -w /etc",
+            "test -w \"${PWD%/scratch/*}/blocks\"",
+            "test -w \"${PWD%/tasks/*}\"");
+    StringBuilder script = new StringBuilder("touch mine && echo own folder\n");
+    forbidden.forEach(line -> script.append("if %s; then echo '%<s'; fi\n".formatted(line)));
+    assertThat(job(script.toString())).isEqualTo("own folder\n");
+
+    assertThat(as("ann", "import", nodeFile.getParent(), "/stolen").exitCode()).isNotZero();
+    assertThat(as("ann", "ls", "/stolen/node.conf").exitCode()).isEqualTo(3);
+  }
+
+  @Test
+  void aDaemonEndsWithItsRunner() throws Exception {
+    Path pipe = scratch.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    // The pipe ends only when every process that has it open is gone.
+    FutureTask<String> ended = new FutureTask<>(() -> Files.readString(pipe));
+    Thread.ofPlatform().daemon().start(ended);
+
+    job(
+        """
+        if mkdir %s.once; then
+          setsid --fork sh -c 'echo started; touch ready; exec sleep 1000' >%<s <&- 2>&- 200<&-
+          until [[ -e ready ]]; do sleep 0.01; done
+          kill -KILL $PPID
+        fi"""
+            .formatted(pipe));
+
+    assertThat(ended.get()).isEqualTo("started\n");
+  }
+
+  @Test
+  void secretsStayInTheirOwnersFiles() throws IOException {
+    StringBuilder seen = new StringBuilder(job("env; cat /proc/*/cmdline /proc/*/environ || true"));
+    for (Process node : cluster.nodes) {
+      for (String part : List.of("cmdline", "environ")) {
+        seen.append(Files.readString(Path.of("/proc/" + node.pid(), part), ISO_8859_1));
+      }
+    }
+    try (Stream<Path> files = Files.list(cluster.nodeFolders())) {
+      for (Path log : files.filter(Files::isRegularFile).toList()) {
+        seen.append(Files.readString(log, ISO_8859_1));
+      }
+    }
+    assertThat(seen).contains("TMPDIR").doesNotContainPattern("task:[-0-9a-f]+:");
+    for (String file : List.of("node/node.conf", "admin.conf", "analyst.conf", "ann.conf")) {
+      assertThat(seen).doesNotContain(cluster.config(file).secret().replaceAll(".*:", ""));
+      assertThat(Files.getPosixFilePermissions(cluster.keys.resolve(file)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  private static Outcome as(String user, Object... args) {
+    List<Object> line = new ArrayList<>(List.of(args));
+    line.add("--conf=" + cluster.keys.resolve(user + ".conf"));
+    return cluster.commands.roost(line.toArray());
+  }
+
+  private static String job(String mapper) {
+    String output = "/out" + ++jobs;
+    Outcome job =
+        as("ann", "stream", "--input=/kept", "--output", output, "--reduces=0", "--mapper", mapper);
+    assertThat(job.exitCode()).as(job.err()).isZero();
+    return as("ann", "cat", output + "/part-00000").out();
+  }
+
+  private static Map<String, Method<?, ?>> methods() throws ReflectiveOperationException {
+    Map<String, Method<?, ?>> methods = new TreeMap<>();
+    for (JavaClass holder : new ClassFileImporter().importPackagesOf(MetaMethods.class)) {
+      for (Field field : holder.reflect().getFields()) {
+        if (field.getType() == Method.class) {
+          Method<?, ?> method = (Method<?, ?>) field.get(null);
+          String name = field.getName();
+          methods.put(methods.containsKey(name) ? name + method.id() : name, method);
+        }
+      }
+    }
+    return methods;
+  }
+
+  /** What a metadata node and a worker say first to a random request. */
+  private static <Q extends Message> List<String> askEachKindOfNode(
+      Rpc rpc, Method<Q, ?> method, int seed) throws IOException {
+    var parser = method.request().get();
+    Message filled = new RandomMessages(seed).fill(parser.parseFrom(new byte[0]).toBuilder());
+    if (filled instanceof ReadRequest read && read.getStoredLength() == 0) {
+      // An empty range is rightly answered with nothing.
+      filled = read.toBuilder().setStoredLength(100).build();
+    }
+    List<String> answers = new ArrayList<>();
+    for (List<String> nodes : List.of(cluster.metas, cluster.workers)) {
+      Q request = parser.parseFrom(filled.toByteString());
+      try (Exchange call = rpc.open(nodes.get(seed % nodes.size()), method, request, TIMEOUT)) {
+        answers.add(call.receive(method.reply().get()).toString());
+      } catch (RoostException refusal) {
+        assertThat(refusal.code())
+            .as("%s for method %d of %s", refusal, method.id(), request)
+            .isNotIn(ErrorCode.CONNECTION_LOST, ErrorCode.UNREACHABLE, ErrorCode.INTERNAL);
+        answers.add(refusal.code().name());
+      }
+    }
+    return answers;
+  }
+}
