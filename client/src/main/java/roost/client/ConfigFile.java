@@ -72,13 +72,24 @@ public final class ConfigFile {
 
           @Override
           public synchronized @Nullable Object put(Object key, Object value) {
-            if (values.put(key.toString(), value.toString().strip()) != null) {
-              throw new IllegalArgumentException(describe(key.toString()) + " is set twice");
-            }
+            add(key.toString(), value.toString().strip());
             return null;
           }
         };
     lines.load(new StringReader(text.startsWith("\uFEFF") ? text.substring(1) : text));
+  }
+
+  private void add(String key, String value) {
+    if (value.contains(" #") || value.contains("\t#")) {
+      throw new IllegalArgumentException(
+          "the comment after " + describe(key) + " needs a line of its own");
+    }
+    if (value.startsWith("\"") || value.startsWith("'")) {
+      throw new IllegalArgumentException(describe(key) + " takes its value without quotes");
+    }
+    if (values.put(key, value) != null) {
+      throw new IllegalArgumentException(describe(key) + " is set twice");
+    }
   }
 
   public Path path() {

@@ -35,6 +35,7 @@ class ConfigurationTest {
         "slots=4 | Did you mean 'worker.slots'?",
         "worker.slots=many | 'worker.slots': 'many' is not an int",
         "worker.slots=4 # cores | needs a line of its own",
+        "worker.machine='m1' | without quotes",
         "tls=no | 'tls' must be on or off",
         "tls-key=other.p12 | 'tls-key' is set twice"
       })

@@ -153,7 +153,7 @@ class SecurityTest {
   void noRequestOfAnAnalystHarmsANode() throws Exception {
     try (Rpc rpc = cluster.config("ann.conf").rpc()) {
       for (Method<?, ?> method : methods().values()) {
-        int seeds = method.request().get() == Empty.parser() ? 1 : 40;
+        int seeds = method.request().get().equals(Empty.parser()) ? 1 : 40;
         for (int seed = 1; seed <= seeds && Role.ANALYST.covers(method.least()); seed++) {
           askEachKindOfNode(rpc, method, seed);
         }
@@ -266,6 +266,8 @@ class SecurityTest {
       assertThat(Files.getPosixFilePermissions(cluster.keys.resolve(file)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
+    assertThat(Files.getPosixFilePermissions(cluster.nodeFolders().resolve("w1")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   private static Outcome as(String user, Object... args) {

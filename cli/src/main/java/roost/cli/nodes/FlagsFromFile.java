@@ -78,9 +78,6 @@ final class FlagsFromFile implements IParameterPreprocessor {
       throws RoostException {
     Class<?> type = option.auxiliaryTypes()[0];
     String name = option.longestName();
-    if (text.contains(" #")) {
-      throw file.invalid("the comment after '" + key + "' needs a line of its own");
-    }
     try {
       OptionSpec alone =
           OptionSpec.builder(name).type(type).arity("1").converters(option.converters()).build();
