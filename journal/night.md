@@ -83,3 +83,21 @@ short tasks early, so long ones still end the phase. It is not in the product.
 
 Of a night of 36.3 s, what lay beyond the floor was 1.4 s of idle disks at the start, 1.5 s for the sample, the table and split ends,
 0.9 s of seeks, 1.1 s between the mean worker's end and the last one's, and 1.3 s for the reduces.
+
+### A third copy
+
+Rerunning less is no way out: each of those maps has lost a slice, and only the whole map makes it again. So the slices need a third copy. Having each home
+pass on what it receives would need a record of who sent what, and readers that know where to look. Having the sender give its mate the whole output needs
+neither, since the scheduler already names the mate as a dead worker's source. What only the two of them hold goes to the mate's mate as well.
+
+A large shuffle would pay a pass over the disk for it every night, to save some reruns on a rare one. So it is done only while three copies fit in memory,
+and only after 10 s, which spares short jobs.
+
+| Two deaths, on a shared machine at a load of 36 to 110 | Seconds | Maps rerun |
+|---|---|---|
+| 5.19 GB, `1d8ab1d` with third copies switched off | 125.0 | 41 |
+| 5.19 GB, `1d8ab1d`, three other pairs | 60.9, 58.8, 61.2 | 1, 0, 1 |
+| 1.8 GB on disks of 4 MiB/s, `8e5463b` | 67.8, 71.4, 69.6 | 1, 2, 2 |
+| The same, `1d8ab1d` | 49.5, 47.4, 48.6 | 1, 0, 0 |
+
+At `8e5463b` the reruns were gone and the time was not: repair took 50 to 100% of most disks in bursts. Its pacing changed between the two commits, as did much else.
