@@ -174,7 +174,7 @@ public final class Controller {
       WorkerState.Builder state =
           WorkerState.newBuilder()
               .setWorker(withHint(worker))
-              .setCaughtUp(roster.isCaughtUp(name))
+              .setCaughtUp(roster.seemsWell(name))
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
               .setFreeBytes(roster.freeBytes(name));
