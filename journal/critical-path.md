@@ -53,8 +53,8 @@ to reducer. Sending took a third of the maps' summed time. `Exchange.sendSoon` n
 `bench/timeline` replaced the temporary stamps. These figures are from 3 or 4 workers on 8 or 10 reserved cores of a busy machine,
 with 330 MB for each worker, one series for each row. The same set-up varied by a quarter between series, so they are indicative.
 
-The runners' CPU for a new cluster's scans was 14.6, 5.8, 4.3, 4.3 and 4.0 s, and the compilers had 35 to 43% of each. In the first scan, 14% of
-their CPU was the parser's vector code running uncompiled, mostly in the sample. The one optimising thread spent 160 ms on a version
+The runners' CPU for a new cluster's scans was 14.6, 5.8, 4.3, 4.3 and 4.0 s, and the compilers had 35 to 43% of each. In a first scan that was profiled after the first
+change below, 14% of their CPU was the parser's vector code running uncompiled, mostly in the sample. The one optimising thread spent 160 ms on a version
 of that method for entering in mid-loop before it began the real one.
 
 | Change | Result | Kept |

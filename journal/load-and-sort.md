@@ -65,4 +65,4 @@ and three `dd`s took as long there. `cat` into a pipe is bound by the pipe. A `p
 ## Commands on inputs that nobody had tuned to
 Twenty commands were timed on 3 workers and 10 reserved cores: jobs on 1 KB, on 20,000 files of 1 KB, on 500 MB of words and on 20 million short lines,
 with up to 500 reducers. The worst gap was `cat` of 2,000 small files: 7.0 s, against 1.7 s for a `get` of all 20,000. It made each file's
-round trips in turn, and now opens 16 ahead. Next is the word count, at about 0.5 µs of CPU a word, which was left.
+round trips in turn, and now opens 16 ahead, which takes 1.7 s. Next is the word count, at about 0.5 µs of CPU a word, which was left.

@@ -45,6 +45,15 @@ A later look found `HeadStart` itself missing from the cache, as the rehearsal n
 logged job, 82 ms are picocli, a third of that in making annotation classes. Seven sets of JVM flags were tried, 20 runs each. Later
 compiling had the best median, 168 against 196 ms, but the fastest runs differed by as much between flags that should not matter, so none was kept.
 
+## A new jar's runners
+
+Each jar gets its own runner JVMs. A one-file job started one for its map, and only then another, elsewhere, for its reduce. Now a
+worker starts it on learning that it is a reducer's home. With a new jar each time, on 6 workers and 10 reserved cores of a busy machine, in turn:
+1.68, 1.57, 1.60, 1.62, 1.41 and 1.26 s before, and 1.26, 1.11, 1.24, 1.15, 1.00 and 1.08 s after. That is still over the goal of 1 s.
+Handing the warm runner to the jar would save the other start, but the next scan would be cold.
+
+With 4 workers on those cores, a new cluster's first one-file scan took 0.63 and 0.64 s.
+
 ## A silent metadata node
 
 A new command waited 3 s for each silent address ahead of a live one. Sending the request to several members would be safe, as commands

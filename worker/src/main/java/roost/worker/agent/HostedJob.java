@@ -71,6 +71,11 @@ final class HostedJob {
     crossRackReferenceBytes.addAndGet(reader.read(file, setup.getLocationsList(), position, into));
   }
 
+  boolean reducesOn(String worker) {
+    return setup.getHomesList().stream()
+        .anyMatch(home -> home.getWorker().getName().equals(worker));
+  }
+
   void unstage() {
     Staged files = staged;
     staged = null;

@@ -176,6 +176,9 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     Staged staged = job.staged;
     if (staged != null) {
       supervisor.admit(job.runnable(staged));
+      if (job.reducesOn(identity.getWorker().getName())) {
+        supervisor.expect(staged.code());
+      }
     } else if (!job.staging) {
       job.staging = true;
       Thread.startVirtualThread(() -> stage(job));

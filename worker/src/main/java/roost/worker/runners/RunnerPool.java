@@ -64,6 +64,13 @@ final class RunnerPool {
     return runner;
   }
 
+  /** Starts a runner for this code, unless there is one. */
+  void prepare(String code) {
+    if (runners.values().stream().noneMatch(use -> use.code.equals(code))) {
+      start(code);
+    }
+  }
+
   void giveBack(Runner runner) {
     Use use = runners.get(runner);
     if (use != null) {

@@ -80,6 +80,11 @@ public final class Supervisor {
     startWhatFits();
   }
 
+  /** Gets a runner ready for attempts that will come later. */
+  public void expect(String code) {
+    pool.prepare(code);
+  }
+
   public void launch(Launch launch) {
     attempts.putIfAbsent(launch.getAttempt(), new Attempt(launch));
     startWhatFits();

@@ -35,6 +35,17 @@ class SupervisorTest {
   }
 
   @Test
+  void anExpectedAttemptFindsItsRunnerStarted() {
+    admit(1, "jar");
+    supervisor.expect("jar");
+    supervisor.expect("jar");
+    assertThat(runners).hasSize(1);
+
+    launch(reduce(10));
+    assertThat(runner(0).tasksRun()).containsExactly(10);
+  }
+
+  @Test
   void waitingReducersDoNotHoldUpARerun() {
     admit(1, "");
     launch(reduce(10), reduce(11), reduce(12), map(0));
