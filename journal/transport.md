@@ -56,6 +56,17 @@ We expected resumed sessions to make handshakes cheap. They skip the signature b
 led the profile. A new connection cost 15 ms of CPU for both ends at first and 5 to 8 ms after a thousand, against 1.4 ms without TLS.
 Offering one group rather than two is all that we could take off. The rest has to come from keeping connections.
 
+`bench/tls` measures a whole cluster. With 1 GiB in 5,000 files, 17 nodes on 10 cores of a busy machine and no start-up caches,
+one run each (indicative only):
+
+| Seconds | First `put` | Second `put` | Scans 3 to 5 | `get` | `ls` |
+|---|---|---|---|---|---|
+| `tls=off` | 4.5 | 2.9 | 1.9, 1.6, 1.5 | 2.0 | 0.48 |
+| `tls=on` | 8.5 | 5.3 | 2.3, 2.2, 1.9 | 3.0 | 0.76 |
+
+A `put` encrypts each byte three times, and here all hops share the same cores. A scan reads locally, and encrypts only its shuffle
+and output. The start-up caches are trained on a local cluster, so they hold none of TLS's classes.
+
 ## A relay on the same machine
 
 "Plain on loopback" was the first rule, and on paper it has a hole. A fetch names the holders to read from, so an analyst can send

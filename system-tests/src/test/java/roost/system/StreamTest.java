@@ -107,6 +107,16 @@ class StreamTest {
   }
 
   @Test
+  void aCommandDoesNotSeeTheClustersSecret() {
+    Path secret = cluster.dir().resolve("client.conf");
+    String command = "test -e " + secret + " || echo hidden";
+    cluster.ok("stream", "--input=/in.txt", "--output=/peek", "--reduces=0", "--mapper", command);
+
+    assertThat(secret).exists();
+    assertThat(cluster.ok("cat", "/peek/part-00000").out()).isEqualTo("hidden\n");
+  }
+
+  @Test
   void aFailedJobShowsTheCommandTheInputAndTheEndOfStderr() {
     String failing = "cat; seq 100000 >&2; exit 7";
     for (List<String> stage :
