@@ -100,9 +100,19 @@ Building the rest on idle disks is still not done: it needs the job's code after
 
 ## Brief tasks
 Each brief task kept its first 4 MiB, which on `small` is a quarter of the input, encoded for a replay that was no faster than parsing.
-Now only jobs of up to 32 maps do that. Others keep only if decoding is slow. A task must know that before its first cell, which may be
+Now a task keeps all if its job has under 256 MiB to decode, and otherwise only if decoding is slow. A task must know that before its first cell, which may be
 a quarter of it, so it times the read of its first byte. Replaying `small` was slow because each file inflated its header again; that is cached now.
 
 ## The rack cache
 Caches kept a removed file's chunks until they had been unused for 10 minutes, and the delete delay is one. Shortening that time would
 send a hot file across racks again for each wave of maps. So a cache asks for the manifest of each group that it has on disk, every 30 s.
+
+## Damage under confinement
+A task used to remove a kept file that failed its checksum. Once tasks could write only to their own folders, that failed quietly, and the
+worker refused the new cells as duplicates, so `ReuseTest` waited in vain for full coverage. Answers stayed right. I first blamed the rule
+for brief tasks. Now the worker checks a cell that it is offered again, and replaces the file.
+
+## Did it pay, at full size?
+One run gave 0.38 on `night` and 0.12 on plain text. That halves the night, so reuse stays, but it misses a third, which the small runs above had
+reached once in two. I had put five clusters on one VM to fit three seeds into a short sitting. They ran at half the pace that I had planned for, and most
+runs were lost; one cluster at a time would have given as many figures, and cleaner ones.

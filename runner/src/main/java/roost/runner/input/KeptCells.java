@@ -1,7 +1,6 @@
 package roost.runner.input;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,14 +113,9 @@ final class KeptCells {
     attempt.progress().advance();
   }
 
-  /** Makes way for a good copy. */
+  /** The worker replaces the file once it is offered those cells again. */
   private void discard(KeptFile file, String cause) {
     spans.remove(file);
     attempt.context().log("Reading the input in place of " + file.path() + ": " + cause);
-    try {
-      Files.deleteIfExists(file.path());
-    } catch (IOException e) {
-      attempt.context().log("Cannot remove it: " + e);
-    }
   }
 }

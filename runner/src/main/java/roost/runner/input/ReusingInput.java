@@ -33,9 +33,8 @@ final class ReusingInput<R> implements TaskInput<R> {
   /** About what comes from the disk with a task's first byte. */
   private static final long FIRST_BYTES = 1 << 20;
 
-  // Even a brief task keeps this much if its job has few maps, so that small inputs are covered.
-  private static final long SMALL_JOBS_BYTES = 4 << 20;
-  private static final int SMALL_JOB_MAPS = 32;
+  /** Keeping this much of a whole job costs too little to notice, so small inputs are covered. */
+  private static final long ALWAYS_KEPT_BYTES = 256 << 20;
 
   private final Attempt attempt;
   private final ReusableFormat<R> format;
@@ -103,7 +102,7 @@ final class ReusingInput<R> implements TaskInput<R> {
   }
 
   private boolean isWorthKeeping(Split next) throws IOException {
-    if (bytesDecoded < SMALL_JOBS_BYTES && attempt.job().setup().getMaps() <= SMALL_JOB_MAPS) {
+    if (bytesToDecode <= ALWAYS_KEPT_BYTES / attempt.job().setup().getMaps()) {
       return true;
     }
     long nanos = bytesDecoded > 0 ? nanosDecoding : nanosToFirstByte(next);

@@ -72,7 +72,7 @@ final class KeptShelf {
 
   /** Writes those of a pack's cells that are not here yet, if any. */
   Optional<KeptFile> add(KeptPack offered, Traffic traffic) throws IOException {
-    Set<KeptCell> present = presentCells(fileFor(offered), traffic);
+    Set<KeptCell> present = presentCells(offered, traffic);
     KeptPack.Builder fresh = KeptPack.newBuilder();
     fresh.setIndex(offered.getIndex().toBuilder().clearCells());
     for (int i = 0; i < offered.getContentsCount(); i++) {
@@ -110,7 +110,9 @@ final class KeptShelf {
     }
   }
 
-  private Set<KeptCell> presentCells(KeptFile like, Traffic traffic) throws IOException {
+  private Set<KeptCell> presentCells(KeptPack offered, Traffic traffic) throws IOException {
+    KeptFile like = fileFor(offered);
+    Set<KeptCell> wanted = Set.copyOf(offered.getIndex().getCellsList());
     Set<KeptCell> present = new HashSet<>();
     for (KeptFile file :
         site.disk().call(() -> KeptFile.list(site.folder(), Frames.group(like.block())))) {
@@ -118,10 +120,37 @@ final class KeptShelf {
           && file.form() == like.form()
           && file.first() <= like.last()
           && like.first() <= file.last()) {
-        KeptSweeper.entriesOf(site, file, traffic).forEach(entry -> present.add(entry.cell()));
+        List<Entry> repeats =
+            KeptSweeper.entriesOf(site, file, traffic).stream()
+                .filter(entry -> wanted.contains(entry.cell()))
+                .toList();
+        // A task decodes a kept cell again if it finds it damaged, and can't remove the file
+        // itself.
+        if (repeats.isEmpty() || areSound(file, repeats, traffic)) {
+          repeats.forEach(entry -> present.add(entry.cell()));
+        } else {
+          site.disk().run(() -> Files.deleteIfExists(file.path()));
+        }
       }
     }
     return present;
+  }
+
+  private boolean areSound(KeptFile file, List<Entry> entries, Traffic traffic) {
+    try {
+      byte[] contents = contentsOf(file, entries, traffic);
+      return entries.stream().allMatch(e -> e.isSoundIn(contents, entries.getFirst().position()));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private byte[] contentsOf(KeptFile file, List<Entry> entries, Traffic traffic)
+      throws IOException {
+    long start = entries.getFirst().position();
+    long end = entries.getLast().end();
+    site.throttle().on(file.path()).disk(traffic, file.id(), start, end - start);
+    return site.disk().call(() -> file.read(start, end));
   }
 
   /** A file's sound cells. Those of deleted files are holes by now, and so are not among them. */
@@ -130,9 +159,7 @@ final class KeptShelf {
     List<Entry> entries = KeptSweeper.entriesOf(site, file, Traffic.REPAIR);
     if (!entries.isEmpty()) {
       long start = entries.getFirst().position();
-      long end = entries.getLast().end();
-      site.throttle().on(file.path()).disk(Traffic.REPAIR, file.id(), start, end - start);
-      byte[] contents = site.disk().call(() -> file.read(start, end));
+      byte[] contents = contentsOf(file, entries, Traffic.REPAIR);
       for (Entry entry : entries) {
         if (entry.isSoundIn(contents, start)) {
           pack.getIndexBuilder()

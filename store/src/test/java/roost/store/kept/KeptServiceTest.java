@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +66,11 @@ class KeptServiceTest {
   }
 
   private void send(String form, int offset) throws IOException {
-    KeptCell.Builder cell = KeptCell.newBuilder().setOffset(offset).setLength(MIB);
+    KeptCell.Builder cell =
+        KeptCell.newBuilder()
+            .setOffset(offset)
+            .setLength(MIB)
+            .setChecksum(KeptFile.checksum(CONTENT));
     KeptPack.Builder pack = KeptPack.newBuilder().addContents(CONTENT).setSourceBytes(5 * MIB);
     pack.getIndexBuilder().setForm(form).setBlock(Frames.blockId(1, 0)).addCells(cell);
     rpc.call(server.address(), StoreMethods.KEEP, pack.build(), Duration.ofMinutes(1));
@@ -116,6 +121,21 @@ class KeptServiceTest {
     long bytes = kept.bytes();
     offer("a", 2);
     assertThat(kept.bytes()).isEqualTo(bytes);
+  }
+
+  @Test
+  void aDamagedCellIsReplacedWhenItIsOfferedAgain() throws IOException {
+    kept.setIdle(true);
+    offer("a", 1);
+    Path file = files().getFirst().path();
+    byte[] sound = Files.readAllBytes(file);
+    byte[] flipped = sound.clone();
+    flipped[sound.length - 1] ^= 1;
+    for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, sound.length / 2))) {
+      Files.write(file, damaged);
+      offer("a", 1);
+      assertThat(Arrays.mismatch(Files.readAllBytes(file), sound)).isEqualTo(-1);
+    }
   }
 
   @Test
