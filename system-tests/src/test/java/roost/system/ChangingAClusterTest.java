@@ -77,14 +77,18 @@ class ChangingAClusterTest {
       CompletableFuture<List<String>> scans =
           CompletableFuture.supplyAsync(() -> scanUntil(over, cluster));
       try {
-        for (JsonObject node : cluster.nodes()) {
-          String name = node.get("name").getAsString();
-          cluster.ok("can-stop", "--wait", name);
-          kill(node);
-          if (name.equals("meta1") || name.equals("r1w1")) {
-            TestCluster.Outcome next = cluster.roost("can-stop", name.replaceAll("1$", "2"));
+        // A metadata node and a worker at a time, as on machines that run both.
+        List<JsonObject> nodes = cluster.nodes();
+        for (int i = 0; i < 5; i++) {
+          List<JsonObject> machine =
+              Stream.of(i, 5 + i).filter(at -> at < nodes.size()).map(nodes::get).toList();
+          Stream<String> names = machine.stream().map(node -> node.get("name").getAsString());
+          cluster.ok(Stream.concat(Stream.of("can-stop", "--wait"), names).toArray());
+          machine.forEach(ChangingAClusterTest::kill);
+          if (i == 0) {
+            TestCluster.Outcome next = cluster.roost("can-stop", "meta2");
             assertThat(next.exitCode()).isEqualTo(5);
-            assertThat(next.err()).contains(name + " is silent");
+            assertThat(next.err()).contains("meta1 is silent", "r1w1 is silent");
           }
           cluster.startNodes();
         }
