@@ -77,8 +77,28 @@ fallback now waits for fresh reports too.
 | A heartbeat (1,000 a second), the stand-in's work included | 120 to 170 µs | 65 to 90 µs |
 | Placing a block in an existing group | 840 µs | 220 µs |
 
-That is about a sixth of a core, under one lock. A round still visits every group; visiting only those of workers whose state has
-changed is the next step if it matters.
+That is about a sixth of a core, under one lock. It mattered: in `bin/simulate scale 40 10000000` the controller was 31% busy.
+One run of each, in simulation, on a shared machine at a load of 60 to 150, so indicative only:
+
+| | Mean | Busiest second |
+|---|---|---|
+| Streams and sets for every group, in each round and heartbeat | 31% | 40% |
+| Plain loops, and one lookup for each holder | 23% | 31% |
+| **Only the groups of workers that are silent or behind; the rest once in eight rounds** | 10% | 15% |
+| That, while a rack drains and 250 workers are filled | 13% | 26% |
+
+I expected the second row to reach about 3%, from counting lookups. The profile put most of what was left in the lookups themselves,
+72,000 for a second's heartbeats and 96,000 for its rounds, probably as cache misses. So the cure was not to make them. None of this
+work depends on the number of files.
+
+## Repair that stays in its rack
+
+Three runs measured 56 to 65% of repair's bytes inside racks, against a target of 60%. The choice of targets is not the cause. Whenever
+the survivors are in two racks, the target is beside one of them, and `RepairTest` holds it to that. When the dead worker was alone in
+its rack, the new copy must cross, or the group would lie in one rack. That is a third of a worker's groups, so two thirds is the
+expected share and also the best. One worker's share in bytes should scatter around it, since it has only two dozen groups and the
+files are skewed; I did not check that against those runs. Nothing was changed for repair, but [rebalancing](rebalancing.md) keeps to
+the third.
 
 ## Can the tests fail?
 

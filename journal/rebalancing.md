@@ -47,12 +47,17 @@ A folder that lies in a few groups stays in those.
 Groups are not split, so growth lowers the groups and partners of each worker until new data makes new groups. At 1,000 workers, a
 quarter more and one rack drained took 4,964 moves, where the newcomers needed about 4,900, and left 32 to 40 partners (simulation).
 
+On real processes, a rack of 3 joined 9 workers that held 153 to 215 MiB each, with disks of 20 MiB/s, blocks of 8 MiB and a repair delay
+of 5 s. After 23 s and 84 moves all 12 held 121 to 132 MiB. A scan during the moves and one after a drain both read 100.0% locally,
+and gave the first scan's bytes. Draining 130 MiB took 5 s. That is one run on a busy machine.
+
 ## It flapped anyway
 
 The proof that moves can't cycle takes a group's size as fixed. Workers reported the lengths of their files, less the holes that they
 had punched. A joiner's files are sparse but count in full until the delete delay has passed, so a group grew by moving, and the new
 epoch restarted every holder's delay. In seed 1213 of the first 3,000, groups were past epoch 400 and garbage never went. No scripted
-test had garbage in it. Workers now report the manifest's live bytes, and the simulation demands ten seconds without a step.
+test had garbage in it. Workers now report the manifest's live bytes, and the simulation demands ten seconds without a step. After that,
+4,000 seeds passed.
 
 ## When a drain is done
 
