@@ -54,12 +54,14 @@ through, and only the last was built:
 | **A tenth of the bytes, plus some free time in which repair sees whether it outruns the jobs** | Chosen |
 
 In a model of one device, at 10 to 2,000 MiB/s, the first version gave 10 to 20% (`RepairPaceTest`). On a real link that the kernel capped
-at 50 MiB/s (`bench/repair-share`, busy machine, one run each) it did worse:
+at 50 MiB/s (`bench/repair-share`, busy machine, one run each unless said) it did worse:
 
 | Version | Repair's share over the whole sort | In the seconds in which the sort used the link |
 |---|---|---|
 | Jobs' rate over the last 0.5 s, at least 1 MiB/s for repair, 1 s free | 35.5% | |
 | Rate over 3 s, at least 256 KiB/s, 1 s free | 30.2%, and 28.8% with a smaller sort | 21.3% with the smaller sort |
+| **The same, 0.7 s free** (three runs, the smaller sort) | 28 to 31% | 12 to 19% |
+| Before all this, at `9c4752d` (three runs, alternating with those) | 41 to 42%, ending before the sort did | 29 to 31% |
 
 The model's jobs never pause, and real ones move bytes in bursts, so I let the pace remember them for longer. A trace by second then showed two more
 things. The sort left the link idle for up to 8 s, which repair rightly took. And bytes in flight stretch the free second to about 1.5 s, so it
