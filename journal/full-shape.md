@@ -57,7 +57,7 @@ another order, gave the message 49 times. A joiner of an unfinished move had sta
 reasons were "Connection refused". Nothing was lost: `fsck` was healthy once all were up, and a scan was right.
 
 The message was true, and harmless. The moves were the bug: at 400 TB they would copy a good part of the cluster after each power cut. Repair
-now waits while many workers are coming back ([placement](placement-and-repair.md)). A restart over 30 s had started 2,571 moves, and then started none.
+now waits while many workers are coming back (`4931c3a`). A restart over 30 s had started 2,571 moves, and then started none.
 
 ## Encryption brought the collapse back
 
@@ -79,9 +79,9 @@ connections each. They now ask their home's relays.
 
 **Live workers were given up.** With the relay alone, 54 still were, and the scan took 166 s. A worker's signs of life were sent by a virtual
 thread. Virtual threads are not preempted, so it queued behind the shuffle's on two carriers with a quarter of a core. That had been my guess for
-the earlier run too. The session now has threads of its own (`cf4d64d`), and no live worker has been given up since.
+the earlier run too. The session now has threads of its own (`cf4d64d`), and in seven scans on 600 workers no live one was given up.
 
-**The leader lost its heartbeats when a job began.** In one second it started 1,072 repairs, and cancelled them seconds later. Workers sat idle for up to 40 s
+**The leader lost its heartbeats when a job began.** Even before TLS it once started 1,072 repairs in a second, and cancelled them seconds later. With TLS, workers sat idle for up to 40 s
 before their first maps. I blamed the building of launches for taking the carriers. The profile showed otherwise: each worker asks for the list
 of workers when it first reads through the rack's cache, and each answer checked every group of every worker, under the controller's lock. That
 was 26 s of CPU, for a field that only `roost status` reads. Peers now get a list without it (`f047b7c`). It is quadratic in the workers, and the
@@ -89,6 +89,22 @@ simulation has no rack cache, so only a real run at this size could show it.
 
 With all three the first scan after a restart took 67.6 s and the second 40.6 s, on data that the restarts had left uneven. The last two fixes
 went in together, so their parts were not measured alone.
+
+## What is left
+
+The runs on fresh data are in [the manual](../docs/performance-scale.md#the-full-shape). They leave three problems.
+
+**A death reran 213 and 220 maps, where the run before TLS reran 19.** Maps that run again are not relayed, so each of their new sources gets 600 new
+connections at once. I suspect that it then misses its readers' 3 s, and loses its own maps in turn. I did not confirm that.
+
+**1,000 workers collapsed.** Two were given up in the job's first 57 s, and 783 in the next ten. Small pushes fall due 60 s
+after a job starts, on a million routes, and each opens a connection. The workers' VM that I looked at had no idle core. The leader had three, though its tunnel was
+using nearly a whole one. Every scan that went well had ended within that minute, and both that collapsed with 600 workers had run past it, so the fixes above may
+have moved the cliff more than removed it. The next things to try are to make no small push once the sources are known, and to send small pushes through the relays.
+
+**The scheduler's first second.** In the simulation it is 121% busy as 20 jobs start. A third of that filed the 15,000 maps, and over a third chose the first
+tasks. Skipping choices for full workers and locating each group once an event (`fc8e51a`) made no difference that showed: 122% before with 10 million files,
+121% after with 100 million, on a host whose load went from about 25 to about 100. The real scheduler's busiest second was 40%.
 
 ## Two mistakes of set-up
 
