@@ -17,11 +17,16 @@ public final class Machines {
 
   public final MetaService meta;
   final Tenant tenant;
+
+  /** Not in every seed: a move verifies its group anew, which hides flaws in repair. */
+  final boolean rebalances;
+
   private final Map<String, Machine> byName = new TreeMap<>();
 
   public Machines(MetaService meta, Tenant tenant) {
     this.meta = meta;
     this.tenant = tenant;
+    rebalances = meta.world.chance(0.4);
   }
 
   public static WorkerInfo info(int rack, int number) {

@@ -87,7 +87,7 @@ final class Store {
             .setWorker(machine.name())
             .setIncarnation(incarnation)
             .setFreeBytes(disk.isFull() ? 0 : FREE_BYTES)
-            .setCapacityBytes(FREE_BYTES)
+            .setCapacityBytes(machines.rebalances ? FREE_BYTES : 0)
             .addAllOpenBlocks(pipelines.openBlocks());
     keepers.values().forEach(keeper -> keeper.state.report(report));
     meta.<Optional<HeartbeatReply>>call(
