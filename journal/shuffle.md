@@ -98,10 +98,44 @@ The aim was some 10 ms, and it was **not shown**. In these runs the last reducer
 - Pieces are heap arrays with an object each, about 48 bytes of index. At full shape that is 100,000 to
   150,000 pieces on a worker, or 7 MB. Off-heap pages would spare copies and collections, but need reference
   counts against readers, spills and the end of a job.
-- A fetch is published only when its stream has ended, which keeps the proof of completeness simple. A break
-  late in a large fetch costs all of it. At full shape that is one source's 25 maps for 3 or 4 partitions, or
-  under 100 MB, so it stays.
-- Spills are never merged. With a 128 MiB heap, a 400 MB sort into 2 partitions validated, and one worker's
-  spills reached 231 MB. With hundreds of spills, a reducer's 16 MiB look-ahead will give short reads.
-  By arithmetic that is a seek for each 1 MB slice at full shape, or 400 s on each disk. It is the one place left that costs maps ×
-  reduces seeks. Reducers would have to take slices in the spills' order, and sort by map themselves.
+
+## Larger than memory
+
+Spills were ordered by partition and then map, and never merged. A reducer took its slices in map order, which hops between all spills, so
+it paid a seek for each spill in each look-ahead: quadratic in the bytes, until every slice had its own.
+
+The reproduction is a sort of 800 MB with 960 maps and 120 reduces, on 12 workers with disks of 50 MiB/s and 8 ms seeks, on a shared machine at a
+load of 18 to 40. With the usual heap nothing spills, and the job's input and output take 2,813 seeks and 14.7 s.
+
+| With a heap of 64 MiB | Even keys: seeks, seconds | Skewed: seeks, seconds |
+|---|---|---|
+| Before, `422ed2b` | 30,491, 36.8 | 25,690, 51.5 |
+| Shelves, and reducers that follow them, `150de7a` | 14,620, 21.4; 10,151, 19.1 | **37,493**, 40.2; **33,506**, 38.6 |
+
+[The manual](../docs/shuffle.md#a-shuffle-larger-than-memory) has the final figures.
+
+**The choice.** Merging spills would keep the protocol, but reads and writes everything once more: 260 GB each way on a real night, or 43 minutes, to
+save 7 minutes of seeks. Dealing slices into buckets of maps as they arrive needs about 1,000 buckets, which leaves 300 KB for each write. So the order
+moved to where it is free: a reducer sorts everything again anyway, and now takes the map's number as a second key. Only this design was built.
+
+**Wrong guess:** that a home's partitions are always read together. The skewed sort got more seeks than before. A trace of each read showed 23,000 from
+fetches of a single partition, for about 18 reducers that ran away from their homes. Ordering a shelf by partition would serve those and break up every
+push of part of a shelf. Reading through gaps under 256 KiB serves both.
+
+**Wrong guess:** that the seeks between maps and reduces were the real night's main cost. The arithmetic gave them 100,000 of 937,000. The rest came
+from sorts that wrote and read 1 MiB at a time, and spills written 2 MiB at a time, which are now 2 to 13 MB. And passes cost more than either: the
+shuffle crosses a disk 9.7 times. Two ways to fewer were not built:
+
+- Maps could hand each 128 MiB run to the worker unmerged, which saves 2. But that makes 4 million pieces of 64 KB on each worker, and a push would
+  have to sweep all homes at once through one shared look-ahead, so a slow home would hold up the others.
+- Reducers could sort slices as they arrive, which saves 2 more. They would hold slots all through the map phase, and start before the digests are fixed.
+
+`SeekTest` counts reads of spills. Its limits are 34 and 55. With shelves by partition it counted 861, and with readers in map order 114 and 908.
+
+The fault runner passed `kill-in-shuffle`, `destroy-pair` and `pause` at `228bb39` with the shuffle's memory cut to 31 KB and its limit on pieces lifted, which made 1,776 spills.
+
+## Resuming a stream
+
+A stream went partition by partition, and its counts came last, so nothing was known to be whole until the end. A break also reported the source, which
+ran its maps again. Streams now go output by output, as shelves lie, with a mark after each. Of an unfinished output the partitions before the last one seen
+are whole too. A slice is not resumed midway: on a real night it is 2.6 MB.

@@ -28,7 +28,8 @@ Transparent huge pages sped up a warm buffer (192 to 117 ns), but the first fill
 instead of 190. Runners often start cold, so they are off. For the same reason buffers are kept between attempts.
 
 ## Merging, or sorting again
-The reducer's runs arrive in map order, so a stable sort of them all gives the order that a merge would.
+A stable sort of all the reducer's runs, taken in map order, gives the order that a merge would. Runs arrive in any order, so the buffer numbers its
+records anew by map before it sorts. A spill stores each record's map, for the merge to compare when keys tie.
 
 | Runs | Tree of losers, ns | Copy and sort again, ns |
 |---|---|---|
@@ -53,6 +54,28 @@ The limit of 64 MiB on a record follows from this: any record fits the 128 MiB b
 In the warm sorts of 500 MB the runners used 5 to 9 CPU seconds and the workers 13 to 23, most of it in the kernel in the
 later runs. So the next gain is in the shuffle and the three copies of the output, not in the sort.
 
+## Why the 2 GB sort varied
+It had taken 4.7, 8.9 and 15.4 s. These runs are of `8e5463b` on an otherwise idle 32-core VM, in this order. Each row is a new cluster.
+
+| Flags | Seconds | Kernel's CPU seconds | Seconds in which some thread waited for the disk |
+|---|---|---|---|
+| None, on a new VM | 7.54, 6.01, 14.62 | 114, 84, 77 | 0.9, 0.7, 8.5 |
+| None | 4.32, 14.06, 4.15 | 30, 25, 28 | 1.2, 9.0, 1.6 |
+| 24 reduces | 4.79, 4.17, 14.39 | 32, 28, 26 | 1.5, 1.6, 9.5 |
+| 24 reduces, huge pages | 4.41, 7.78, 5.00 | 27, 24, 24 | 1.5, 4.9, 2.4 |
+| 48 reduces | 4.56, 3.59, 14.28 | 32, 25, 26 | 1.5, 1.4, 10.3 |
+| 24 reduces | 4.68 | 30 | 1.5 |
+
+There are two causes.
+
+- **A new VM's memory.** Without Roost, touching 60 GB took 20.1 s the first time and 4.6 s the second. With that done beforehand, a new VM's first sort took 4.62 s.
+- **Stalls of the disk**, of up to 10 s. The stalled sorts wrote 6.0 GB like the others, which is the output's three copies.
+
+**Wrong guesses:** that reducers' spills or too few reducers mattered, as the flags changed nothing. And that the disk stalls now and then whoever writes:
+writing, syncing and removing 12 GB eight times took 3.1 to 3.8 s each. But no first sort of a cluster stalled, in eight, and both sorts of 6 GB did. A sort of 2 GB leaves
+12 GB, and removed files keep their space for 60 s. So every stall came with 18 GB or more of fresh data on the disk, which suggests that the host's cache
+fills. That was not tested by itself: writing 40 GB without Roost and without removing any would settle it. Nothing in Roost was changed, and the spread remains.
+
 ## Not done
-The 2 GB and 20 GB sorts have not been timed. Compression of spills and pieces has not been tried: the sort's records are
+The 20 GB sort has not been timed, for lack of disk. Compression of spills and pieces has not been tried: the sort's records are
 random, and the scan packs its own values. It may pay for text on throttled uplinks.
