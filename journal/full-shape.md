@@ -100,7 +100,7 @@ connections at once. I suspect that it then misses its readers' 3 s, and loses i
 **1,000 workers collapsed.** Two were given up in the job's first 57 s, and 783 in the next ten. Small pushes fall due 60 s
 after a job starts, on a million routes, and each opens a connection. The workers' VM that I looked at had no idle core. The leader had three, though its tunnel was
 using nearly a whole one. Every scan that went well had ended within that minute, and both that collapsed with 600 workers had run past it, so the fixes above may
-have moved the cliff more than removed it. The next things to try are to make no small push once the sources are known, and to send small pushes through the relays.
+have moved the cliff more than removed it. It fits that the first scan of 200 workers, whose pushes fall due after 8 s, took nearly as long as that of 600. The next things to try are to make no small push once the sources are known, and to send small pushes through the relays.
 
 **The scheduler's first second.** In the simulation it is 121% busy as 20 jobs start. A third of that filed the 15,000 maps, and over a third chose the first
 tasks. Skipping choices for full workers and locating each group once an event (`fc8e51a`) made no difference that showed: 122% before with 10 million files,
