@@ -59,6 +59,10 @@ epoch restarted every holder's delay. In seed 1213 of the first 3,000, groups we
 test had garbage in it. Workers now report the manifest's live bytes, and the simulation demands ten seconds without a step. After that,
 4,000 seeds passed.
 
+Rebalancing in every seed also weakened the simulation. A joiner verifies all that it copies, so moves mended what a planted defect
+of repair had left, and it failed 37 seeds of 2,500, none in its usual 150, where it had failed 12. Now 40% of seeds rebalance, and it fails
+2 of those 150. Drains and added workers probably still hide some.
+
 ## When a drain is done
 
 Data is the easy half. A job that is running keeps map output and reducers on the worker. Asking the scheduler would be exact, but is
