@@ -1,5 +1,6 @@
 package roost.formats;
 
+import com.fulcrumgenomics.jlibdeflate.DecompressionResult;
 import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
 import com.fulcrumgenomics.jlibdeflate.LibdeflateException;
 import java.io.IOException;
@@ -52,9 +53,14 @@ final class BgzfBlocks {
     if (length < 0 || length > MAX_BLOCK) {
       return -1;
     }
+    int deflated = size - header - TRAILER;
     try {
-      decompressor.deflateDecompress(
-          stored.array(), index + header, size - header - TRAILER, into, offset, length);
+      // libdeflate ignores spare input, which a damaged size may have filled with whole blocks.
+      if (!decompressor
+          .deflateDecompressEx(stored.array(), index + header, deflated, into, offset, length)
+          .equals(new DecompressionResult(deflated, length))) {
+        return -1;
+      }
     } catch (LibdeflateException e) {
       return -1;
     }

@@ -15,6 +15,7 @@ final class GzipMember {
   private static final int HAS_HEADER_CRC = 2;
   private static final int HAS_NAME = 8;
   private static final int HAS_COMMENT = 16;
+  private static final int RESERVED = 0xE0;
 
   private final StoredBytes stored;
   private final Inflater inflater;
@@ -58,7 +59,7 @@ final class GzipMember {
 
   void open(long start) throws IOException {
     position = start;
-    if (stored.number(position, 3) != MAGIC) {
+    if ((stored.number(position, 4) & (RESERVED << 24 | 0xFFFFFF)) != MAGIC) {
       throw stored.bad("what follows byte " + position + " is damaged, or is not gzip data");
     }
     int flags = stored.number(position + 3, 1);

@@ -159,6 +159,42 @@ class TextInputTest {
     assertRefusedAtAnySplitSize(join(good, good, bad, good, emptyBlock()), "damaged");
   }
 
+  /** Two empty blocks, or two with the same text, end with the same checksum and length. */
+  @Test
+  void aDamagedSizeNeverSwallowsLaterBlocks() {
+    byte[] good = block(TEXT, Deflater.BEST_SPEED);
+    for (byte[] twin : List.of(emptyBlock(), good)) {
+      byte[] bad = twin.clone();
+      bad[16] = (byte) (2 * twin.length + good.length - 1);
+      assertRefusedAtAnySplitSize(join(good, bad, good, twin, emptyBlock()), "damaged");
+    }
+  }
+
+  @Test
+  void noChangeOfOneHeaderByteChangesTheLines() throws IOException {
+    byte[] good = block(TEXT, Deflater.BEST_SPEED);
+    byte[] file = join(good, emptyBlock(), good, good, emptyBlock());
+    List<String> lines = read(file, file.length);
+    for (int start : new int[] {good.length, good.length + emptyBlock().length}) {
+      for (int change = 0; change < 18 * 256; change++) {
+        byte[] bad = file.clone();
+        bad[start + change / 256] = (byte) change;
+        try {
+          assertThat(read(bad, bad.length)).as("change %d at %d", change, start).isEqualTo(lines);
+        } catch (BadInputException refusal) {
+          assertThat(refusal).hasMessageContaining("/in/file");
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesReservedFlags() {
+    byte[] member = gzip(TEXT);
+    member[3] |= 0x20;
+    assertRefusedAtAnySplitSize(member, "damaged");
+  }
+
   private static void assertRefusedAtAnySplitSize(byte[] file, String cause) {
     for (int splitSize : new int[] {1, 7, 40, file.length}) {
       assertThatThrownBy(() -> read(file, splitSize))
