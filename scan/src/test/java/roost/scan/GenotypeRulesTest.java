@@ -158,6 +158,23 @@ class GenotypeRulesTest extends ScanFixture {
   }
 
   @Test
+  void theCaseOfBasesMeansNothingAndThatOfNamesDoes() throws IOException {
+    String calls = " . . . GT 0/0 0/1 0/1 0/0 1/1 1/1";
+    records("1 1 . aC t,<del>,<DEL>,a[chr2:5[" + calls, "1 2 . a c" + calls, "1 2 . A C" + calls);
+    assertThat(rows().stream().map(row -> row.get(3) + " " + row.get(4)))
+        .containsExactly("AC <DEL>", "AC <del>", "AC T", "AC a[chr2:5[", "A C");
+  }
+
+  @Test
+  void refusesAReferenceBlockThatHasLenInPlaceOfEnd() throws IOException {
+    String calls = " 0/0:9 0/1:9 0/1:9 0/0:9 1/1:9 1/1:9";
+    records("1 1 . A <*> . . . GT:LENGTH" + calls);
+    assertThat(rows()).hasSize(1);
+    records("1 1 . A <*> . . . GT:LEN" + calls);
+    assertFails("a.vcf, line 3", "joint-call");
+  }
+
+  @Test
   void refusesOnlyTrueReferenceBlocks() throws IOException {
     String calls = " GT 0/0 0/1 0/1 0/0 1/1 1/1";
     records(

@@ -11,6 +11,7 @@ import roost.scan.vcf.Variant;
  */
 public final class VariantKey {
   private static final int POSITION_BYTES = 5;
+  private static final int LOWER_CASE = 0x20;
 
   private final Bytes otherContig = new Bytes();
   private final Bytes alleles = new Bytes();
@@ -27,7 +28,22 @@ public final class VariantKey {
     for (int i = POSITION_BYTES - 1; i >= 0; i--) {
       out.put((int) (variant.position() >>> (8 * i)));
     }
-    return out.put(variant.ref()).put('\t').put(variant.alt()).view();
+    putAllele(variant.ref(), out);
+    putAllele(variant.alt(), out.put('\t'));
+    return out.view();
+  }
+
+  /** In VCF a base's case means nothing, and that of a name does. */
+  private static void putAllele(Bytes allele, ByteWriter out) {
+    byte[] text = allele.array();
+    int end = allele.offset() + allele.length();
+    int mask = ~LOWER_CASE;
+    for (int at = allele.offset(); at < end; at++) {
+      mask |= "ACGTN".indexOf(text[at] & ~LOWER_CASE) < 0 ? LOWER_CASE : 0;
+    }
+    for (int at = allele.offset(); at < end; at++) {
+      out.put(text[at] & mask);
+    }
   }
 
   /** Becomes a view of a key. */

@@ -83,10 +83,17 @@ final class Site {
             || Fields.is(text, from, ends[ALT], "<*>"))) {
       return false;
     }
-    for (int at = ends[FILTER] + 1;
-        at < ends[INFO];
-        at = Fields.partEnd(text, at, ends[INFO], ';') + 1) {
-      if (Fields.startsWith(text, at, ends[INFO], "END=")) {
+    // From VCF 4.5 on, each sample's LEN may take the place of END.
+    return hasPart(ends[FILTER], ';', "END=") || hasPart(ends[INFO], ':', "LEN");
+  }
+
+  /** Whether the column after a tab has this key. One that ends with '=' has a value after it. */
+  private boolean hasPart(int tab, char separator, String key) {
+    int end = text[tab] == '\t' ? Fields.end(text, tab + 1) : tab;
+    for (int at = tab + 1, partEnd; at < end; at = partEnd + 1) {
+      partEnd = Fields.partEnd(text, at, end, separator);
+      if (Fields.startsWith(text, at, partEnd, key)
+          && (key.endsWith("=") || partEnd - at == key.length())) {
         return true;
       }
     }

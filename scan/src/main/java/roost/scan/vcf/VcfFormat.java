@@ -9,7 +9,7 @@ import roost.formats.LineChunks;
 /** VCF files as one job's input. Thread-safe. */
 public final class VcfFormat implements ReusableFormat<VcfEvent> {
   /** Raise it with any change to what a file decodes to, or to which files are refused. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private final boolean useDosages;
   private final HeaderCache headers = new HeaderCache();
