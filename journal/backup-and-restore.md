@@ -30,7 +30,8 @@ scratch space, and the file doesn't depend on RocksDB's version.
 
 Restoring needed almost no new consensus code. A folder with state and no log is what a member has after a snapshot, and with all
 five up the best log already wins. The restored state starts again in term 1 and gets a new group id, so a node that still has a
-folder from before stays out and is not overwritten. The id is drawn when the backup is made, so restoring on several nodes agrees.
+folder from before stays out and is not overwritten. The id was first drawn when the backup was made, so that restoring on several
+nodes agreed. That let two restores pass for each other, so now [each restore draws its own](library-assumptions.md).
 
 ## What it can't do
 

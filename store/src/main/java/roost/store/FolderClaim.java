@@ -3,7 +3,6 @@ package roost.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
@@ -26,6 +25,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
+import roost.wire.Syncs;
 import roost.wire.WorkerFolder;
 import roost.wire.proto.ErrorCode;
 
@@ -158,6 +158,7 @@ final class FolderClaim implements Closeable {
   /** Makes a locked folder ready for use. */
   void prepare() throws IOException {
     if (!saved) {
+      Syncs.syncWithParents(root);
       save();
     }
     Files.createDirectories(WorkerFolder.blocks(root));
@@ -165,8 +166,7 @@ final class FolderClaim implements Closeable {
     if (!FileUtils.deleteQuietly(WorkerFolder.scratch(root).toFile())) {
       FileUtils.deleteDirectory(WorkerFolder.scratch(root).toFile());
     }
-    sync(root);
-    sync(root.resolve(".."));
+    Syncs.sync(root);
     probe(true);
   }
 
@@ -222,15 +222,9 @@ final class FolderClaim implements Closeable {
     try (Writer writer = Files.newBufferedWriter(draft, UTF_8)) {
       identity.store(writer, "Whose blocks this folder holds");
     }
-    sync(draft);
+    Syncs.sync(draft);
     Files.move(draft, root.resolve(WorkerFolder.IDENTITY), ATOMIC_MOVE);
-    sync(root);
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
-    }
+    Syncs.sync(root);
   }
 
   private RoostException refusal(String cause, String nextStep) {

@@ -13,6 +13,7 @@ final class FaultyDisk extends Disk {
   final AtomicLong bytesWritten = new AtomicLong();
   final AtomicInteger syncs = new AtomicInteger();
   final AtomicInteger syncsToFail = new AtomicInteger();
+  volatile boolean losesWrites;
   volatile long syncMillis;
 
   @Override
@@ -28,7 +29,8 @@ final class FaultyDisk extends Disk {
 
   @Override
   protected void sync(FileChannel fileOrFolder) throws IOException {
-    if (syncsToFail.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+    if (syncsToFail.getAndUpdate(left -> Math.max(0, left - 1)) > 0
+        || (losesWrites && bytesWritten.get() > 0)) {
       throw new IOException("Input/output error");
     }
     try {

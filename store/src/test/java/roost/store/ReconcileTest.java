@@ -8,6 +8,7 @@ import static roost.store.TestCluster.frames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -17,7 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.wire.Frames;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.DamageReport;
+import roost.wire.proto.Empty;
 import roost.wire.proto.Extent;
+import roost.wire.proto.Inventory;
 
 class ReconcileTest {
   private static final List<String> HOLDERS = List.of("a1", "a2", "b1");
@@ -177,6 +180,33 @@ class ReconcileTest {
     restartWith("b2", Arrays.copyOf(cluster.stored("b2", block), whole.length));
     awaitWhole("b2");
     assertThat(isIntact("b2")).isTrue();
+  }
+
+  @Test
+  void framesWhoseSyncFailedAreWrittenAgainEvenAfterARestart() throws Exception {
+    cluster.node("b2").disk().losesWrites = true;
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+    await("it fails", () -> cluster.meta.lastBeat("b2").getDamagedBlocksList().contains(block));
+    assertThat(isIntact("b2")).as("the page cache has every frame").isTrue();
+
+    cluster.start("b2");
+    awaitWhole("b2");
+    assertThat(cluster.node("b2").disk().bytesWritten).hasValue(whole.length);
+  }
+
+  @Test
+  void anInventoryCountsOnlyTheBytesThatTheMetadataNames() throws Exception {
+    cluster.meta.edit(group -> group.setDeleteDelayMillis(Duration.ofDays(1).toMillis()));
+    cluster.meta.keepOnly(block, middle);
+    Files.write(cluster.folder("a1").block(block + 1), whole);
+
+    Empty nothing = Empty.getDefaultInstance();
+    Inventory found =
+        cluster.rpc.call(
+            cluster.address("a1"), StoreMethods.INVENTORY, nothing, TestCluster.TIMEOUT);
+
+    assertThat(found.getGroups(0).getBytes()).isEqualTo(Frames.storedLength(middle.getLength()));
+    assertThat(found.getGroups(0).getLastBlock()).isEqualTo(block + 1);
   }
 
   @Test

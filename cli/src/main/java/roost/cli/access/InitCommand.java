@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 import roost.cli.nodes.MetaCommand;
 import roost.client.ClientConfig;
 import roost.wire.RoostException;
+import roost.wire.Syncs;
 import roost.wire.access.Credential;
 import roost.wire.access.KeyFile;
 import roost.wire.proto.ErrorCode;
@@ -99,5 +100,7 @@ public final class InitCommand implements Callable<Integer> {
     Credential analyst = admin.issue(Credential.analyst("first")).orElseThrow();
     SecretFiles.create(dir.resolve("admin.conf"), node.with(admin).secretText());
     SecretFiles.create(dir.resolve("analyst.conf"), node.with(analyst).secretText());
+    Syncs.syncTree(dir);
+    Syncs.syncWithParents(dir);
   }
 }

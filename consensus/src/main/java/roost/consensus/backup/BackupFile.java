@@ -6,7 +6,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,13 +13,12 @@ import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
-import roost.consensus.storage.Disk;
 import roost.wire.RoostException;
+import roost.wire.Syncs;
 import roost.wire.proto.BackupHeader;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.StatePage;
 import roost.wire.rpc.Exchange;
-import roost.wire.rpc.Nonces;
 
 /** The state in one file. Gzip's checksum shows damage. */
 public final class BackupFile {
@@ -38,24 +36,23 @@ public final class BackupFile {
     Path partial = Files.createTempFile(folder, ".roost-backup", ".partial");
     try {
       try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(partial), BUFFER_BYTES)) {
-        long group = ByteBuffer.wrap(Nonces.next()).getLong() | 1;
-        BackupHeader.newBuilder().setFormat(FORMAT).setGroup(group).build().writeDelimitedTo(out);
+        BackupHeader.newBuilder().setFormat(FORMAT).build().writeDelimitedTo(out);
         StatePage page;
         do {
           page = pages.receive(StatePage.parser());
           page.writeDelimitedTo(out);
         } while (!page.getLast());
       }
-      Disk.sync(partial);
+      Syncs.sync(partial);
       Files.move(partial, file);
-      Disk.sync(folder);
+      Syncs.sync(folder);
     } finally {
       Files.deleteIfExists(partial);
     }
   }
 
   /** Hands over each page. They can be trusted only once this has returned. */
-  static BackupHeader read(Path file, Consumer<StatePage> pages) throws IOException {
+  static void read(Path file, Consumer<StatePage> pages) throws IOException {
     try (InputStream stored = Files.newInputStream(file);
         InputStream in = new GZIPInputStream(stored, BUFFER_BYTES)) {
       BackupHeader header = next(BackupHeader.parser(), in);
@@ -72,7 +69,6 @@ public final class BackupFile {
       } while (!page.getLast());
       // The checksum is at the end.
       in.transferTo(OutputStream.nullOutputStream());
-      return header;
     } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
       throw unusable(file, String.valueOf(e.getMessage()));
     }

@@ -1,6 +1,7 @@
 package roost.consensus.backup;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -12,9 +13,9 @@ import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
 import roost.wire.RoostException;
-import roost.wire.proto.BackupHeader;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.StatePage;
+import roost.wire.rpc.Nonces;
 
 /**
  * Fills a new member's folder from a backup. Empty members then go on from it, since its log is the
@@ -41,10 +42,12 @@ public final class Seed {
       MemberFolder.ReplicaFolder staged =
           new MemberFolder.ReplicaFolder(Files.createTempDirectory(member.scratch(), "restored"));
       try (RocksStore store = new RocksStore(Files.createDirectory(staged.state()))) {
-        BackupHeader header = BackupFile.read(backup, page -> load(page, store));
+        BackupFile.read(backup, page -> load(page, store));
         try (View.Snapshot loaded = store.snapshot()) {
           BufferedTransaction changes = new BufferedTransaction(loaded);
-          adjustment.apply(Replica.beginHistory(changes, header.getGroup()), changes);
+          // Two restores of one backup put different entries at the same terms and indexes.
+          long group = ByteBuffer.wrap(Nonces.next()).getLong() | 1;
+          adjustment.apply(Replica.beginHistory(changes, group), changes);
           store.commit(changes);
         }
         store.flush();

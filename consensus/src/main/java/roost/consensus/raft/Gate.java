@@ -51,7 +51,7 @@ final class Gate {
     RaftAnswer.Builder answer = begin(call);
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
-    if (!request.hasPreviousLog() && request.getEntriesCount() == 0) {
+    if (!Ratis.namesEntries(request)) {
       // It names no entry, so it need not wait for an append that is being synced.
       return answer.setBody(Transport.wrap(engine.with(ratis -> ratis.append(request)))).build();
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.RaftGroupId;
 import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
+import roost.wire.Syncs;
 
 /** Ratis's files. It syncs their bytes but never their names, so that is done here. */
 final class LogFolder {
@@ -31,12 +32,12 @@ final class LogFolder {
   /** Syncs every directory that Ratis has made, and the one that holds them. */
   void syncPath() throws IOException {
     for (Path made : List.of(directory, group, replica.raft(), replica.path())) {
-      Disk.sync(made);
+      Syncs.sync(made);
     }
   }
 
   void sync() throws IOException {
-    Disk.sync(directory);
+    Syncs.sync(directory);
   }
 
   /** Called before each flush of the log. A listing costs far less than a sync. */

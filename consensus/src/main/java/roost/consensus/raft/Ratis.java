@@ -38,9 +38,9 @@ import org.apache.ratis.util.TimeDuration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.admission.Standing;
-import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
 import roost.wire.RoostException;
+import roost.wire.Syncs;
 import roost.wire.proto.ErrorCode;
 
 /** One run of a Ratis server. Its configuration never changes: the peer ids are the names. */
@@ -58,6 +58,7 @@ final class Ratis implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private volatile long heardNanos = System.nanoTime();
+  private volatile CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(true);
   private long lastFlushed;
   private long flushedNanos = System.nanoTime();
 
@@ -83,7 +84,7 @@ final class Ratis implements AutoCloseable {
     List<RaftPeer> members =
         peers.names().stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
     // A killed process may have left entries that were written but not synced.
-    Disk.syncTree(Files.createDirectories(current.raft()));
+    Syncs.syncTree(Files.createDirectories(current.raft()));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(peers.self()))
@@ -131,8 +132,16 @@ final class Ratis implements AutoCloseable {
    * Answers success only for entries that are on disk. Calls that name entries come one at a time.
    */
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    AppendEntriesReplyProto reply =
-        IOUtils.getFromFuture(server.appendEntriesAsync(request), () -> "an append", FLUSH_TIMEOUT);
+    boolean namesEntries = namesEntries(request);
+    // Until a truncation has run, the flush index still counts the entries that it will remove.
+    if (namesEntries && !lastAppend.isDone()) {
+      throw stillSyncing();
+    }
+    CompletableFuture<AppendEntriesReplyProto> append = server.appendEntriesAsync(request);
+    if (namesEntries) {
+      lastAppend = append;
+    }
+    AppendEntriesReplyProto reply = IOUtils.getFromFuture(append, () -> "an append", FLUSH_TIMEOUT);
     if (reply.getResult() != AppendResult.NOT_LEADER) {
       heardNanos = System.nanoTime();
     }
@@ -140,12 +149,20 @@ final class Ratis implements AutoCloseable {
     // Ratis waits for new entries only, yet a former leader's may still be on their way to disk.
     if (reply.getResult() == AppendResult.SUCCESS
         && log().getFlushIndex() < previous + request.getEntriesCount()) {
-      throw new RoostException(ErrorCode.UNAVAILABLE, peers.self() + " is still syncing its log");
+      throw stillSyncing();
     }
-    if (request.getEntriesCount() > 0) {
+    if (namesEntries) {
       files.syncTruncation();
     }
     return reply;
+  }
+
+  static boolean namesEntries(AppendEntriesRequestProto request) {
+    return request.hasPreviousLog() || request.getEntriesCount() > 0;
+  }
+
+  private RoostException stillSyncing() {
+    return new RoostException(ErrorCode.UNAVAILABLE, peers.self() + " is still syncing its log");
   }
 
   RaftLog log() {

@@ -10,6 +10,7 @@ import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
 import roost.wire.RoostException;
+import roost.wire.Syncs;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberRoute;
@@ -44,7 +45,7 @@ record SnapshotReceiver(Peers peers, Engine engine, Path scratch) {
         }
       }
       // File by file, so that the last sync, which holds up the member, is short.
-      Disk.sync(directory.resolve(name));
+      Syncs.sync(directory.resolve(name));
     }
   }
 

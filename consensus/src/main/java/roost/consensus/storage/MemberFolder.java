@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
 import roost.wire.RoostException;
+import roost.wire.Syncs;
 import roost.wire.proto.ErrorCode;
 
 /**
@@ -110,22 +111,17 @@ public final class MemberFolder implements AutoCloseable {
 
   private void prepare(List<String> format) throws IOException {
     if (!Files.exists(root.resolve(FORMAT))) {
-      Disk.sync(Files.write(root.resolve(NEW_FORMAT), format));
+      Syncs.sync(Files.write(root.resolve(NEW_FORMAT), format));
       Files.move(root.resolve(NEW_FORMAT), root.resolve(FORMAT), StandardCopyOption.ATOMIC_MOVE);
-      Disk.sync(root);
-      for (Path parent = root.getParent();
-          parent != null && Files.isWritable(parent);
-          parent = parent.getParent()) {
-        Disk.sync(parent);
-      }
+      Syncs.syncWithParents(root);
     }
     Disk.deleteTree(scratch());
     Files.createDirectory(scratch());
     List<Path> replicas = replicas(root);
     generation = replicas.stream().mapToLong(MemberFolder::generationOf).max().orElse(1);
     Files.createDirectories(current().state());
-    Disk.sync(current().path());
-    Disk.sync(root);
+    Syncs.sync(current().path());
+    Syncs.sync(root);
     for (Path replica : replicas) {
       if (generationOf(replica) < generation) {
         Disk.deleteTree(replica);
@@ -153,11 +149,11 @@ public final class MemberFolder implements AutoCloseable {
 
   /** Makes a replica from the scratch space the current one, durably and in one step. */
   public synchronized void promote(ReplicaFolder staged) throws IOException {
-    Disk.syncTree(staged.path());
+    Syncs.syncTree(staged.path());
     Files.move(
         staged.path(), root.resolve(REPLICA + (generation + 1)), StandardCopyOption.ATOMIC_MOVE);
     generation++;
-    Disk.sync(root);
+    Syncs.sync(root);
   }
 
   @Override

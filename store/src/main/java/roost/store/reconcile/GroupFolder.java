@@ -1,6 +1,10 @@
 package roost.store.reconcile;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -62,13 +66,32 @@ public final class GroupFolder {
    */
   Path markUnfinished(long block) throws IOException {
     Path file = site.placeBlock(block);
-    site.disk().run(() -> Files.write(marker(file), new byte[0]));
+    site.disk().run(() -> Files.write(marker(file), new byte[0], CREATE));
     syncEntries(file);
     return file;
   }
 
   boolean isUnfinished(long block) throws IOException {
     return site.disk().call(() -> Files.exists(marker(site.folder().block(block))));
+  }
+
+  /**
+   * After a failed sync the page cache shows good frames that the disk may lack, also to the next
+   * process. The marker's length records that, since a full disk can still change it.
+   */
+  void setFailedSync(long block, boolean failed) throws IOException {
+    File marker = marker(site.blockFile(block)).toFile();
+    site.disk()
+        .run(
+            () -> {
+              try (RandomAccessFile file = new RandomAccessFile(marker, "rw")) {
+                file.setLength(failed ? 1 : 0);
+              }
+            });
+  }
+
+  boolean hasFailedSync(long block) throws IOException {
+    return site.disk().call(marker(site.blockFile(block)).toFile()::length) > 0;
   }
 
   /** The copy that is read is whole, so any other can go, such as one on a disk that came back. */

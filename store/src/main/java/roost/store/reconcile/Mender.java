@@ -8,9 +8,7 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,9 +46,6 @@ final class Mender {
   private final HolderReader holders;
   private final Verifier verifier;
   private final FrameFinder finder;
-
-  /** After a failed sync the page cache shows good frames that the disk may lack. */
-  private final Set<Long> failedToSync = ConcurrentHashMap.newKeySet();
 
   Mender(Site site, HolderReader holders, Verifier verifier, FrameFinder finder) {
     this.finder = finder;
@@ -94,7 +89,7 @@ final class Mender {
     private long fetchedBytes;
     private long crossRackBytes;
 
-    Repair(Mend mend, GroupLocation others, Traffic traffic, Runnable onDamage) {
+    Repair(Mend mend, GroupLocation others, Traffic traffic, Runnable onDamage) throws IOException {
       this.mend = mend;
       this.others = others;
       this.traffic = traffic;
@@ -102,7 +97,7 @@ final class Mender {
       block = mend.block();
       folder = new GroupFolder(site, Frames.group(block));
       pacer = new WritePacer(site.throttle(), traffic, block);
-      trustsOwnFrames = !failedToSync.contains(block);
+      trustsOwnFrames = !folder.hasFailedSync(block);
     }
 
     void run() throws IOException, InterruptedException {
@@ -119,7 +114,9 @@ final class Mender {
       if (unavailable != null) {
         throw unavailable;
       }
-      failedToSync.remove(block);
+      if (!trustsOwnFrames) {
+        folder.setFailedSync(block, false);
+      }
       // An open block may yet get a commit in a gap that was not copied.
       if (mend.sealed()) {
         folder.markFinished(block);
@@ -212,7 +209,7 @@ final class Mender {
       try {
         Disk.await(lastSync);
       } catch (IOException e) {
-        failedToSync.add(block);
+        folder.setFailedSync(block, true);
         throw e;
       }
     }

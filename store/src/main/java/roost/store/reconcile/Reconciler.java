@@ -46,6 +46,7 @@ public final class Reconciler implements AutoCloseable {
 
   public void serveOn(RpcServer server) {
     server.handle(StoreMethods.FIND_FRAME, finder::search);
+    server.handle(StoreMethods.INVENTORY, _ -> new Stocktaking(shop).take());
     server.handle(
         StoreMethods.REPORT_DAMAGE,
         report -> {

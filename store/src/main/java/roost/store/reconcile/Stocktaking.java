@@ -1,26 +1,55 @@
 package roost.store.reconcile;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
-import roost.store.disk.Site;
 import roost.store.reconcile.GroupPlanner.Copy;
+import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
+import roost.wire.proto.BlockState;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Inventory;
 
 /** Says which groups lie on the disks, for metadata that was restored from a backup. */
-public final class Stocktaking {
-  private Stocktaking() {}
-
-  public static Inventory of(Site site) throws IOException {
-    Inventory.Builder inventory = Inventory.newBuilder().setWorker(site.self().getName());
-    for (int group : GroupFolder.groupsIn(site, WorkerFolder::blocks)) {
-      SortedMap<Long, Copy> copies = new GroupFolder(site, group).list();
+record Stocktaking(Workshop shop) {
+  Inventory take() throws IOException, InterruptedException {
+    Inventory.Builder inventory = Inventory.newBuilder().setWorker(shop.site().self().getName());
+    for (int group : GroupFolder.groupsIn(shop.site(), WorkerFolder::blocks)) {
+      SortedMap<Long, Copy> copies = new GroupFolder(shop.site(), group).list();
       if (!copies.isEmpty()) {
-        long bytes =
-            copies.values().stream().filter(c -> !c.unfinished()).mapToLong(Copy::length).sum();
-        inventory.addGroupsBuilder().setGroup(group).setBytes(bytes).setLastBlock(copies.lastKey());
+        inventory
+            .addGroupsBuilder()
+            .setGroup(group)
+            .setBytes(liveBytes(group, copies))
+            .setLastBlock(copies.lastKey());
       }
     }
     return inventory.build();
+  }
+
+  /** Other bytes must not count: a large stale copy would displace one that has the files. */
+  private long liveBytes(int group, Map<Long, Copy> copies)
+      throws IOException, InterruptedException {
+    long bytes = 0;
+    for (BlockState block : blocksOf(group)) {
+      Copy copy = copies.get(block.getBlock());
+      if (copy != null) {
+        bytes += Range.bytes(Range.common(Range.live(block), List.of(new Range(0, copy.length()))));
+      }
+    }
+    return bytes;
+  }
+
+  private List<BlockState> blocksOf(int group) throws IOException, InterruptedException {
+    try {
+      return shop.manifest(group).getBlocksList();
+    } catch (RoostException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      // The group is newer than the backup.
+      return List.of();
+    }
   }
 }

@@ -14,7 +14,8 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the JDK's TLS engine over a blocking socket. One thread may read while another writes.
+ * Drives the JDK's TLS engine over a blocking socket. One thread may read while another writes, but
+ * only one way may carry bulk: at a renewal of keys, the reader waits for the writer.
  *
  * <p>Unlike an SSLSocket, it moves several records in a system call, works straight on the caller's
  * buffers, and holds large buffers only while bytes flow.
