@@ -1,0 +1,65 @@
+# The code's assumptions, checked against their sources
+
+The code that leans on Ratis, RocksDB, Linux's syncs, the JDK's TLS and the VCF and BGZF formats was read beside those sources, by a
+model that had written none of it. Everything here comes from reading, unless a test or a run is named. Each named test failed on the
+code before its fix.
+
+## Sources opened
+
+| Subject | Source |
+|---|---|
+| Ratis 3.3.0 | The sources jars: `SegmentedRaftLog`, its worker and output stream, `BufferedWriteChannel`, `ServerState`, `StateMachineUpdater`, `VoteContext`, `AtomicFileOutputStream`; parts of `RaftServerImpl`, `LeaderStateImpl` and `RaftLogBase` |
+| RocksDB | Parts of the 11.8.1 Java sources. `checkpoint.h` and the flush commit in `memtable_list.cc` from its repository, not at that tag |
+| Linux | `fsync(2)`, `fallocate(2)` |
+| JDK 25 | `SSLEngineImpl`, `KeyUpdate`, `UnixFileStore`, `java.security`; `SSLContextImpl` and `SunX509KeyManagerImpl` searched for date checks |
+| VCF | The sections on header lines and data lines in 4.2 and 4.5. Those of 4.3 and 4.4 were not opened |
+| BGZF, gzip | The SAM specification's block layout, `libdeflate.h`, jlibdeflate 0.1.0. Of RFC 1952, only a copy of its section on compliance |
+
+## Fixed
+
+| The code assumed | In fact | Fix | Test |
+|---|---|---|---|
+| An entry at or below Ratis's flush index is on disk | The index falls only when a queued truncation runs, and a repeated append of cached entries waits for nothing. After a disk stall of 30 s, a follower acknowledged entries that it had only in memory | No append that names entries is served until the last has ended | `StalledLogTest` |
+| A backup's group id tells histories apart | Two restores of one backup reuse terms and indexes. A folder from the first was admitted to the second, with another state | Each restore draws an id. Restoring on two nodes now stops both, with a message | `RestoreTest` |
+| After a restore, the largest copies of a group are the best | Garbage and newer blocks counted. Three large stale copies would displace those that had the files, which `resume --anyway` would then free | A worker counts only bytes that the restored manifest calls live | `ReconcileTest`, for the count. The loss itself was not staged |
+| Only the process that saw a sync fail needs to distrust the page cache | A descriptor opened later gets no error. A restarted worker verified cached frames and called the copy whole | The repair marker's length records the failure | `ReconcileTest` |
+| Syncing a file, or one parent, is enough | Each new folder's entry needs a sync. `roost init` synced no folder, and a worker only one level above its own | `Syncs.syncWithParents` | None: it takes a power cut |
+| libdeflate uses all its input | It stops at the stream's end. A BSIZE that reached the end of a later block with the same CRC and length dropped the blocks between, if one task read them. Any two empty blocks match, and `cat` leaves those inside a file | The bytes consumed must be all | `TextInputTest` |
+| Unknown gzip flags are harmless | RFC 1952 requires an error | Refused | `TextInputTest` |
+| Alleles are equal if their bytes are | Bases have no case. A batch in lower case got its own rows, each with only some of the samples | Alleles made only of bases become capitals in the shuffle key | `GenotypeRulesTest` |
+| A reference block has END | In 4.5, END is optional, and LEN gives the length | Refused with either | `GenotypeRulesTest` |
+
+## Held
+
+**Ratis.** The last entry before any other log task is always synced, so the errors that closing a segment swallows hide nothing. A failed
+write or sync reaches `notifyLogFailed`. An error in a truncation is ignored, but the next write then closes the server. Commits never pass
+the leader's own flush index. A vote is synced and renamed before the reply, and we sync the folder. Readiness means that the term's first
+entry has committed, so the commit index is a safe read index. An append can't carry a later term than its sender's. Purging stops at the
+index that `Trimmer` gives, which it reads before the flush that it waits for.
+
+**Restore.** No way to wrong bytes was found but the one below. New ids skip the old, open blocks are sealed before any commit is
+allowed, and while frozen no delete or punch falls due. `fsck --files` reads a doubtful file before it names it.
+
+**RocksDB.** One column family's flushes are recorded in order, so a crash leaves whole batches. A checkpoint flushes first, and gets the
+absolute path that it needs. Cursors check `status()` at their end, and close before their bound, snapshot and database.
+
+**Syncs.** A replica's syncs are chained on one descriptor, and both folder levels are synced before the first acknowledgement. Renames
+follow a sync of the file and precede one of the folder. A punch keeps the length and zeroes only its range, so it needs no sync.
+
+**TLS.** Messages carry their lengths, so a cut is an error, and close_notify is not needed. Partial records are kept until whole. No code on
+RPC's path checks expiry. One run with keys renewed every MiB, in place of every 128 GiB, passed 480 connections from 8 threads, 100 echoes,
+and 250 MiB one way with and without small replies.
+
+**VCF.** Leading phase marks, any ploidy, dropped trailing fields, empty fields, several ALTs and CRLF are read as specified.
+
+## Left as it is
+
+- In that TLS run, bulk in both directions at once timed out: a reader that owes a key update waits for its writer, at both ends. No
+  stream of Roost was found to do that. The class says so now.
+- A node that is elected while its own truncation is stalled could count its stale flush index. Its vote must first be synced to that disk.
+- Ratis does not sync a truncated segment's length. We sync its rename, and count on the file system's journal for the order.
+- A second restore skips the same million ids as the first, if no worker that answers has a block from between them. An absent worker's
+  block could then meet its id again.
+- A record with ALT `.` and END, or with `<*>` beside a real ALT, is read as one site, though some callers mean a reference block. A contig
+  whose name starts with `#` is legal, and its records are skipped as comments.
+- `cat` of BGZF files, cut exactly after an inner end-of-file block, looks whole to any reader.
