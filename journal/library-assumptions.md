@@ -54,8 +54,8 @@ and 250 MiB one way with and without small replies.
 
 ## Left as it is
 
-- In that TLS run, bulk in both directions at once timed out: a reader that owes a key update waits for its writer, at both ends. No
-  stream of Roost was found to do that. The class says so now.
+- In that TLS run, bulk in both directions at once timed out: a reader that owes a key update waits for its writer, at both ends. With
+  the default key limit it passed. No stream of Roost was found to do that. The class says so now.
 - A node that is elected while its own truncation is stalled could count its stale flush index. Its vote must first be synced to that disk.
 - Ratis does not sync a truncated segment's length. We sync its rename, and count on the file system's journal for the order.
 - A second restore skips the same million ids as the first, if no worker that answers has a block from between them. An absent worker's
