@@ -9,6 +9,8 @@ import roost.consensus.View;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Drains;
 import roost.meta.blocks.Groups;
+import roost.meta.blocks.Openings;
+import roost.meta.blocks.Registrations;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
@@ -125,9 +127,11 @@ public final class MetaState implements StateMachine {
       case CREATE_FILES -> create(command.getCreateFiles(), store, names, blocks);
       case REMOVE -> new Pins(store, names).remove(command.getRemove());
       case MOVE -> new Pins(store, names).move(command.getMove());
-      case OPEN_BLOCK -> reply.setOpenedBlock(groups.openBlock(command.getOpenBlock()));
+      case OPEN_BLOCK ->
+          reply.setOpenedBlock(Openings.apply(command.getOpenBlock(), topology, groups));
       case REGISTER_WORKER ->
-          reply.setRegistration(groups.register(command.getRegisterWorker(), clusterId));
+          reply.setRegistration(
+              Registrations.apply(command.getRegisterWorker(), clusterId, topology, groups, index));
       case SUBMIT_JOB -> reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
       case SET_BOUNDARIES -> reply.setJob(jobs.setBoundaries(command.getSetBoundaries()));
       case RECORD_RESULTS ->

@@ -18,6 +18,7 @@ import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WorkerInfo;
@@ -83,6 +84,34 @@ public final class Topology {
   public WorkerRecord worker(String name) {
     WorkerRecord worker = workers.get(name);
     return worker != null ? worker : Objects.requireNonNull(forgotten.get(name), name);
+  }
+
+  /** Fails with FENCED unless this is the worker's latest incarnation. */
+  public void requireCurrent(String name, long incarnation) throws RoostException {
+    if (!isCurrent(name, incarnation)) {
+      throw new RoostException(
+          ErrorCode.FENCED,
+          """
+          This process is not the registered worker %s. Either another has taken its name, or it \
+          was silent for so long that it was forgotten. Check the name, and restart it\
+          """
+              .formatted(name));
+    }
+  }
+
+  public boolean isCurrent(String name, long incarnation) {
+    WorkerRecord worker = workers.get(name);
+    return worker != null && worker.getIncarnation() == incarnation;
+  }
+
+  boolean isInService(String name) {
+    return workers.containsKey(name) && !draining.contains(name);
+  }
+
+  /** Whether a block takes commits. */
+  public boolean isOpen(long block) {
+    GroupRecord group = groups.get(Frames.group(block));
+    return group != null && group.getOpenList().contains(block);
   }
 
   /** The names of the workers that are draining or drained. */

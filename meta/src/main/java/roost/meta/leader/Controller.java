@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Forgetting;
@@ -17,7 +16,6 @@ import roost.meta.liveness.StopCheck;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Moves;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.GroupLocation;
@@ -67,7 +65,7 @@ public final class Controller {
 
   /** Fails with FENCED unless the sender is the worker's latest incarnation. */
   public HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {
-    Groups.requireCurrent(topology, beat.getWorker(), beat.getIncarnation());
+    topology.requireCurrent(beat.getWorker(), beat.getIncarnation());
     keep(beat.getOpenBlocksList());
     List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
     roster.hear(beat, groups);
@@ -81,14 +79,9 @@ public final class Controller {
               .setUrgent(moves.isUrgent(group)));
     }
     beat.getOpenBlocksList().stream()
-        .filter(block -> !isOpen(block))
+        .filter(block -> !topology.isOpen(block))
         .forEach(reply::addSealedBlocks);
     return reply.build();
-  }
-
-  private boolean isOpen(long block) {
-    GroupRecord group = topology.findGroup(Frames.group(block));
-    return group != null && group.getOpenList().contains(block);
   }
 
   public void keep(List<Long> blocks) {
@@ -109,7 +102,7 @@ public final class Controller {
    */
   public Optional<OpenBlock> place(OpenBlock request) throws RoostException {
     readClock();
-    Groups.requireCurrent(topology, request.getHead(), request.getIncarnation());
+    topology.requireCurrent(request.getHead(), request.getIncarnation());
     try {
       return Optional.of(placement.choose(request).setCapacity(settings.blockSize).build());
     } catch (RoostException refusal) {

@@ -2,106 +2,56 @@ package roost.meta.node;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
-import roost.meta.blocks.Drains;
-import roost.meta.blocks.Groups;
-import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.GroupLocation;
-import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
-import roost.wire.proto.Objections;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Reply;
-import roost.wire.proto.WorkerList;
-import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.RpcServer;
 
-/** The methods that only the leader serves. */
+/** What the leader serves to writers and workers. */
 final class LeaderService {
   private static final int COMMAND_ID_BYTES = 16;
 
-  /** Less than a caller waits for one member, so that it hears why. */
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
-
   private static final Duration NEVER = Duration.ofDays(36_500);
 
+  private final Office office;
   private final Proposer proposer;
   private final ReplicatedLog log;
   private final MetaState state;
-  private final Controller.Settings settings;
-  private volatile @Nullable Term term;
+  private final Duration deleteDelay;
 
-  LeaderService(Proposer proposer, MetaState state, Controller.Settings settings) {
+  LeaderService(Office office, Proposer proposer, MetaState state, Duration deleteDelay) {
+    this.office = office;
     this.proposer = proposer;
     this.log = proposer.log();
     this.state = state;
-    this.settings = settings;
+    this.deleteDelay = deleteDelay;
   }
 
   void serveOn(RpcServer server) {
     server.handle(MetaMethods.MUTATE, this::mutate);
-    server.handle(MetaMethods.WORKERS, _ -> workers());
-    server.handle(MetaMethods.PEERS, _ -> term().call(Controller::peers));
-    server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
+    server.handle(MetaMethods.PEERS, _ -> office.term().call(Controller::peers));
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);
     server.handle(MetaMethods.MANIFEST, this::manifest);
-    server.handle(MetaMethods.HEALTH, _ -> health());
-  }
-
-  void lead() {
-    follow();
-    Controller controller =
-        new Controller(
-            state.topology(),
-            settings,
-            () -> System.nanoTime() / 1_000_000,
-            new SplittableRandom());
-    Term next = new Term(controller, proposer);
-    next.start();
-    term = next;
-  }
-
-  void follow() {
-    Term last = term;
-    term = null;
-    if (last != null) {
-      last.close();
-    }
-  }
-
-  /** A follower has no hints to add. */
-  GroupLocation withHints(GroupLocation location) {
-    Term current = term;
-    return current == null ? location : current.call(leader -> leader.withHints(location));
-  }
-
-  private Term term() throws RoostException {
-    Term current = term;
-    if (current == null) {
-      throw log.notLeader();
-    }
-    return current;
   }
 
   private Reply mutate(Command command) throws RoostException, InterruptedException {
-    Term current = term();
+    Term current = office.term();
     if (command.getId().size() != COMMAND_ID_BYTES
         || command.hasUpkeep()
         || command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
@@ -119,7 +69,7 @@ final class LeaderService {
           throw e;
         }
         // A leader that is cut off hears no workers, and must not speak for the cluster.
-        confirmLeadership();
+        office.confirm();
         return refusal(e);
       }
     }
@@ -129,27 +79,21 @@ final class LeaderService {
   private OpenBlock place(Term current, OpenBlock request)
       throws RoostException, InterruptedException {
     confirmIfUnknown(request.getHead(), request.getIncarnation());
-    current.await(PATIENCE, Controller::isReadyToPlace);
+    current.await(Controller::isReadyToPlace);
     Term.Call<OpenBlock, RoostException> choice =
-        leader -> leader.place(request).orElseThrow(LeaderService::stillListening);
+        leader -> leader.place(request).orElseThrow(Term::stillListening);
     OpenBlock placed = current.call(choice);
     if (Collections.disjoint(placed.getMembersList(), request.getAvoidList())) {
       return placed;
     }
     // It can't do without a worker that just failed this writer. Find out whether that one lives.
-    awaitFreshReports(current);
+    current.awaitFreshReports();
     return current.call(choice);
   }
 
-  private static void awaitFreshReports(Term current) throws RoostException, InterruptedException {
-    long asked = current.call(Controller::nowMillis);
-    if (!current.await(PATIENCE, leader -> leader.hasHeardSince(asked))) {
-      throw stillListening();
-    }
-  }
-
   private Empty keep(KeepBlocks request) throws RoostException {
-    return term()
+    return office
+        .term()
         .call(
             leader -> {
               leader.keep(request.getBlocksList());
@@ -158,71 +102,31 @@ final class LeaderService {
   }
 
   private HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {
-    Term current = term();
+    Term current = office.term();
     confirmIfUnknown(beat.getWorker(), beat.getIncarnation());
     return current.call(leader -> leader.heartbeat(beat));
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {
-    term();
+    office.term();
     try (View.Snapshot snapshot = log.readLatest()) {
       Manifest.Builder manifest = new Catalog(snapshot).manifest(request.getGroup());
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))
-          .setLocation(withHints(manifest.getLocation()))
-          .setDeleteDelayMillis(
-              (Restoration.isFrozen(snapshot) ? NEVER : settings.deleteDelay()).toMillis())
+          .setLocation(office.withHints(manifest.getLocation()))
+          .setDeleteDelayMillis((Restoration.isFrozen(snapshot) ? NEVER : deleteDelay).toMillis())
           .build();
-    }
-  }
-
-  WorkerList workers() throws RoostException {
-    WorkerList list = term().call(Controller::workers);
-    if (state.topology().draining().isEmpty()) {
-      return list;
-    }
-    try (View.Snapshot snapshot = log.readLocal()) {
-      return Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), list);
-    }
-  }
-
-  private Objections objectionsToStopping(WorkerNames workers)
-      throws RoostException, InterruptedException {
-    Term current = term();
-    awaitFreshReports(current);
-    confirmLeadership();
-    return current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
-  }
-
-  private Health health() throws RoostException, InterruptedException {
-    Term current = term();
-    awaitFreshReports(current);
-    try (View.Snapshot snapshot = log.readLatest()) {
-      return current
-          .call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))
-          .orElseThrow(LeaderService::stillListening);
     }
   }
 
   /** A deposed leader may have missed a registration, and must not fence its worker. */
   private void confirmIfUnknown(String worker, long incarnation) throws RoostException {
-    if (!Groups.isCurrent(state.topology(), worker, incarnation)) {
-      confirmLeadership();
+    if (!state.topology().isCurrent(worker, incarnation)) {
+      office.confirm();
     }
-  }
-
-  private void confirmLeadership() throws RoostException {
-    log.readLatest().close();
-    term();
   }
 
   private static Reply refusal(RoostException reason) {
     return Reply.newBuilder().setFailure(reason.failure()).build();
-  }
-
-  /** Its code makes the caller ask again. */
-  private static RoostException stillListening() {
-    return new RoostException(
-        ErrorCode.NOT_LEADER, "The metadata leader is still waiting to hear from the workers");
   }
 }

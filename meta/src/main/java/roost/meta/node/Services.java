@@ -12,37 +12,38 @@ import roost.wire.rpc.RpcServer;
 
 /** All that a metadata node serves on top of its log, the scheduler included. */
 public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
-  private final LeaderService leader;
+  private final Office office;
   private final SchedulerHost scheduler;
 
   public Services(MetaConfig config, ReplicatedLog log, MetaState state, RpcServer server)
       throws IOException {
     Proposer proposer = new Proposer(log, InstantSource.system());
-    leader =
-        new LeaderService(
+    office =
+        new Office(
             proposer,
             state,
             new Controller.Settings(
                 config.blockSize(), config.repairDelay(), config.deleteDelay()));
-    leader.serveOn(server);
-    new ReadService(log, leader::withHints).serveOn(server);
+    new LeaderService(office, proposer, state, config.deleteDelay()).serveOn(server);
+    new StatusService(office, log, state).serveOn(server);
+    new ReadService(log, office::withHints).serveOn(server);
     scheduler =
         new SchedulerHost(
-            new Ledger(proposer, state, leader::withHints),
+            new Ledger(proposer, state, office::withHints),
             server,
             config.folder().resolve("scratch"));
   }
 
   @Override
   public void lead(long term) {
-    leader.lead();
+    office.lead();
     scheduler.lead(term);
   }
 
   @Override
   public void follow() {
     scheduler.follow();
-    leader.follow();
+    office.follow();
   }
 
   public void jobChanged(JobRecord job) {
@@ -52,6 +53,6 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   @Override
   public void close() {
     scheduler.close();
-    leader.follow();
+    office.follow();
   }
 }

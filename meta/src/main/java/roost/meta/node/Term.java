@@ -13,6 +13,7 @@ import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.Upkeep;
 
@@ -25,6 +26,9 @@ final class Term implements AutoCloseable {
 
   /** How often a request that waits for heartbeats looks again. Each look costs O(workers). */
   private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
+
+  /** Less than a caller waits for one member, so that it hears why. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** A call into the controller. */
   interface Call<R, E extends Exception> {
@@ -61,14 +65,28 @@ final class Term implements AutoCloseable {
   }
 
   /** Returns false if the time is up, or the term is over, before the condition holds. */
-  boolean await(Duration patience, Predicate<Controller> condition) throws InterruptedException {
+  boolean await(Predicate<Controller> condition) throws InterruptedException {
     long start = System.nanoTime();
     while (!call(condition::test)) {
-      if (System.nanoTime() - start > patience.toNanos() || !rest(LOOK_AGAIN)) {
+      if (System.nanoTime() - start > PATIENCE.toNanos() || !rest(LOOK_AGAIN)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Waits until each worker has reported anew, or is silent. */
+  void awaitFreshReports() throws RoostException, InterruptedException {
+    long asked = call(Controller::nowMillis);
+    if (!await(leader -> leader.hasHeardSince(asked))) {
+      throw stillListening();
+    }
+  }
+
+  /** Its code makes the caller ask again. */
+  static RoostException stillListening() {
+    return new RoostException(
+        ErrorCode.NOT_LEADER, "The metadata leader is still waiting to hear from the workers");
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {

@@ -1,0 +1,71 @@
+package roost.meta.blocks;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import roost.meta.stored.GroupRecord;
+import roost.meta.stored.WorkerRecord;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.RegisterWorker;
+import roost.wire.proto.Registration;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * Applies a worker's start. The entry's index becomes its incarnation, which fences any earlier
+ * process, and its groups' open blocks are sealed, since its folders may be old.
+ */
+public final class Registrations {
+  private Registrations() {}
+
+  public static Registration apply(
+      RegisterWorker request, String clusterId, Topology topology, Groups groups, long index)
+      throws RoostException {
+    WorkerInfo worker = request.getWorker();
+    if (List.of(worker.getName(), worker.getRack(), worker.getMachine(), worker.getAddress())
+        .contains("")) {
+      throw new RoostException(
+          ErrorCode.INVALID, "A worker needs a name, a rack, a machine and an address");
+    }
+    if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          """
+          The folder of worker %s belongs to cluster %s, but this is cluster %s. Nothing was \
+          changed. Point the worker at its own cluster, or give it an empty folder\
+          """
+              .formatted(worker.getName(), request.getClusterId(), clusterId));
+    }
+    WorkerRecord before =
+        Objects.requireNonNullElse(
+            topology.findWorker(worker.getName()), WorkerRecord.getDefaultInstance());
+    if (request.getClusterId().isEmpty()) {
+      requireMounted(request, before);
+    }
+    groups.update(
+        before.toBuilder()
+            .clearMounts()
+            .putAllMounts(request.getMountsMap())
+            .setInfo(worker.toBuilder().clearSilent().setDraining(before.getInfo().getDraining()))
+            .setIncarnation(index)
+            .build());
+    for (GroupRecord group : topology.groupsOf(worker.getName())) {
+      group.getOpenList().forEach(groups::seal);
+    }
+    return Registration.newBuilder().setClusterId(clusterId).setIncarnation(index).build();
+  }
+
+  /** A worker whose folders all look new can't itself tell new disks from bare mount points. */
+  private static void requireMounted(RegisterWorker request, WorkerRecord before)
+      throws RoostException {
+    for (String folder : new TreeSet<>(request.getMountsMap().keySet())) {
+      String old = before.getMountsOrDefault(folder, "/");
+      if (!old.equals("/") && !(request.getMountsOrThrow(folder) + "/").startsWith(old + "/")) {
+        throw new RoostException(
+            ErrorCode.INVALID,
+            "Nothing is mounted at %s, where worker %s kept %s. Mount a disk there, or use another folder"
+                .formatted(old, request.getWorker().getName(), folder));
+      }
+    }
+  }
+}

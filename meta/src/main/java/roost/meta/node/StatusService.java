@@ -1,0 +1,53 @@
+package roost.meta.node;
+
+import roost.consensus.ReplicatedLog;
+import roost.consensus.View;
+import roost.meta.MetaState;
+import roost.meta.blocks.Catalog;
+import roost.meta.blocks.Drains;
+import roost.meta.jobs.JobRecords;
+import roost.meta.leader.Controller;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Health;
+import roost.wire.proto.Objections;
+import roost.wire.proto.WorkerList;
+import roost.wire.proto.WorkerNames;
+import roost.wire.rpc.RpcServer;
+
+/** What the leader tells operators of the workers and of their copies. */
+record StatusService(Office office, ReplicatedLog log, MetaState state) {
+  void serveOn(RpcServer server) {
+    server.handle(MetaMethods.WORKERS, _ -> workers());
+    server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
+    server.handle(MetaMethods.HEALTH, _ -> health());
+  }
+
+  private WorkerList workers() throws RoostException {
+    WorkerList list = office.term().call(Controller::workers);
+    if (state.topology().draining().isEmpty()) {
+      return list;
+    }
+    try (View.Snapshot snapshot = log.readLocal()) {
+      return Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), list);
+    }
+  }
+
+  private Objections objectionsToStopping(WorkerNames workers)
+      throws RoostException, InterruptedException {
+    Term current = office.term();
+    current.awaitFreshReports();
+    office.confirm();
+    return current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
+  }
+
+  private Health health() throws RoostException, InterruptedException {
+    Term current = office.term();
+    current.awaitFreshReports();
+    try (View.Snapshot snapshot = log.readLatest()) {
+      return current
+          .call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))
+          .orElseThrow(Term::stillListening);
+    }
+  }
+}
