@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import roost.cli.Main;
 import roost.cohort.ScanChecker;
 import roost.cohort.Shape;
+import roost.wire.Trees;
 
 /** {@code roost demo}: the commands that a user would type, each shown before it runs. */
 @Command(
@@ -47,11 +47,7 @@ public final class DemoCommand implements Callable<Integer> {
     roost(List.of("cluster", "stop", cluster));
 
     Runtime.getRuntime().removeShutdownHook(stop);
-    try (Stream<Path> paths = Files.walk(dir)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(path);
-      }
-    }
+    Trees.delete(dir);
     return 0;
   }
 

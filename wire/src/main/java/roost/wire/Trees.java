@@ -1,0 +1,35 @@
+package roost.wire;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+
+/** Local folders that tasks have written to. */
+public final class Trees {
+  private Trees() {}
+
+  /**
+   * Deletes a file or a folder if it exists, and follows no link. Unlike the libraries, it opens up
+   * folders that their owner can't list or write to.
+   */
+  public static void delete(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      File folder = path.toFile();
+      if (!(folder.setReadable(true) && folder.setWritable(true) && folder.setExecutable(true))) {
+        throw new IOException("Cannot gain access to " + path);
+      }
+      try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
+        for (Path child : children) {
+          delete(child);
+        }
+      } catch (DirectoryIteratorException e) {
+        throw new IOException("Cannot list " + path, e);
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+}
