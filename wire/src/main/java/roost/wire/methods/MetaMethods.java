@@ -41,7 +41,7 @@ public final class MetaMethods {
 
   /** Leader only. */
   public static final Method<Empty, WorkerList> WORKERS =
-      new Method<>(5, Role.TASK, Empty::parser, WorkerList::parser);
+      new Method<>(5, Role.ANALYST, Empty::parser, WorkerList::parser);
 
   /**
    * Leader only. Like {@link #WORKERS}, but only the block size and who is where. Every worker asks

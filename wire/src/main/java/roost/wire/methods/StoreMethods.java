@@ -9,6 +9,7 @@ import roost.wire.proto.KeptPack;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.ReplicateRequest;
+import roost.wire.proto.Traffic;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteRequest;
 import roost.wire.rpc.Method;
@@ -21,13 +22,13 @@ public final class StoreMethods {
 
   /** A stream from the worker's own copy. */
   public static final Method<ReadRequest, ReadChunk> READ =
-      new Method<>(51, Role.TASK, ReadRequest::parser, ReadChunk::parser);
+      new Method<>(51, Role.TASK, ReadRequest::parser, ReadChunk::parser, StoreMethods::toRead);
 
   /**
    * A stream from the nearest good copy, by way of the rack's cache where that saves the uplink.
    */
   public static final Method<ReadRequest, ReadChunk> FETCH =
-      new Method<>(52, Role.TASK, ReadRequest::parser, ReadChunk::parser);
+      new Method<>(52, Role.TASK, ReadRequest::parser, ReadChunk::parser, StoreMethods::toRead);
 
   public static final Method<DamageReport, Empty> REPORT_DAMAGE =
       new Method<>(53, Role.RUNNER, DamageReport::parser, Empty::parser);
@@ -60,4 +61,9 @@ public final class StoreMethods {
       new Method<>(69, Role.ADMIN, Empty::parser, Inventory::parser);
 
   private StoreMethods() {}
+
+  /** Repair goes ahead of a busy disk's queue, and may hold a buffer for minutes. */
+  private static Role toRead(ReadRequest request) {
+    return request.getTraffic() == Traffic.FOREGROUND ? Role.TASK : Role.NODE;
+  }
 }
