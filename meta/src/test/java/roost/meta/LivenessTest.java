@@ -1,6 +1,7 @@
 package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.meta.Refusals.assertRefused;
 
 import java.io.IOException;
@@ -42,6 +43,26 @@ class LivenessTest {
     cluster.workers.values().forEach(worker -> worker.copies.clear());
     cluster.run(1);
     assertThat(cluster.health()).isEqualTo(health(1, 0, 1).toBuilder().addUnheldGroups(1).build());
+  }
+
+  @Test
+  void watchersHearOfAFullClusterWhenWritersDo() throws IOException {
+    assertThat(cluster.leader.workers().getWriteObstacle()).isEmpty();
+    cluster.workers.get("r1w3").freeBytes = TestCluster.BLOCK_BYTES * 3 / 2;
+    cluster.run(1);
+    assertThatThrownBy(() -> cluster.write("r1w1"))
+        .hasMessageContaining("it needs 3 machines")
+        .hasMessage(cluster.leader.workers().getWriteObstacle());
+  }
+
+  @Test
+  void watchersHearOfAFullSecondRack() throws IOException {
+    cluster.start("r2w1");
+    cluster.workers.get("r2w1").freeBytes = 0;
+    cluster.run(1);
+    assertThatThrownBy(() -> cluster.write("r1w1"))
+        .hasMessageContaining("a second rack")
+        .hasMessage(cluster.leader.workers().getWriteObstacle());
   }
 
   @Test

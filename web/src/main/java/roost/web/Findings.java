@@ -7,7 +7,6 @@ import roost.wire.proto.WorkerState;
 
 /** Judges a cluster. A problem stops reads, writes or jobs; a warning means less safety. */
 final class Findings {
-  private static final int MACHINES_FOR_A_WRITE = 3;
   private static final int MOST_NAMED = 5;
 
   private Findings() {}
@@ -23,17 +22,8 @@ final class Findings {
       overview.addProblems("No metadata node leads, so files and jobs must wait.");
       return;
     }
-    long machines =
-        overview.getWorkers().getWorkersList().stream()
-            .filter(state -> !state.getWorker().getSilent() && !state.hasDrain())
-            .filter(state -> state.getFreeBytes() >= overview.getWorkers().getBlockSize())
-            .map(state -> state.getWorker().getMachine())
-            .distinct()
-            .count();
-    if (machines < MACHINES_FOR_A_WRITE) {
-      overview.addProblems(
-          "Writes need %d live machines with free space. There are %d."
-              .formatted(MACHINES_FOR_A_WRITE, machines));
+    if (!overview.getWorkers().getWriteObstacle().isEmpty()) {
+      overview.addProblems(overview.getWorkers().getWriteObstacle() + ".");
     }
     if (overview.getHealth().getMissing() > 0) {
       overview.addProblems("Blocks with no live copy: " + overview.getHealth().getMissing() + ".");

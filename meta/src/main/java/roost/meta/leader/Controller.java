@@ -162,6 +162,9 @@ public final class Controller {
   public WorkerList workers() {
     readClock();
     WorkerList.Builder list = moves.summary().setBlockSize(settings.blockSize);
+    if (!roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
+      placement.obstacle().ifPresent(list::setWriteObstacle);
+    }
     for (WorkerInfo worker : topology.workers()) {
       String name = worker.getName();
       WorkerState.Builder state =

@@ -36,6 +36,9 @@ public final class Placement {
   /** A trio gives way once this many percent more workers take data than it was chosen among. */
   private static final int OUTGROWN_PERCENT = 5;
 
+  private static final String MACHINES = "it needs " + Groups.COPIES + " machines";
+  private static final String SECOND_RACK = "it needs a machine in a second rack";
+
   /** Three workers in pipeline order. */
   private record Trio(List<String> members, int chosenAmong) {}
 
@@ -43,6 +46,10 @@ public final class Placement {
   private record Pool(Candidates candidates, boolean spanRacks) {
     int size() {
       return candidates.workers().size();
+    }
+
+    List<String> names() {
+      return candidates.workers().stream().map(WorkerInfo::getName).toList();
     }
   }
 
@@ -196,33 +203,55 @@ public final class Placement {
     trio.members.stream().skip(1).forEach(name -> triosFollowed.merge(name, -1, Integer::sum));
   }
 
+  /** Why no head at all can get a block now, if that is so. */
+  public Optional<String> obstacle() {
+    Pool pool = pool();
+    if (lacksMachines(pool)) {
+      return Optional.of(explain(MACHINES, pool));
+    }
+    boolean lacksRack = pool.spanRacks && copies.racks(pool.names()) < 2;
+    return lacksRack ? Optional.of(explain(SECOND_RACK, pool)) : Optional.empty();
+  }
+
+  private static boolean lacksMachines(Pool pool) {
+    return pool.candidates.workers().stream()
+            .map(WorkerInfo::getMachine)
+            .distinct()
+            .limit(Groups.COPIES)
+            .count()
+        < Groups.COPIES;
+  }
+
   private RoostException refusal(String head, Pool pool) {
+    String need = lacksMachines(pool) ? MACHINES : troubleOf(head);
+    return new RoostException(ErrorCode.UNAVAILABLE, explain(need, pool));
+  }
+
+  private String troubleOf(String head) {
+    String subject = "its first worker, " + head + ", ";
+    if (!roster.isLive(head)) {
+      return subject + "is not reporting";
+    }
+    if (topology.draining().contains(head)) {
+      return subject + "is draining";
+    }
+    return roster.hasRoom(head)
+        ? SECOND_RACK
+        : subject + "has only " + roster.freeBytes(head) + " bytes free";
+  }
+
+  private String explain(String need, Pool pool) {
     List<String> live =
         topology.workers().stream().map(WorkerInfo::getName).filter(roster::isLive).toList();
-    List<String> roomy = pool.candidates.workers().stream().map(WorkerInfo::getName).toList();
-    String need;
-    if (copies.machines(roomy) < Groups.COPIES) {
-      need = "it needs " + Groups.COPIES + " machines";
-    } else if (!roster.isLive(head)) {
-      need = "its first worker, " + head + ", is not reporting";
-    } else if (topology.draining().contains(head)) {
-      need = "its first worker, " + head + ", is draining";
-    } else if (!roster.takesData(head)) {
-      need = "its first worker, " + head + ", has only " + roster.freeBytes(head) + " bytes free";
-    } else {
-      need = "it needs a machine in a second rack";
-    }
-    return new RoostException(
-        ErrorCode.UNAVAILABLE,
-        """
+    return """
         Cannot place a block: %s. Live machines: %d. With the %d bytes free that a write needs: \
         %d. Their racks: %d. Start more workers or free disk space, then retry\
         """
-            .formatted(
-                need,
-                copies.machines(live),
-                roster.reserveBytes(),
-                copies.machines(roomy),
-                copies.racks(roomy)));
+        .formatted(
+            need,
+            copies.machines(live),
+            roster.reserveBytes(),
+            copies.machines(pool.names()),
+            copies.racks(pool.names()));
   }
 }
