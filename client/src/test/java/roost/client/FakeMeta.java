@@ -146,7 +146,7 @@ final class FakeMeta {
   private WorkerList workers() {
     WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(FakeCluster.BLOCK_BYTES);
     for (FakeWorker worker : cluster.workers) {
-      list.addWorkers(WorkerState.newBuilder().setWorker(worker.info));
+      list.addWorkers(WorkerState.newBuilder().setWorker(worker.info).setFull(worker.full));
     }
     return list.build();
   }

@@ -53,6 +53,7 @@ final class FakeWorker implements AutoCloseable {
 
   private volatile Fault fault;
   volatile String refusal;
+  volatile boolean full;
   volatile boolean cutOff;
   private boolean stopped;
 

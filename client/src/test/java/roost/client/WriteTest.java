@@ -173,6 +173,28 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void aWriteFindsTheFewWorkersThatHaveRoom() throws IOException {
+    for (FakeWorker worker : cluster.workers.subList(0, 5)) {
+      worker.full = true;
+      worker.refusal = "It has only 5 bytes free";
+    }
+    for (int i = 0; i < 10; i++) {
+      write(client, "/f" + i, bytes(1000));
+      assertThat(read(client, "/f" + i)).isEqualTo(bytes(1000));
+    }
+  }
+
+  @Test
+  void aFullClusterSaysSo() {
+    for (FakeWorker worker : cluster.workers) {
+      worker.full = true;
+      worker.refusal = "Only 2 machines have space";
+    }
+    assertFails(
+        ErrorCode.UNAVAILABLE, "have space", () -> write(cluster.client(null), "/f", bytes(1)));
+  }
+
+  @Test
   void aSourceThatFailsSavesNothing() throws IOException {
     InputStream broken = InputStream.nullInputStream();
     broken.close();

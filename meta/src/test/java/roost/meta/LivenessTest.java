@@ -53,6 +53,9 @@ class LivenessTest {
     assertThatThrownBy(() -> cluster.write("r1w1"))
         .hasMessageContaining("it needs 3 machines")
         .hasMessage(cluster.leader.workers().getWriteObstacle());
+    assertThat(cluster.leader.peers().getWorkersList())
+        .extracting(WorkerState::getFull)
+        .containsExactly(false, false, true);
   }
 
   @Test

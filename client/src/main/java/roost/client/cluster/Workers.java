@@ -69,31 +69,32 @@ public final class Workers {
     return within(USABLE_NANOS).list().getBlockSize();
   }
 
-  /** The workers that the leader hears from, and that are not draining. */
-  public List<WorkerInfo> live() throws IOException {
-    List<WorkerInfo> live = select(within(USABLE_NANOS), false);
-    live.removeIf(WorkerInfo::getDraining);
-    return live;
+  /**
+   * The workers that a write may start on. Full ones are left out unless there are no others, in
+   * which case their refusal says why.
+   */
+  public List<WorkerInfo> heads() throws IOException {
+    List<WorkerInfo> roomy = new ArrayList<>();
+    List<WorkerInfo> full = new ArrayList<>();
+    for (WorkerState state : within(USABLE_NANOS).list().getWorkersList()) {
+      WorkerInfo worker = state.getWorker();
+      if (!worker.getSilent() && !worker.getDraining()) {
+        (state.getFull() ? full : roomy).add(worker);
+      }
+    }
+    return roomy.isEmpty() ? full : roomy;
   }
 
-  /** The workers that the leader does not hear from at this moment. */
-  public List<WorkerInfo> silentNow() throws IOException {
-    return select(within(FRESH_NANOS), true);
+  /** Whether the leader does not hear from the worker at this moment. */
+  public boolean isSilentNow(String name) throws IOException {
+    return within(FRESH_NANOS).list().getWorkersList().stream()
+        .map(WorkerState::getWorker)
+        .anyMatch(worker -> worker.getSilent() && worker.getName().equals(name));
   }
 
   /** Makes the next call ask again. */
   public void forget() {
     snapshot = null;
-  }
-
-  private static List<WorkerInfo> select(Snapshot snapshot, boolean silent) {
-    List<WorkerInfo> workers = new ArrayList<>();
-    for (WorkerState state : snapshot.list().getWorkersList()) {
-      if (state.getWorker().getSilent() == silent) {
-        workers.add(state.getWorker());
-      }
-    }
-    return workers;
   }
 
   private Snapshot within(long ageNanos) throws IOException {

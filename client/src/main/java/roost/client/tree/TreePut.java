@@ -162,7 +162,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   /** Shuffled, so that many small trees don't all start on the same worker. */
   private List<WorkerInfo> heads() throws IOException {
     workers.forget();
-    List<WorkerInfo> heads = new ArrayList<>(workers.live());
+    List<WorkerInfo> heads = new ArrayList<>(workers.heads());
     if (heads.isEmpty()) {
       throw Workers.noneLive();
     }

@@ -90,7 +90,7 @@ final class Pipelines {
     throw failure == null
         ? Workers.noneLive()
         : new RoostException(
-            ErrorCode.UNAVAILABLE, "The write was refused. " + failure.getMessage());
+            ErrorCode.UNAVAILABLE, "The write was refused. " + failure.getMessage(), failure);
   }
 
   private @Nullable WorkerInfo chooseHead(
@@ -103,7 +103,7 @@ final class Pipelines {
         && !tried.contains(first.getName())) {
       return first;
     }
-    List<WorkerInfo> untried = new ArrayList<>(workers.live());
+    List<WorkerInfo> untried = new ArrayList<>(workers.heads());
     untried.removeIf(worker -> tried.contains(worker.getName()));
     List<WorkerInfo> trusted = new ArrayList<>(untried);
     trusted.removeIf(worker -> avoid.contains(worker.getName()));
@@ -162,10 +162,8 @@ final class Pipelines {
   private void leaveIfSilent(WriteSession session) {
     String head = session.head().getName();
     try {
-      for (WorkerInfo silent : workers.silentNow()) {
-        if (silent.getName().equals(head) && !session.isGranted()) {
-          session.breakOff(new BrokenPipeline(head, "it has gone silent"));
-        }
+      if (workers.isSilentNow(head) && !session.isGranted()) {
+        session.breakOff(new BrokenPipeline(head, "it has gone silent"));
       }
     } catch (IOException ignored) {
       // With no leader to ask, the connection's timeout decides.

@@ -154,7 +154,8 @@ public final class Controller {
     readClock();
     WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(settings.blockSize);
     for (WorkerInfo worker : topology.workers()) {
-      list.addWorkers(WorkerState.newBuilder().setWorker(withHint(worker)));
+      boolean full = roster.isLive(worker.getName()) && !roster.hasRoom(worker.getName());
+      list.addWorkers(WorkerState.newBuilder().setWorker(withHint(worker)).setFull(full));
     }
     return list.build();
   }
