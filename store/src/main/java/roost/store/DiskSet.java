@@ -87,36 +87,36 @@ public final class DiskSet implements Closeable {
 
   /** Empty until the worker has first registered. */
   String clusterId() {
-    return claims.stream().map(FolderClaim::clusterId).max(String::compareTo).orElse("");
+    return identities().stream().map(FolderIdentity::clusterId).max(String::compareTo).orElse("");
   }
 
   /** Ties the folders to a cluster, for good. */
   void join(String clusterId) throws IOException {
-    for (FolderClaim claim : claims) {
-      claim.requireCluster(clusterId);
+    for (FolderIdentity identity : identities()) {
+      identity.requireCluster(clusterId);
     }
-    for (FolderClaim claim : claims) {
-      claim.join(clusterId);
+    for (FolderIdentity identity : identities()) {
+      identity.join(clusterId);
     }
   }
 
   private void claim(List<Path> folders, String name) throws IOException {
     for (Path folder : folders) {
       if (!lost.containsKey(folder)) {
-        survive(folder, _ -> claims.add(FolderClaim.inspect(folder, name)));
+        survive(folder, _ -> claims.add(new FolderClaim(folder, name)));
       }
     }
     // A folder that never joined may be a bare mount point, so the others' word comes last.
-    claims.stream()
-        .sorted(Comparator.comparing(FolderClaim::clusterId))
-        .forEach(claim -> mounts.putAll(claim.mounts()));
+    identities().stream()
+        .sorted(Comparator.comparing(FolderIdentity::clusterId))
+        .forEach(identity -> mounts.putAll(identity.mounts()));
     mounts.keySet().retainAll(folders);
     onEach(claim -> claim.requireUsable(mounts.get(claim.root())));
-    onEach(claim -> claim.requireCluster(clusterId()));
+    onEach(claim -> claim.identity().requireCluster(clusterId()));
     onEach(FolderClaim::lock);
     onEach(FolderClaim::prepare);
     onEach(claim -> mounts.put(claim.root(), claim.mount()));
-    onEach(claim -> claim.remember(mounts));
+    onEach(claim -> claim.identity().remember(mounts));
     if (claims.isEmpty()) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE,
@@ -124,7 +124,11 @@ public final class DiskSet implements Closeable {
               .formatted(name, String.join("; ", lost())));
     }
     lost().forEach(disk -> LOG.error("Running without the disk of {}", disk));
-    watch.start(claims);
+    watch.start(folder().disks());
+  }
+
+  private List<FolderIdentity> identities() {
+    return claims.stream().map(FolderClaim::identity).toList();
   }
 
   private void onEach(IOConsumer<FolderClaim> step) throws IOException {

@@ -28,7 +28,7 @@ final class DiskWatch {
     return failure;
   }
 
-  void start(List<FolderClaim> disks) {
+  void start(List<Path> disks) {
     AtomicLongArray looks = new AtomicLongArray(disks.size());
     for (int i = 0; i < disks.size(); i++) {
       int own = i;
@@ -40,7 +40,7 @@ final class DiskWatch {
     stopped = true;
   }
 
-  private void watch(List<FolderClaim> disks, int own, AtomicLongArray looks) {
+  private void watch(List<Path> disks, int own, AtomicLongArray looks) {
     long[] lastSeen = new long[disks.size()];
     int[] unchanged = new int[disks.size()];
     while (rest()) {
@@ -57,13 +57,13 @@ final class DiskWatch {
   }
 
   /** A second try tells a broken disk from, say, a process that was briefly out of descriptors. */
-  private void look(FolderClaim disk, boolean write) {
+  private void look(Path disk, boolean write) {
     try {
-      disk.probe(write);
+      DiskProbe.check(disk, write);
     } catch (IOException first) {
       try {
         if (rest()) {
-          disk.probe(true);
+          DiskProbe.check(disk, true);
         }
       } catch (IOException second) {
         fail(disk, DiskSet.cause(second));
@@ -71,9 +71,9 @@ final class DiskWatch {
     }
   }
 
-  private void fail(FolderClaim disk, String cause) {
+  private void fail(Path disk, String cause) {
     if (!stopped) {
-      failure.complete(new Failure(disk.root(), cause));
+      failure.complete(new Failure(disk, cause));
     }
   }
 

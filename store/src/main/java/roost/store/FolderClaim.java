@@ -1,100 +1,56 @@
 package roost.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.Reader;
-import java.io.Writer;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
 import roost.wire.Syncs;
+import roost.wire.Trees;
 import roost.wire.WorkerFolder;
-import roost.wire.proto.ErrorCode;
 
 /**
  * The right to change a worker's folder on one disk: it is locked, in a known format, and this
  * worker's. A {@link RoostException} is the operator's mistake, and any other failure the disk's.
  */
 final class FolderClaim implements Closeable {
-  private static final String FORMAT = "1";
-  private static final String DRAFT = WorkerFolder.IDENTITY + ".new";
+  private static final Logger LOG = LoggerFactory.getLogger(FolderClaim.class);
   private static final String LOCK = "worker.lock";
-  private static final String PROBE = "disk.probe";
-  private static final String MOUNT_OF = "mount.";
   private static final Pattern FOUND_IN_NEW_FOLDERS =
-      Pattern.compile("lost\\+found|.*\\.(log|pid)|" + DRAFT + "|" + LOCK + "|" + PROBE);
-
-  /** With less room than this, a failed write means a full disk and not a broken one. */
-  private static final long FULL_BELOW_BYTES = 1 << 20;
+      Pattern.compile(
+          String.join(
+              "|", "lost\\+found", ".*\\.(log|pid)", FolderIdentity.DRAFT, LOCK, DiskProbe.FILE));
 
   private final Path root;
-  private final Properties identity = new Properties();
-  private boolean saved;
+  private final FolderIdentity identity;
   private @Nullable FileChannel lock;
 
-  private FolderClaim(Path root) {
-    this.root = root;
-  }
-
   /** Reads a new folder or this worker's own, and changes nothing. Any other is refused. */
-  static FolderClaim inspect(Path root, String name) throws IOException {
-    FolderClaim claim = new FolderClaim(root);
-    try (Reader reader = Files.newBufferedReader(root.resolve(WorkerFolder.IDENTITY), UTF_8)) {
-      claim.identity.load(reader);
-      claim.saved = true;
-    } catch (NoSuchFileException e) {
-      claim.identity.putAll(Map.of("format", FORMAT, "name", name));
-    }
-    String format = claim.identity.getProperty("format", "unknown");
-    if (!format.equals(FORMAT)) {
-      throw claim.refusal(
-          "has format " + format + ", and this version reads format " + FORMAT,
-          "Run the version of Roost that wrote it");
-    }
-    if (!name.equals(claim.identity.getProperty("name"))) {
-      throw claim.refusal(
-          "belongs to worker " + claim.identity.getProperty("name") + ", not to " + name,
-          "Use that name, or another folder");
-    }
-    return claim;
+  FolderClaim(Path root, String name) throws IOException {
+    this.root = root;
+    identity = new FolderIdentity(root, name);
   }
 
   Path root() {
     return root;
   }
 
-  /** Empty until the worker has first registered. */
-  String clusterId() {
-    return identity.getProperty("cluster", "");
-  }
-
-  /** For each of the worker's folders, the mount point that it lay under when this one was used. */
-  Map<Path, String> mounts() {
-    Map<Path, String> mounts = new HashMap<>();
-    for (String key : identity.stringPropertyNames()) {
-      if (key.startsWith(MOUNT_OF)) {
-        mounts.put(Path.of(key.substring(MOUNT_OF.length())), identity.getProperty(key));
-      }
-    }
-    return mounts;
+  FolderIdentity identity() {
+    return identity;
   }
 
   String mount() throws IOException {
@@ -109,7 +65,7 @@ final class FolderClaim implements Closeable {
    * @param oldMount what other disks remember of it, if it has been used before
    */
   void requireUsable(@Nullable String oldMount) throws IOException {
-    if (!clusterId().isEmpty() || (oldMount == null && !Files.exists(root))) {
+    if (!identity.clusterId().isEmpty() || (oldMount == null && !Files.exists(root))) {
       return;
     }
     if (!Files.exists(root)) {
@@ -118,7 +74,7 @@ final class FolderClaim implements Closeable {
     if (oldMount != null && !Path.of(mount()).startsWith(oldMount)) {
       throw new IOException("nothing is mounted at " + oldMount);
     }
-    if (!saved) {
+    if (identity.isNew()) {
       requireUnused(oldMount != null);
     }
   }
@@ -134,16 +90,10 @@ final class FolderClaim implements Closeable {
               .findFirst();
       if (foreign.isPresent()) {
         String cause = "holds '" + foreign.get() + "' but no " + WorkerFolder.IDENTITY;
-        throw !known ? refusal(cause, "Use an empty folder") : new IOException("it " + cause);
+        throw !known
+            ? identity.refusal(cause, "Use an empty folder")
+            : new IOException("it " + cause);
       }
-    }
-  }
-
-  void requireCluster(String clusterId) throws RoostException {
-    if (!clusterId().isEmpty() && !clusterId().equals(clusterId)) {
-      throw refusal(
-          "belongs to cluster " + clusterId() + ", not to " + clusterId,
-          "Check the folders and the metadata addresses");
     }
   }
 
@@ -151,62 +101,39 @@ final class FolderClaim implements Closeable {
     Files.createDirectories(root);
     lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
     if (!tryLock(lock)) {
-      throw refusal("is in use by another process", "Stop that worker first");
+      throw identity.refusal("is in use by another process", "Stop that worker first");
     }
   }
 
   /** Makes a locked folder ready for use. */
   void prepare() throws IOException {
-    if (!saved) {
+    if (identity.isNew()) {
       Syncs.syncWithParents(root);
-      save();
+      identity.save();
     }
     Files.createDirectories(WorkerFolder.blocks(root));
-    // Twice, since a thread of the last incarnation may yet add a file.
-    if (!FileUtils.deleteQuietly(WorkerFolder.scratch(root).toFile())) {
-      FileUtils.deleteDirectory(WorkerFolder.scratch(root).toFile());
-    }
+    clearScratch();
     Syncs.sync(root);
-    probe(true);
+    DiskProbe.check(root, true);
   }
 
-  /** Ties the folder to a cluster, for good. */
-  void join(String clusterId) throws IOException {
-    if (clusterId().isEmpty()) {
-      identity.setProperty("cluster", clusterId);
-      save();
-    }
-  }
-
-  void remember(Map<Path, String> mounts) throws IOException {
-    if (!mounts.equals(mounts()) && !isFull()) {
-      identity.keySet().removeIf(key -> key.toString().startsWith(MOUNT_OF));
-      mounts.forEach((folder, mount) -> identity.setProperty(MOUNT_OF + folder, mount));
-      save();
-    }
-  }
-
-  /** Fails unless the folder is still there and can be written. Only a write reaches the device. */
-  void probe(boolean write) throws IOException {
+  /** What a task left may be impossible to delete, and that is no fault of the disk. */
+  private void clearScratch() throws IOException {
+    Path scratch = WorkerFolder.scratch(root);
     try {
-      Files.size(root.resolve(WorkerFolder.IDENTITY));
-    } catch (NoSuchFileException e) {
-      throw new IOException("it was emptied or unmounted", e);
-    }
-    try (FileChannel file = FileChannel.open(root.resolve(PROBE), CREATE, WRITE)) {
-      if (write) {
-        file.write(ByteBuffer.allocate(1), 0);
-        file.force(false);
+      Trees.delete(scratch);
+    } catch (IOException first) {
+      // Or a thread of the last incarnation added a file. It can't follow to the new name.
+      Path aside = Files.move(scratch, root.resolve("scratch." + UUID.randomUUID()), ATOMIC_MOVE);
+      try {
+        Trees.delete(aside);
+      } catch (IOException e) {
+        LOG.warn(
+            "Cannot delete what a task left in {}. Remove it with rm -rf: {}",
+            aside,
+            DiskSet.cause(e));
       }
-    } catch (IOException e) {
-      if (!Files.isWritable(root) || !isFull()) {
-        throw e;
-      }
     }
-  }
-
-  private boolean isFull() throws IOException {
-    return Files.getFileStore(root).getUsableSpace() < FULL_BELOW_BYTES;
   }
 
   private static boolean tryLock(FileChannel lock) throws IOException {
@@ -215,22 +142,6 @@ final class FolderClaim implements Closeable {
     } catch (OverlappingFileLockException e) {
       return false;
     }
-  }
-
-  private void save() throws IOException {
-    Path draft = root.resolve(DRAFT);
-    try (Writer writer = Files.newBufferedWriter(draft, UTF_8)) {
-      identity.store(writer, "Whose blocks this folder holds");
-    }
-    Syncs.sync(draft);
-    Files.move(draft, root.resolve(WorkerFolder.IDENTITY), ATOMIC_MOVE);
-    Syncs.sync(root);
-  }
-
-  private RoostException refusal(String cause, String nextStep) {
-    return new RoostException(
-        ErrorCode.INVALID,
-        "The folder %s %s. Nothing was changed. %s.".formatted(root, cause, nextStep));
   }
 
   @Override

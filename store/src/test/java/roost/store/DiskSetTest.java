@@ -14,6 +14,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.wire.WorkerFolder;
 
 class DiskSetTest {
   @TempDir Path root;
@@ -124,6 +125,22 @@ class DiskSetTest {
     Map<Path, String> both = lost;
     assertThatThrownBy(() -> DiskSet.acquire(List.of(first, second), "w1", both))
         .hasMessageContainingAll("no disk that works", "first: it was", "second: ");
+  }
+
+  @Test
+  void whatATaskLeftBehindNeverCostsTheDisk() throws Exception {
+    acquire("w1", root).close();
+    Path work = Files.createDirectories(WorkerFolder.tasks(root).resolve("work"));
+    // Longer than any path that a system call takes, so not even root can delete it by name.
+    String script = "for i in {1..30}; do mkdir %1$s && cd %1$s; done".formatted("d".repeat(200));
+    assertThat(new ProcessBuilder("bash", "-c", script).directory(work.toFile()).start().waitFor())
+        .isZero();
+    try (DiskSet disks = acquire("w1", root)) {
+      assertThat(disks.lost()).isEmpty();
+      assertThat(WorkerFolder.scratch(root)).doesNotExist();
+    } finally {
+      new ProcessBuilder("rm", "-rf", root.toString()).start().waitFor();
+    }
   }
 
   private static DiskSet acquire(String name, Path... folders) throws IOException {
