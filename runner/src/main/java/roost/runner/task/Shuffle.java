@@ -150,6 +150,8 @@ final class Shuffle {
       Piece piece;
       do {
         piece = exchange.receive(Piece.parser());
+        // A sign of life counts too: a lost map may take longer to run again than the task timeout.
+        attempt.progress().step();
       } while (!piece.getLast() && exchange.payloadBytes() == 0);
       if (piece.getLast()) {
         return null;
@@ -165,7 +167,6 @@ final class Shuffle {
       map = piece.getMap();
       mapsBegun.set(map);
       maps += begins ? 1 : 0;
-      attempt.progress().step();
       attempt.progress().reached(0.5 * maps / Math.max(1, attempt.job().setup().getMaps()));
       // Numbered by map, so that the reader notices one that ends inside a record.
       return new Chunk(map, exchange.payloadBytes(), piece.getChecksum());

@@ -121,6 +121,20 @@ class ShuffleTest {
   }
 
   @Test
+  void waitingForALostMapIsNotAHang() {
+    AttemptEnded ended =
+        run(
+            0,
+            (attempt, _) -> {
+              attempt.progress().takeIfAdvanced();
+              // The worker has nothing to send but a sign of life.
+              ReduceTask.run(attempt, pipeline, new SortBuffer(LIMITS));
+              assertThat(attempt.progress().takeIfAdvanced()).isNotNull();
+            });
+    assertThat(ended.getFailure().getMessage()).isEmpty();
+  }
+
+  @Test
   void aFlippedBitIsTheClustersFault() {
     map(0, null, "key", "value");
     held.getFirst().payload().put(3, (byte) '?');
