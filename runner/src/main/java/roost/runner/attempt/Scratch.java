@@ -1,17 +1,15 @@
 package roost.runner.attempt;
 
 import java.io.Closeable;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.runner.sort.SpillSpace;
 import roost.throttle.Throttle;
+import roost.wire.Trees;
 import roost.wire.proto.Traffic;
 
 /** An attempt's local folder, made on first use: its throttled spills and its working folder. */
@@ -68,22 +66,6 @@ final class Scratch implements SpillSpace, Closeable {
 
   @Override
   public void close() throws IOException {
-    deleteTree(root);
-  }
-
-  private static void deleteTree(Path path) throws IOException {
-    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-      // A task may have left a folder that it can't list or write to.
-      File folder = path.toFile();
-      if (!(folder.setReadable(true) && folder.setWritable(true) && folder.setExecutable(true))) {
-        throw new IOException("Cannot gain access to " + path);
-      }
-      try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
-        for (Path child : children) {
-          deleteTree(child);
-        }
-      }
-    }
-    Files.deleteIfExists(path);
+    Trees.delete(root);
   }
 }

@@ -5,9 +5,12 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.JobShuffle;
 import roost.wire.proto.Attach;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.FileData;
 import roost.wire.proto.HomePartitions;
 import roost.wire.proto.JobSetup;
@@ -17,16 +20,16 @@ import roost.worker.runners.RunnableJob;
 import roost.worker.staging.StagedFolder;
 import roost.worker.staging.StagingCache;
 
-/** What this worker holds for one job. Guarded by the agent's lock, except for {@link #stage}. */
+/** What this worker holds for one job. Guarded by the agent's lock, except where it does I/O. */
 final class HostedJob {
   /** The job's files on this machine, and a hash of its code. */
   record Staged(StagedFolder folder, String code) {}
 
   final long id;
-  final Path folder;
+  private final Path folder;
 
   /** Apart from the staged files, since the worker must create nothing where tasks can write. */
-  final List<Path> tasksFolders;
+  private final List<Path> tasksFolders;
 
   final JobShuffle shuffle;
   final Outcomes outcomes = new Outcomes();
@@ -47,8 +50,7 @@ final class HostedJob {
   }
 
   /** Copies the job's files to this machine. One call at a time. */
-  Staged stage(StagingCache cache, TaskAgent.SharedReader reader)
-      throws IOException, InterruptedException {
+  Staged stage(StagingCache cache, SharedReader reader) throws IOException, InterruptedException {
     StagedFolder files =
         cache.stage(
             setup.getJob().getStagedList(),
@@ -63,12 +65,34 @@ final class HostedJob {
     }
   }
 
-  private void read(TaskAgent.SharedReader reader, FileData file, long position, byte[] into)
+  private void read(SharedReader reader, FileData file, long position, byte[] into)
       throws IOException {
     if (forgotten) {
       throw new InterruptedIOException("The job has ended");
     }
     crossRackReferenceBytes.addAndGet(reader.read(file, setup.getLocationsList(), position, into));
+  }
+
+  /**
+   * Reads the staged files. If one has changed, returns the failure of the attempt that used it.
+   */
+  @Nullable AttemptFailure checkStagedFiles() {
+    Staged files = staged;
+    String changed = files == null ? null : files.folder().changedFile().orElse(null);
+    if (files == null || changed == null) {
+      return null;
+    }
+    boolean rot = files.folder().looksUntouched();
+    String cause =
+        rot ? "This worker's disk damaged it" : "Tasks must not change references or attachments";
+    return AttemptFailure.newBuilder()
+        .setBlame(rot ? Blame.CLUSTER : Blame.TASK)
+        .setMessage("The staged file %s changed while the task ran. %s".formatted(changed, cause))
+        .build();
+  }
+
+  List<Path> folders() {
+    return Stream.concat(Stream.of(folder), tasksFolders.stream()).toList();
   }
 
   boolean reducesOn(String worker) {

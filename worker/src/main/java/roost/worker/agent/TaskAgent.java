@@ -6,29 +6,26 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.Shuffle;
+import roost.wire.Trees;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
-import roost.wire.proto.FileData;
-import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobSetup;
-import roost.wire.proto.JobUsage;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptQuestion;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder;
-import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerEvent;
 import roost.worker.agent.HostedJob.Staged;
 import roost.worker.runners.Outbox;
@@ -37,17 +34,11 @@ import roost.worker.runners.Supervisor;
 import roost.worker.staging.StagingCache;
 
 /**
- * Carries out the scheduler's orders through staging, the runners and the shuffle, and reports
- * back. Work goes on while no scheduler is attached. One lock guards it, and is never held for I/O.
+ * Carries out the scheduler's orders through staging, the runners and the shuffle. Work goes on
+ * while no scheduler is attached. One lock guards it, and is never held for I/O.
  */
 public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskAgent.class);
-
-  /** Reads bytes that many machines want, and returns how many crossed racks for this read. */
-  public interface SharedReader {
-    long read(FileData file, List<GroupLocation> locations, long position, byte[] into)
-        throws IOException;
-  }
 
   private final Attach identity;
   private final Path jobsFolder;
@@ -59,7 +50,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private final Supervisor supervisor;
   private final Map<Long, HostedJob> jobs = new ConcurrentSkipListMap<>();
   private final List<HostedJob> toRemove = new ArrayList<>();
-  private @Nullable Outbox<WorkerEvent> session;
+  private final Reporter reporter = new Reporter();
   private long jobsHosted;
   private boolean closed;
 
@@ -91,19 +82,13 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   }
 
   @Override
-  public synchronized void attached(Outbox<WorkerEvent> newSession) {
-    session = newSession;
-    for (HostedJob job : jobs.values()) {
-      reportUsage(job);
-      job.outcomes.forNewSession().forEach(this::report);
-      job.outcomes.takeUnsent();
-      job.shuffle.reportAgain();
-    }
+  public synchronized void attached(Outbox<WorkerEvent> session) {
+    reporter.attach(session, jobs.values());
   }
 
   @Override
   public synchronized void detached() {
-    session = null;
+    reporter.detach();
   }
 
   @Override
@@ -126,7 +111,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private void answer(KeptQuestion question) {
     KeptAnswer answer = survey.apply(question);
     if (answer.getBytesByMapCount() > 0) {
-      send(WorkerEvent.newBuilder().setKept(answer).build());
+      reporter.send(WorkerEvent.newBuilder().setKept(answer).build());
     }
   }
 
@@ -140,7 +125,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
               setup,
               jobsFolder.resolve(name),
               tasksFolders.stream().map(folder -> folder.resolve(name)).toList(),
-              shuffle.open(id, this::send));
+              shuffle.open(id, reporter::send));
       jobs.put(id, job);
     }
     job.setup = setup;
@@ -201,7 +186,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       job.unstage();
     } else {
       prepare(job);
-      reportUsage(job);
+      reporter.usage(job);
     }
   }
 
@@ -220,31 +205,22 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       onProgress(runner, event);
     } else if (event.hasEnded()) {
       HostedJob job = jobs.get(event.getEnded().getAttempt().getJob());
-      Staged staged = job == null ? null : job.staged;
-      Optional<String> changed = staged == null ? Optional.empty() : staged.folder().changedFile();
-      onRunnerEnded(runner, event.getEnded(), changed);
+      onRunnerEnded(runner, event.getEnded(), job == null ? null : job.checkStagedFiles());
     }
   }
 
   private synchronized void onProgress(Runner runner, WorkerEvent event) {
     if (supervisor.progressed(runner, event.getProgress().getAttempt())) {
-      send(event);
+      reporter.send(event);
     }
   }
 
   private synchronized void onRunnerEnded(
-      Runner runner, AttemptEnded ended, Optional<String> changedFile) {
+      Runner runner, AttemptEnded ended, @Nullable AttemptFailure damage) {
     AttemptId attempt = ended.getAttempt();
     HostedJob job = jobs.get(attempt.getJob());
-    if (changedFile.isPresent() && job != null && supervisor.progressed(runner, attempt)) {
-      Staged staged = job.staged;
-      boolean rot = staged == null || staged.folder().looksUntouched();
-      String cause =
-          rot ? "This worker's disk damaged it" : "Tasks must not change references or attachments";
-      supervisor.spoil(
-          attempt,
-          rot ? Blame.CLUSTER : Blame.TASK,
-          "The staged file %s changed while the task ran. %s".formatted(changedFile.get(), cause));
+    if (damage != null && job != null && supervisor.progressed(runner, attempt)) {
+      supervisor.spoil(attempt, damage.getBlame(), damage.getMessage());
       job.unstage();
       prepare(job);
     } else {
@@ -259,39 +235,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   private void onEnded(AttemptEnded ended) {
     LOG.debug("Ended {}", ended.getAttempt().getPhase());
-    HostedJob job = jobs.get(ended.getAttempt().getJob());
-    if (job == null) {
-      report(ended);
-      return;
-    }
-    job.outcomes.add(
-        ended, ended.getAttempt().getPhase() == Phase.MAP && job.setup.getReduces() > 0);
-    if (session != null) {
-      // First, since this end may be the job's last.
-      reportUsage(job);
-      job.outcomes.takeUnsent().forEach(this::report);
-    }
-  }
-
-  /** Tells the scheduler, if one is attached. */
-  private synchronized void send(WorkerEvent event) {
-    if (session != null) {
-      session.add(event);
-    }
-  }
-
-  private void report(AttemptEnded ended) {
-    send(WorkerEvent.newBuilder().setEnded(ended).build());
-  }
-
-  private void reportUsage(HostedJob job) {
-    Usage usage = session == null ? Usage.getDefaultInstance() : job.takeUsage();
-    if (usage.getSerializedSize() > 0) {
-      send(
-          WorkerEvent.newBuilder()
-              .setUsage(JobUsage.newBuilder().setJob(job.id).setUsage(usage))
-              .build());
-    }
+    reporter.ended(jobs.get(ended.getAttempt().getJob()), ended);
   }
 
   /** The blocks that hold results which may not have been committed yet. */
@@ -307,12 +251,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       return;
     }
     supervisor.tick();
-    if (session != null) {
-      for (HostedJob job : jobs.values()) {
-        reportUsage(job);
-        job.outcomes.age();
-      }
-    }
+    reporter.tick(jobs.values());
   }
 
   public boolean hasJobs() {
@@ -321,12 +260,8 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   /** Removes the folders of ended jobs that nothing uses any more. */
   public void removeFolders() throws IOException {
-    for (HostedJob job : takeRemovable()) {
-      FileUtils.deleteDirectory(job.folder.toFile());
-      for (Path folder : job.tasksFolders) {
-        FileUtils.deleteDirectory(folder.toFile());
-      }
-    }
+    IOConsumer.forAll(
+        Trees::delete, takeRemovable().stream().flatMap(job -> job.folders().stream()));
   }
 
   private synchronized List<HostedJob> takeRemovable() {
@@ -349,7 +284,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   @Override
   public synchronized void close() {
     closed = true;
-    session = null;
+    reporter.detach();
     List.copyOf(jobs.keySet()).forEach(this::forget);
   }
 }

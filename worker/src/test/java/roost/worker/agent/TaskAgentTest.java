@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -31,6 +32,7 @@ import roost.wire.proto.JobSetup;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
+import roost.wire.proto.RunnerJob;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerEvent;
@@ -82,7 +84,7 @@ class TaskAgentTest {
         new TaskAgent(
             Attach.newBuilder().setSlots(2).build(),
             folder.resolve("jobs"),
-            List.of(folder.resolve("tasks")),
+            List.of(folder.resolve("tasks"), folder.resolve("more-tasks")),
             new Shuffle(
                 WorkerInfo.getDefaultInstance(), List.of(folder), 1 << 20, rpc, Throttle.NONE),
             new StagingCache(folder.resolve("staged"), 0, Throttle.NONE),
@@ -161,6 +163,26 @@ class TaskAgentTest {
 
     assertThat(agent.blocksToKeep()).isEmpty();
     assertThat(folder.resolve("jobs")).isEmptyDirectory();
+  }
+
+  @Test
+  void whateverATaskLeavesInItsFolderGoesWithTheJob() throws Exception {
+    setUpAndLaunch(0);
+    RunnerJob job = runnerOrder(RunnerOrder::hasJob).getJob();
+    Path locked = Files.createDirectories(Path.of(job.getScratchFolders(0), "locked"));
+    Files.createFile(locked.resolve("file"));
+    Files.setPosixFilePermissions(locked, Set.of());
+    Path replaced = Path.of(job.getScratchFolders(1)).getParent();
+    Files.createDirectories(replaced.getParent());
+    Files.createFile(replaced);
+    succeed(0);
+
+    order(SchedulerOrder.newBuilder().setForgetJob(JOB));
+    runnerOrder(RunnerOrder::hasForgetJob);
+    agent.removeFolders();
+
+    assertThat(folder.resolve("tasks")).isEmptyDirectory();
+    assertThat(folder.resolve("more-tasks")).isEmptyDirectory();
   }
 
   @Test

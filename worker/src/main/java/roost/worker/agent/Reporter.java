@@ -1,0 +1,78 @@
+package roost.worker.agent;
+
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.JobUsage;
+import roost.wire.proto.Phase;
+import roost.wire.proto.Usage;
+import roost.wire.proto.WorkerEvent;
+import roost.worker.runners.Outbox;
+
+/**
+ * Tells the scheduler what happens on this worker. While none is attached, ends and usage wait in
+ * their jobs, and other events are dropped. Guarded by the agent's lock, except for {@link #send}.
+ */
+final class Reporter {
+  private volatile @Nullable Outbox<WorkerEvent> session;
+
+  /** Starts with all that the last scheduler may have missed. */
+  void attach(Outbox<WorkerEvent> newSession, Collection<HostedJob> jobs) {
+    session = newSession;
+    for (HostedJob job : jobs) {
+      usage(job);
+      job.outcomes.forNewSession().forEach(this::sendEnd);
+      job.outcomes.takeUnsent();
+      job.shuffle.reportAgain();
+    }
+  }
+
+  void detach() {
+    session = null;
+  }
+
+  void send(WorkerEvent event) {
+    Outbox<WorkerEvent> current = session;
+    if (current != null) {
+      current.add(event);
+    }
+  }
+
+  /** The job is null if it has been forgotten. */
+  void ended(@Nullable HostedJob job, AttemptEnded ended) {
+    if (job == null) {
+      sendEnd(ended);
+      return;
+    }
+    job.outcomes.add(
+        ended, ended.getAttempt().getPhase() == Phase.MAP && job.setup.getReduces() > 0);
+    if (session != null) {
+      // First, since this end may be the job's last.
+      usage(job);
+      job.outcomes.takeUnsent().forEach(this::sendEnd);
+    }
+  }
+
+  /** Reports the job's work outside attempts. */
+  void usage(HostedJob job) {
+    Usage usage = session == null ? Usage.getDefaultInstance() : job.takeUsage();
+    if (usage.getSerializedSize() > 0) {
+      JobUsage.Builder report = JobUsage.newBuilder().setJob(job.id).setUsage(usage);
+      send(WorkerEvent.newBuilder().setUsage(report).build());
+    }
+  }
+
+  /** Call once a second. */
+  void tick(Collection<HostedJob> jobs) {
+    if (session != null) {
+      for (HostedJob job : jobs) {
+        usage(job);
+        job.outcomes.age();
+      }
+    }
+  }
+
+  private void sendEnd(AttemptEnded ended) {
+    send(WorkerEvent.newBuilder().setEnded(ended).build());
+  }
+}
