@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import roost.cli.HeadStart;
 import roost.cli.Main;
@@ -21,7 +22,7 @@ public final class Rehearsal {
   private Rehearsal() {}
 
   /** Takes an empty folder to work in. */
-  public static void main(String[] args) throws IOException {
+  public static void main(String[] args) throws IOException, InterruptedException {
     HeadStart.begin();
     Path dir = Path.of(args[0]);
     ClusterFolder folder = new ClusterFolder(dir.toRealPath().resolve("cluster"));
@@ -29,6 +30,7 @@ public final class Rehearsal {
     Runtime.getRuntime().addShutdownHook(new Thread(Rehearsal::killNodes));
     roost(List.of("cluster", "start", "--dir=" + folder.root()));
     rehearse(dir, "--conf=" + folder.clientFile());
+    TlsRehearsal.run(dir, UUID.randomUUID().toString());
     try (LocalCluster cluster = new LocalCluster(folder)) {
       endOneOfEachRole(cluster.status());
     }
