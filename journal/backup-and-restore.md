@@ -20,7 +20,7 @@ These came from reading the code. None was seen on a cluster, and the options be
 |---|---|---|
 | 1 | Start new ids from the clock | No other guarantee depends on a clock, and two restores seconds apart could meet |
 | 1 | A new cluster id, which a worker adopts after deleting all that the backup lacks | Destructive at once. Restoring a later backup afterwards would meet reused ids again |
-| 1 | **Skip a million ids beyond any that a worker has** | Chosen. The gap covers ids that only an absent worker has. Nine digits allow about 1,000 restores |
+| 1 | **Skip a million ids beyond any that a worker has** | Chosen. The gap covers ids that only an absent worker has. It varies up to two million, so that two restores differ. Nine digits allow 500 restores |
 | 2 | Each worker claims its groups when it registers, with no end to it | A worker that returns months later with a stale copy could displace a good holder |
 | 2, 3 | **Freeze, survey the workers, and let an admin resume** | Chosen. The survey is stateless and can be repeated, and nothing is destroyed before a person has looked |
 | 4 | **Cancel running jobs while restoring** | Chosen |

@@ -69,3 +69,9 @@ still name costs 3 s as before.
 - With the parser's warm-up, an idle runner has 52 MB of private dirty memory.
 - A cache is tied to its jars' times. If they change, it is skipped without a word.
 - The JVM refuses the cache with a heap of 32 GB or more, as in a runner of 32 slots. That runner only starts more slowly.
+
+## TLS in the commands' cache
+
+Each command on a real cluster paid about 0.27 s to start TLS. The rehearsal ran on loopback, which needs none, so the cache held one of
+the JDK's TLS classes. It now makes one call through a relay, and holds about 575. On a busy machine `ls` then took 0.66 and 0.50 s against
+0.64 and 1.01 s, which is too noisy to claim a gain.

@@ -138,7 +138,8 @@ public final class MetaState implements StateMachine {
           jobs.recordResults(command.getRecordResults(), command.getTimeMillis());
       case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
       case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
-      case SURVEY -> new Relocation(topology, groups).apply(command.getSurvey());
+      case SURVEY ->
+          new Relocation(topology, groups).apply(command.getSurvey(), command.getTimeMillis());
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();
         upkeep.getSealList().forEach(groups::seal);

@@ -22,7 +22,7 @@ import roost.wire.proto.Survey;
  * beyond any that a worker has, which leaves room for those that only an absent worker has.
  */
 public final class Relocation {
-  private static final int ID_GAP = 1_000_000;
+  private static final int LEAST_ID_GAP = 1_000_000;
 
   private final Topology topology;
   private final Groups groups;
@@ -39,7 +39,11 @@ public final class Relocation {
     }
   }
 
-  public void apply(Survey survey) {
+  /**
+   * @param stampMillis varies the gap, or two restores of one backup would draw the same ids
+   */
+  public void apply(Survey survey, long stampMillis) {
+    int gap = LEAST_ID_GAP + Math.floorMod(stampMillis, LEAST_ID_GAP);
     Map<Integer, Map<String, StoredGroup>> copies = new HashMap<>();
     int lastGroup = topology.lastGroupId();
     for (Inventory inventory : survey.getInventoriesList()) {
@@ -63,11 +67,11 @@ public final class Relocation {
         group.clearJoining().clearRelieving();
       }
       if (survey.getResume()) {
-        groups.edit(known.getId()).setNextBlock(lastNumber(known, found) + ID_GAP);
+        groups.edit(known.getId()).setNextBlock(lastNumber(known, found) + gap);
       }
     }
     if (survey.getResume()) {
-      groups.forgetIdsUpTo(lastGroup + ID_GAP);
+      groups.forgetIdsUpTo(lastGroup + gap);
     }
   }
 

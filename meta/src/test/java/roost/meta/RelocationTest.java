@@ -1,0 +1,77 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Relocation;
+import roost.meta.blocks.Topology;
+import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.Inventory;
+import roost.wire.proto.StoredGroup;
+import roost.wire.proto.Survey;
+
+class RelocationTest {
+  @Test
+  void aGroupGoesToThoseWhoHaveItAndKeepsAnAbsentHolderOverAnEmptyOne() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    List<String> others = new ArrayList<>(cluster.workers.keySet());
+    others.removeAll(group.getHoldersList());
+
+    apply(
+        cluster,
+        Survey.newBuilder()
+            .addInventories(has(others.get(0), group.getId(), 1, 100))
+            .addInventories(has(others.get(1), group.getId(), 1, 0))
+            .addInventories(has(others.get(2), group.getId(), 1, 100)),
+        0);
+
+    assertThat(cluster.group(group.getId()).getHoldersList())
+        .containsExactly("r1w1", others.get(0), others.get(2));
+    assertThat(cluster.group(group.getId()).getOpenList()).isEmpty();
+  }
+
+  @Test
+  void newIdsPassAllThatAWorkerHasAndDifferBetweenRestores() throws RoostException {
+    List<Integer> nextBlocks = new ArrayList<>();
+    List<Integer> lastGroups = new ArrayList<>();
+    for (long stampMillis : List.of(0L, 90_000L)) {
+      TestCluster cluster = new TestCluster(2, 3, 1);
+      int id = cluster.write("r1w1").getId();
+      apply(
+          cluster,
+          Survey.newBuilder()
+              .setResume(true)
+              .addInventories(has("r1w1", id, 5_000_000, 100))
+              .addInventories(has("r1w2", 7_000_000, 1, 0)),
+          stampMillis);
+      nextBlocks.add(cluster.group(id).getNextBlock());
+      lastGroups.add(cluster.log.state.topology().lastGroupId());
+    }
+
+    assertThat(nextBlocks).doesNotHaveDuplicates().allMatch(number -> number > 5_000_000);
+    assertThat(lastGroups).doesNotHaveDuplicates().allMatch(id -> id > 7_000_000);
+  }
+
+  private static Inventory.Builder has(String worker, int group, int lastNumber, long bytes) {
+    return Inventory.newBuilder()
+        .setWorker(worker)
+        .addGroups(
+            StoredGroup.newBuilder()
+                .setGroup(group)
+                .setLastBlock(Frames.blockId(group, lastNumber))
+                .setBytes(bytes));
+  }
+
+  private static void apply(TestCluster cluster, Survey.Builder survey, long stampMillis) {
+    Topology topology = cluster.log.state.topology();
+    Groups groups = new Groups(topology, 1000);
+    new Relocation(topology, groups).apply(survey.build(), stampMillis);
+    groups.publish();
+  }
+}
