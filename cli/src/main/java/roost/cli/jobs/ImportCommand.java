@@ -52,7 +52,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     String target = RoostPaths.normalize(path);
     try (RoostClient client = connection.open()) {
-      int workers = Workers.near(client.meta(), null).live().size();
+      int workers = Workers.near(client.meta(), null).heads().size();
       if (workers == 0) {
         throw Workers.noneLive();
       }
