@@ -80,7 +80,10 @@ final class Lines {
     }
   }
 
-  /** Returns the first index of the byte in [from, to), or {@code to}. */
+  /**
+   * Returns the first index of the byte in [from, to), or {@code to}. Unlike {@code ByteSearch}, it
+   * loads words that reach past {@code to}, which is faster on short lines.
+   */
   static int find(byte[] bytes, int from, int to, char wanted) {
     int at = from;
     for (; at < to && at <= bytes.length - Long.BYTES; at += Long.BYTES) {

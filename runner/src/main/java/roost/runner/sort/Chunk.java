@@ -1,7 +1,6 @@
 package roost.runner.sort;
 
 import java.io.IOException;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +28,5 @@ public record Chunk(int partition, int length, int checksum) {
 
     /** Reads the bytes of the chunk that was last returned. */
     void read(byte[] into, int offset, int length) throws IOException;
-  }
-
-  static int checksum(byte[] array, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(array, offset, length);
-    return (int) crc.getValue();
   }
 }

@@ -1,6 +1,7 @@
 package roost.runner.sort;
 
 import java.io.IOException;
+import roost.wire.Checksums;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -117,7 +118,7 @@ public final class RunReader extends RecordCursor {
       moveRest(RunWriter.MOST_HEADER_BYTES + recordBytes + chunk.length());
     }
     source.read(buffer, limit, chunk.length());
-    if (Chunk.checksum(buffer, limit, chunk.length()) != chunk.checksum()) {
+    if (Checksums.of(buffer, limit, chunk.length()) != chunk.checksum()) {
       throw corrupt("a checksum does not match");
     }
     limit += chunk.length();

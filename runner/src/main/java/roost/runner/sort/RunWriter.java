@@ -3,6 +3,7 @@ package roost.runner.sort;
 import java.io.IOException;
 import java.util.Arrays;
 import roost.api.Bytes;
+import roost.wire.Checksums;
 
 /** Encodes sorted records as chunks. The same records always give the same chunks. */
 public final class RunWriter implements RecordSink {
@@ -83,7 +84,7 @@ public final class RunWriter implements RecordSink {
   /** Call after the last record. */
   public void flush() throws IOException {
     if (used > 0) {
-      sink.write(new Chunk(partition, used, Chunk.checksum(buffer, 0, used)), buffer);
+      sink.write(new Chunk(partition, used, Checksums.of(buffer, 0, used)), buffer);
       used = 0;
     }
   }

@@ -36,7 +36,7 @@ final class ReduceTask<K, V> {
   }
 
   private void reduce(ExternalSorter sorter) throws IOException {
-    records = attempt.faults().call(() -> Shuffle.receive(attempt, sorter));
+    records = attempt.faults().call(() -> ReduceInput.receive(attempt, sorter));
     KeyGroups<V> groups = new KeyGroups<>(sorter.sorted(), this::decodeValue);
     Reducer<K, V> reducer =
         attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));

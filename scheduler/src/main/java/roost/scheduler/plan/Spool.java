@@ -8,8 +8,8 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Checksums;
 
 /**
  * Keeps byte strings: in memory up to a budget, then in a scratch file. Any thread may add, and
@@ -33,7 +33,7 @@ final class Spool implements AutoCloseable {
         in.readFully(bytes);
       }
       ByteString read = UnsafeByteOperations.unsafeWrap(bytes);
-      if (checksumOf(read) != checksum) {
+      if (Checksums.of(read) != checksum) {
         throw new IOException("Bad checksum in " + path + " at byte " + offset);
       }
       return read;
@@ -58,7 +58,7 @@ final class Spool implements AutoCloseable {
     }
     SpillFile spill = spillFile();
     long offset = fileBytes;
-    int checksum = checksumOf(bytes);
+    int checksum = Checksums.of(bytes);
     bytes.writeTo(spill.out);
     fileBytes += length;
     return () -> spill.read(offset, length, checksum);
@@ -86,11 +86,5 @@ final class Spool implements AutoCloseable {
       file.in.close();
       file.out.close();
     }
-  }
-
-  private static int checksumOf(ByteString bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.asReadOnlyByteBuffer());
-    return (int) crc.getValue();
   }
 }

@@ -1,8 +1,8 @@
 package roost.shuffle.held;
 
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Checksums;
 
 /** A part of one map's output for one partition. It starts in memory, and may move to a spill. */
 public final class HeldPiece {
@@ -47,8 +47,6 @@ public final class HeldPiece {
 
   /** Whether the buffer's remaining bytes are this piece's. */
   public boolean matches(ByteBuffer payload) {
-    CRC32C crc = new CRC32C();
-    crc.update(payload.duplicate());
-    return (int) crc.getValue() == checksum;
+    return Checksums.of(payload) == checksum;
   }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import roost.throttle.Throttle;
+import roost.wire.Checksums;
 import roost.wire.proto.FileData;
 import roost.wire.proto.Traffic;
 
@@ -71,7 +72,7 @@ final class LocalCopy {
     long position = (long) chunk * CHUNK_BYTES;
     ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, data.getSize() - position));
     source.read(data, position, bytes.array());
-    checksums[chunk] = checksum(bytes.array());
+    checksums[chunk] = Checksums.of(bytes);
     charge(position, bytes.remaining());
     while (bytes.hasRemaining()) {
       file.write(bytes, position + bytes.position());
@@ -129,11 +130,5 @@ final class LocalCopy {
         Long.MIN_VALUE + Integer.toUnsignedLong(path.hashCode()),
         position,
         bytes);
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 }
