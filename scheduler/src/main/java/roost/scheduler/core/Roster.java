@@ -24,6 +24,7 @@ final class Roster {
   private final SortedMap<String, Worker> inNameOrder = new TreeMap<>();
   private final Map<String, Worker> byName = new HashMap<>();
   private final Map<Long, Worker> bySession = new HashMap<>();
+  private final Strain strain = new Strain();
   private Set<Worker> woken = new LinkedHashSet<>();
   private Set<String> draining = Set.of();
   private boolean allWoken;
@@ -71,9 +72,15 @@ final class Roster {
 
   /** Gives up the workers whose time has run out, and returns them. */
   List<Worker> expire() {
+    long now = context.now();
+    List<Worker> overdue = live().stream().filter(worker -> worker.deadline <= now).toList();
+    overdue.forEach(strain::noteOverdue);
+    if (strain.update(now)) {
+      context.note("Workers in many racks are silent. They may be overloaded, and get more time");
+    }
     List<Worker> lost = new ArrayList<>();
-    for (Worker worker : inNameOrder.values()) {
-      if (worker.deadline <= context.now()) {
+    for (Worker worker : overdue) {
+      if (!strain.isHigh() || now - worker.deadline >= Strain.PATIENCE_NANOS) {
         context.note(
             "Worker "
                 + worker.name()
@@ -110,6 +117,11 @@ final class Roster {
   /** Whether it has missed some signs of life, and may soon be given up. */
   boolean isQuiet(Worker worker) {
     return worker.deadline - context.now() < SILENCE_NANOS - QUIET_NANOS;
+  }
+
+  /** Whether the cluster seems overloaded, so that extra work would slow it further. */
+  boolean isStrained() {
+    return strain.isHigh();
   }
 
   /** Whether workers are here and have stopped arriving, as they do after a failover or a start. */

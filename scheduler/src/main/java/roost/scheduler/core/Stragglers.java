@@ -30,7 +30,7 @@ final class Stragglers {
 
   void backUp(Job job, Stage stage, IdleWorkers idle) {
     boolean waitingForMaps = stage.equals(job.reduces) && !job.maps.complete();
-    if (stage.running().isEmpty() || waitingForMaps || !stage.isOpen()) {
+    if (stage.running().isEmpty() || waitingForMaps || !stage.isOpen() || roster.isStrained()) {
       return;
     }
     long now = context.now();

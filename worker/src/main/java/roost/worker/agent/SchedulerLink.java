@@ -23,6 +23,7 @@ public final class SchedulerLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SchedulerLink.class);
   private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
   private static final int MEAN_PAUSE_MILLIS = 200;
 
   /** The worker's side. One session's calls come in order, and sessions don't overlap. */
@@ -57,10 +58,15 @@ public final class SchedulerLink implements AutoCloseable {
   private void keepTrying(String member) {
     try {
       while (true) {
+        long sessionsBefore = awaitDetached();
+        long start = System.nanoTime();
         try {
-          attach(member, awaitDetached());
+          attach(member, sessionsBefore);
         } catch (RoostException e) {
           LOG.debug("No scheduler at {}: {}", member, e.getMessage());
+          // Each try is a handshake. If a member is slow to refuse, all the workers' are too many.
+          Thread.sleep(
+              Duration.ofNanos(Math.min(4 * (System.nanoTime() - start), LONGEST_PAUSE.toNanos())));
         } catch (RuntimeException e) {
           LOG.error("The session with the scheduler at {} failed", member, e);
         }
