@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class Fetcher implements AutoCloseable {
   private final Holdings holdings;
   private final SliceStreams streams;
   private final Consumer<WorkerEvent> scheduler;
+  private final BiConsumer<MapOutputs, BitSet> relays;
   private final Arrivals arrivals;
   private final FetchPlan plan;
   private final Map<WorkerInfo, Thread> running = new HashMap<>();
@@ -44,12 +46,15 @@ final class Fetcher implements AutoCloseable {
   private long examinedNanos = System.nanoTime();
   private boolean closed;
 
+  /** {@code relays} may claim slices of the wanted partitions before their sources are asked. */
   Fetcher(
       long job,
       Site site,
       Holdings holdings,
       SliceStreams streams,
-      Consumer<WorkerEvent> scheduler) {
+      Consumer<WorkerEvent> scheduler,
+      BiConsumer<MapOutputs, BitSet> relays) {
+    this.relays = relays;
     this.scheduler = scheduler;
     this.job = job;
     this.site = site;
@@ -76,9 +81,22 @@ final class Fetcher implements AutoCloseable {
     changed();
   }
 
+  /** What a relay failed to bring may have another source, or another relay, by now. */
+  synchronized void relayEnded(Slices claimed, boolean complete, MapOutputs asked) {
+    arrivals.release(claimed);
+    if (!complete) {
+      if (!asked.equals(outputs)) {
+        askRelays();
+      }
+      plan.reexamine();
+    }
+    changed();
+  }
+
   synchronized void sources(MapOutputs latest) {
     outputs = latest;
     plan.sources(latest);
+    askRelays();
     // A fetch from a source that was written off would keep its slices claimed until it timed out.
     running.forEach(
         (source, thread) -> {
@@ -90,7 +108,9 @@ final class Fetcher implements AutoCloseable {
   }
 
   synchronized void want(BitSet partitions) {
-    plan.want(partitions);
+    if (plan.want(partitions)) {
+      askRelays();
+    }
     startFetches();
   }
 
@@ -132,6 +152,12 @@ final class Fetcher implements AutoCloseable {
               : "A map ran again and gave other bytes than this reducer's");
     }
     return outputs;
+  }
+
+  private void askRelays() {
+    if (!closed && outputs != null) {
+      relays.accept(outputs, plan.wanted());
+    }
   }
 
   private void changed() {
@@ -228,6 +254,9 @@ final class Fetcher implements AutoCloseable {
     running.remove(fetch.source());
     arrivals.release(fetch.slices());
     List<Integer> missing = plan.ended(fetch, failed, System.nanoTime());
+    if (!plan.names(fetch.source())) {
+      askRelays();
+    }
     if (noRoom != null) {
       ownFailure = noRoom;
     }

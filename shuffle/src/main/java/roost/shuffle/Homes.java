@@ -1,9 +1,12 @@
 package roost.shuffle;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.WorkerInfo;
@@ -23,6 +26,8 @@ record Homes(
     @Nullable WorkerInfo secondMate) {
   static final Homes NONE = new Homes(new BitSet(), Map.of(), null, null);
 
+  private static final int WIDE = 64;
+
   static Homes of(List<PartitionHome> homes, WorkerInfo self) {
     BitSet here = new BitSet();
     Map<WorkerInfo, BitSet> others = new LinkedHashMap<>();
@@ -37,7 +42,32 @@ record Homes(
         others.put(home.getWorker(), partitions);
       }
     }
+    if (here.isEmpty() && others.size() >= WIDE) {
+      mate = neighbour(others.keySet(), self);
+    }
     return new Homes(here, others, mate, secondMate(homes, self, mate));
+  }
+
+  /** The scheduler names mates only for homes. This choice stands until that neighbour is lost. */
+  private static @Nullable WorkerInfo neighbour(Set<WorkerInfo> homes, WorkerInfo self) {
+    return homes.stream()
+        .filter(home -> home.getRack().equals(self.getRack()))
+        .filter(home -> !home.getMachine().equals(self.getMachine()))
+        .max(Comparator.comparingLong(home -> affinity(self, home)))
+        .orElse(null);
+  }
+
+  private static long affinity(WorkerInfo self, WorkerInfo home) {
+    return new SplittableRandom((self.getName() + "/" + home.getName()).hashCode()).nextLong();
+  }
+
+  /** Whether a connection between each pair of workers is a cost worth avoiding. */
+  boolean isWide() {
+    return others.size() >= WIDE;
+  }
+
+  boolean hasMateIn(String rack) {
+    return mate != null && mate.getRack().equals(rack);
   }
 
   private static @Nullable WorkerInfo secondMate(
@@ -89,7 +119,7 @@ record Homes(
    */
   Map<WorkerInfo, BitSet> spareDestinations(WorkerInfo self) {
     Map<WorkerInfo, BitSet> spares = new LinkedHashMap<>();
-    if (mate != null && mate.getRack().equals(self.getRack())) {
+    if (hasMateIn(self.getRack())) {
       BitSet atMate = destinations(self.getMachine()).getOrDefault(mate, new BitSet());
       BitSet rest = new BitSet();
       others.values().forEach(rest::or);

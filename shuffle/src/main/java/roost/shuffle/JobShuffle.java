@@ -42,8 +42,8 @@ public final class JobShuffle implements AutoCloseable {
     space = site.store().newSpace();
     holdings = new Holdings(space);
     streams = new SliceStreams(site, space, shelves, holdings);
-    fetcher = new Fetcher(job, site, holdings, streams, scheduler);
-    relay = new RackRelay(job, site, streams, fetcher);
+    fetcher = new Fetcher(job, site, holdings, streams, scheduler, this::askRelays);
+    relay = new RackRelay(job, site, holdings, streams, fetcher);
     pusher = new Pusher(job, site, streams, scheduler);
   }
 
@@ -65,7 +65,7 @@ public final class JobShuffle implements AutoCloseable {
   }
 
   public void sources(MapOutputs outputs) {
-    relay.sources(outputs);
+    pusher.mapsDone();
     fetcher.sources(outputs);
   }
 
@@ -73,7 +73,6 @@ public final class JobShuffle implements AutoCloseable {
   public void expect(int partition) {
     BitSet partitions = (BitSet) homedHere.clone();
     partitions.set(partition);
-    relay.ask(partitions);
     fetcher.want(partitions);
   }
 
@@ -89,6 +88,10 @@ public final class JobShuffle implements AutoCloseable {
   /** Returns the bytes received from other racks since the last call. */
   public long takeCrossRackBytes() {
     return streams.takeCrossRackBytes();
+  }
+
+  private void askRelays(MapOutputs outputs, BitSet partitions) {
+    relay.ask(outputs, partitions);
   }
 
   RackRelay relay() {

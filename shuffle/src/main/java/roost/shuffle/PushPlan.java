@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.held.OutputId;
 import roost.wire.proto.WorkerInfo;
@@ -23,6 +24,9 @@ import roost.wire.proto.WorkerInfo;
  *
  * <p>While the output is small, spare routes make a third copy, so that two deaths at once rerun no
  * map either. For a large one that would cost a pass over the disk on every night.
+ *
+ * <p>In a wide job, connecting all pairs costs more than their tiny batches are worth. Those stay
+ * for the fetch, and an output is safe once the mate has all of it.
  */
 final class PushPlan {
   private static final long LARGE_BYTES = 1 << 20;
@@ -70,6 +74,7 @@ final class PushPlan {
   private final Random random;
   private final long sparesDueNanos;
   private long spareBytesLeft;
+  private boolean brief;
   private final Map<String, Origin> origins = new LinkedHashMap<>();
   private final Set<Route> busy = new HashSet<>();
   private final Set<OutputId> undeliverable = new HashSet<>();
@@ -109,7 +114,7 @@ final class PushPlan {
     routes = new LinkedHashMap<>();
     for (Route route : wanted) {
       Progress fresh = new Progress();
-      fresh.dueNanos = nowNanos + pauseNanos() + random.nextLong(pauseNanos());
+      fresh.dueNanos = nowNanos + pauseNanos(route) + random.nextLong(pauseNanos(route));
       if (route.spare() && fresh.dueNanos - sparesDueNanos < 0) {
         fresh.dueNanos = sparesDueNanos;
       }
@@ -120,6 +125,10 @@ final class PushPlan {
   void made(OutputId output, long bytes, int partitions) {
     spareBytesLeft -= bytes;
     origin(self.getName()).add(output, bytes / Math.max(1, partitions));
+  }
+
+  void mapsDone(long nowNanos) {
+    brief |= homes.isWide() && nowNanos - sparesDueNanos < 0;
   }
 
   /** Notes slices kept for a ward, which go on to their partitions' next home. */
@@ -174,7 +183,7 @@ final class PushPlan {
   /** {@code damaged} are outputs that the destination did not get whole. It will fetch them. */
   void ended(Push push, List<OutputId> damaged, long nowNanos) {
     busy.remove(push.route());
-    if (!push.route().spare()) {
+    if (!push.route().spare() || mateTakesAll()) {
       undeliverable.addAll(damaged);
     }
     Progress progress = routes.get(push.route());
@@ -184,7 +193,7 @@ final class PushPlan {
         && outputs.get(progress.delivered).equals(push.slices().outputs().getFirst())) {
       progress.delivered += push.slices().outputs().size();
       progress.failures = 0;
-      progress.dueNanos = nowNanos + pauseNanos();
+      progress.dueNanos = nowNanos + pauseNanos(push.route());
     }
   }
 
@@ -199,12 +208,8 @@ final class PushPlan {
   /** Returns the outputs that have become safe since the last call. */
   List<OutputId> takeSafe() {
     boolean copied = homes.here().isEmpty() || homes.mate() != null;
-    int safe =
-        routes.entrySet().stream()
-            .filter(entry -> copied && isSecondCopy(entry.getKey()))
-            .mapToInt(entry -> entry.getValue().delivered)
-            .min()
-            .orElse(0);
+    int atHomes = copied ? deliveredOnAll(this::isSecondCopy) : 0;
+    int safe = Math.max(atHomes, mateTakesAll() ? deliveredOnAll(this::isOwnToMate) : 0);
     if (safe <= reported) {
       return List.of();
     }
@@ -213,6 +218,14 @@ final class PushPlan {
     outputs.removeAll(undeliverable);
     reported = safe;
     return outputs;
+  }
+
+  private int deliveredOnAll(Predicate<Route> which) {
+    return routes.entrySet().stream()
+        .filter(entry -> which.test(entry.getKey()))
+        .mapToInt(entry -> entry.getValue().delivered)
+        .min()
+        .orElse(0);
   }
 
   /** Makes {@link #takeSafe} start from the first output again. */
@@ -243,7 +256,22 @@ final class PushPlan {
   private boolean hasWork(Route route, Progress progress) {
     return progress.delivered < origin(route.origin()).outputs.size()
         && !busy.contains(route)
-        && (!route.spare() || spareBytesLeft >= 0);
+        && (route.spare() ? spareBytesLeft >= 0 && !brief : !staysForFetch(route, progress));
+  }
+
+  private boolean staysForFetch(Route route, Progress progress) {
+    return mateTakesAll()
+        && !isOwnToMate(route)
+        && endOfBatch(route, progress.delivered, RelayPlan.SMALL_PAIR_BYTES)
+            == origin(route.origin()).outputs.size();
+  }
+
+  private boolean mateTakesAll() {
+    return homes.isWide() && homes.hasMateIn(self.getRack()) && spareBytesLeft > 0;
+  }
+
+  private boolean isOwnToMate(Route route) {
+    return route.origin().equals(self.getName()) && route.destination().equals(homes.mate());
   }
 
   /** Returns the index of the output with which a batch reaches this size, or else the count. */
@@ -257,8 +285,8 @@ final class PushPlan {
     return index;
   }
 
-  private long pauseNanos() {
-    long workers = homes.others().size() + 1L;
+  private long pauseNanos(Route route) {
+    long workers = mateTakesAll() && isOwnToMate(route) ? 1 : homes.others().size() + 1L;
     return Math.clamp(workers * workers * SMALL_PUSH_NANOS_PER_PAIR, SHORTEST_PAUSE, LONGEST_PAUSE);
   }
 

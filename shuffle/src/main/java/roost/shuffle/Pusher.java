@@ -62,6 +62,10 @@ final class Pusher implements AutoCloseable {
     notifyAll();
   }
 
+  synchronized void mapsDone() {
+    plan.mapsDone(System.nanoTime());
+  }
+
   synchronized void guard(String ward, Slices slices) {
     plan.guard(ward, slices, System.nanoTime());
     notifyAll();

@@ -1,13 +1,17 @@
 package roost.shuffle;
 
 import com.google.protobuf.Message;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.shuffle.held.Holdings;
 import roost.shuffle.held.OutputId;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
@@ -23,25 +27,32 @@ import roost.wire.rpc.Method;
  * Moves a small shuffle through one relay in each rack, so that a worker talks to its rack mates
  * and to one worker of every other rack, and not to all. Thread-safe.
  *
- * <p>Each partition is asked for once, and no answer depends on it. Like a push it claims the
- * slices that it expects, and the {@link Fetcher} then gets whatever has not come, and reports what
- * is missing.
+ * <p>Relays are asked again whenever sources change, and no answer depends on them. Like a push it
+ * claims the slices that it expects, and the {@link Fetcher} then gets whatever has not come, and
+ * reports what is missing.
  */
 final class RackRelay {
   private static final Logger LOG = LoggerFactory.getLogger(RackRelay.class);
   private static final int GATHERED_AT_ONCE = 16;
 
+  private record Held(WorkerInfo source, OutputId output) {}
+
+  private record Gathering(WorkerInfo source, Slices slices) {}
+
   private final long job;
   private final Site site;
+  private final Holdings holdings;
   private final SliceStreams streams;
   private final Fetcher fetcher;
-  private final BitSet asked = new BitSet();
   private final ReentrantLock gathering = new ReentrantLock();
-  private boolean gathered;
-  private volatile List<PartitionHome> homes = List.of();
-  private volatile MapOutputs outputs = MapOutputs.getDefaultInstance();
 
-  RackRelay(long job, Site site, SliceStreams streams, Fetcher fetcher) {
+  /** What each source was asked for. Asked again, a dead one would hold up each caller in turn. */
+  private final Map<Held, BitSet> tried = new HashMap<>();
+
+  private volatile List<PartitionHome> homes = List.of();
+
+  RackRelay(long job, Site site, Holdings holdings, SliceStreams streams, Fetcher fetcher) {
+    this.holdings = holdings;
     this.job = job;
     this.site = site;
     this.streams = streams;
@@ -52,31 +63,28 @@ final class RackRelay {
     homes = latest;
   }
 
-  void sources(MapOutputs latest) {
-    outputs = latest;
-  }
-
   /**
-   * Starts to ask for these partitions, and comes before any fetch of them. A reducer away from its
-   * home asks the home's relays, which are the ones that gather its partition.
+   * Starts to ask for what is lacking of these partitions. A reducer away from its home asks the
+   * home's relays, which are the ones that gather its partition.
    */
-  synchronized void ask(BitSet partitions) {
-    BitSet fresh = (BitSet) partitions.clone();
-    fresh.andNot(asked);
-    asked.or(fresh);
+  void ask(MapOutputs outputs, BitSet partitions) {
     List<PartitionHome> all = homes;
     for (PartitionHome home : all) {
       BitSet wanted = new BitSet();
-      home.getPartitionsList().stream().filter(fresh::get).forEach(wanted::set);
+      home.getPartitionsList().stream().filter(partitions::get).forEach(wanted::set);
       if (!wanted.isEmpty()) {
         new RelayPlan(home.getWorker(), all)
             .toAsk(outputs)
-            .forEach((relay, sources) -> ask(relay, sources, wanted));
+            .forEach((relay, sources) -> ask(relay, sources, wanted, outputs));
       }
     }
   }
 
-  private void ask(WorkerInfo relay, Map<WorkerInfo, List<OutputId>> sources, BitSet partitions) {
+  private void ask(
+      WorkerInfo relay,
+      Map<WorkerInfo, List<OutputId>> sources,
+      BitSet partitions,
+      MapOutputs outputs) {
     List<OutputId> inRack = sources.values().stream().flatMap(List::stream).toList();
     Slices claimed = fetcher.pushStarts(new Slices(inRack, partitions));
     if (claimed.outputs().isEmpty()) {
@@ -88,7 +96,7 @@ final class RackRelay {
           try {
             complete = receive(relay, ShuffleMethods.RELAY, request(claimed, sources), claimed);
           } finally {
-            fetcher.pushEnded(claimed, complete);
+            fetcher.relayEnded(claimed, complete, outputs);
           }
         });
   }
@@ -96,37 +104,57 @@ final class RackRelay {
   private RelayRequest request(Slices wanted, Map<WorkerInfo, List<OutputId>> sources) {
     RelayRequest.Builder request =
         RelayRequest.newBuilder().setWanted(wanted.toMessage(job, site.self().getRack()));
-    sources.forEach(
-        (source, held) ->
-            request
-                .addSourcesBuilder()
-                .setWorker(source)
-                .setOutputs(new Slices(held, new BitSet()).toMessage(job, "")));
+    Set<OutputId> lacking = Set.copyOf(wanted.outputs());
+    for (var source : sources.entrySet()) {
+      List<OutputId> held = source.getValue().stream().filter(lacking::contains).toList();
+      if (!held.isEmpty()) {
+        request
+            .addSourcesBuilder()
+            .setWorker(source.getKey())
+            .setOutputs(new Slices(held, new BitSet()).toMessage(job, ""));
+      }
+    }
     return request.build();
   }
 
   /** The first caller fetches for all whose relay this worker is, and the others wait for it. */
-  void gather(List<RelaySource> sources) throws InterruptedException {
+  void gather(List<RelaySource> sources, BitSet asked) throws InterruptedException {
+    BitSet partitions = new RelayPlan(site.self(), homes).relayed();
+    partitions.or(asked);
     gathering.lockInterruptibly();
     try {
-      if (!gathered) {
-        gathered = true;
-        BitSet relayed = new RelayPlan(site.self(), homes).relayed();
-        var _ =
-            sources.stream()
-                .filter(source -> !relayed.isEmpty() && !source.getWorker().equals(site.self()))
-                .gather(Gatherers.mapConcurrent(GATHERED_AT_ONCE, each -> gather(each, relayed)))
-                .toList();
-      }
+      var _ =
+          sources.stream()
+              .filter(source -> !source.getWorker().equals(site.self()))
+              .map(source -> takeUntried(source, partitions))
+              .filter(each -> !each.slices().outputs().isEmpty())
+              .gather(Gatherers.mapConcurrent(GATHERED_AT_ONCE, this::gather))
+              .toList();
     } finally {
       gathering.unlock();
     }
   }
 
-  private boolean gather(RelaySource source, BitSet partitions) {
-    Slices slices = new Slices(Slices.from(source.getOutputs()).outputs(), partitions);
-    var request = slices.toMessage(job, site.self().getRack());
-    return receive(source.getWorker(), ShuffleMethods.FETCH, request, slices);
+  private Gathering takeUntried(RelaySource source, BitSet partitions) {
+    List<OutputId> outputs = new ArrayList<>();
+    BitSet untried = new BitSet();
+    for (OutputId output : Slices.from(source.getOutputs()).outputs()) {
+      BitSet before =
+          tried.computeIfAbsent(new Held(source.getWorker(), output), _ -> new BitSet());
+      BitSet lacking = holdings.lacking(output, partitions);
+      lacking.andNot(before);
+      if (!lacking.isEmpty()) {
+        before.or(lacking);
+        untried.or(lacking);
+        outputs.add(output);
+      }
+    }
+    return new Gathering(source.getWorker(), new Slices(outputs, untried));
+  }
+
+  private boolean gather(Gathering each) {
+    var request = each.slices().toMessage(job, site.self().getRack());
+    return receive(each.source(), ShuffleMethods.FETCH, request, each.slices());
   }
 
   /** Returns whether all came. */

@@ -2,6 +2,8 @@ package roost.shuffle;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,13 +15,16 @@ import roost.wire.proto.WorkerInfo;
 
 /**
  * Decides who relays a small shuffle for whom. Each home has one relay among the homes of every
- * other rack. All workers work it out alike from the list of homes. Immutable.
+ * other rack, by its place in its own rack, so a loss changes little elsewhere. All workers work it
+ * out alike from the list of homes. Immutable.
  */
 final class RelayPlan {
   /** Below this, a connection costs more than passing a pair's bytes through a third worker. */
-  private static final long SMALL_PAIR_BYTES = 64 << 10;
+  static final long SMALL_PAIR_BYTES = 64 << 10;
 
   static final int FEWEST_SOURCES = 8;
+
+  private static final Comparator<WorkerInfo> BY_NAME = Comparator.comparing(WorkerInfo::getName);
 
   private final WorkerInfo self;
   private final List<PartitionHome> homes;
@@ -32,11 +37,12 @@ final class RelayPlan {
       WorkerInfo worker = home.getWorker();
       homesByRack.computeIfAbsent(worker.getRack(), _ -> new ArrayList<>()).add(worker);
     }
+    homesByRack.values().forEach(rack -> rack.sort(BY_NAME));
   }
 
   /** For each relay that is worth asking, the outputs on each source in its rack. */
   Map<WorkerInfo, Map<WorkerInfo, List<OutputId>>> toAsk(MapOutputs outputs) {
-    int place = homes.stream().map(PartitionHome::getWorker).toList().indexOf(self);
+    int place = placeOf(self);
     long pairs = (long) homes.size() * outputs.getWorkersCount();
     Map<WorkerInfo, Map<WorkerInfo, List<OutputId>>> byRelay = new LinkedHashMap<>();
     if (place < 0 || outputs.getBytes() == 0 || outputs.getBytes() >= pairs * SMALL_PAIR_BYTES) {
@@ -61,12 +67,20 @@ final class RelayPlan {
   BitSet relayed() {
     List<WorkerInfo> relays = homesByRack.getOrDefault(self.getRack(), List.of());
     BitSet partitions = new BitSet();
-    int first = relays.indexOf(self);
-    for (int place = first; first >= 0 && place < homes.size(); place += relays.size()) {
-      if (!homes.get(place).getWorker().getRack().equals(self.getRack())) {
-        homes.get(place).getPartitionsList().forEach(partitions::set);
+    int own = placeOf(self);
+    for (PartitionHome home : homes) {
+      WorkerInfo worker = home.getWorker();
+      boolean elsewhere = !worker.getRack().equals(self.getRack());
+      if (own >= 0 && elsewhere && placeOf(worker) % relays.size() == own) {
+        home.getPartitionsList().forEach(partitions::set);
       }
     }
     return partitions;
+  }
+
+  /** Among the homes of its rack; negative if it is no home. */
+  private int placeOf(WorkerInfo worker) {
+    return Collections.binarySearch(
+        homesByRack.getOrDefault(worker.getRack(), List.of()), worker, BY_NAME);
   }
 }

@@ -106,7 +106,7 @@ public final class Shuffle {
     PieceBatch last;
     try (Pulse _ = Pulse.start(peer, PieceBatch.getDefaultInstance())) {
       if (!sources.isEmpty()) {
-        job.relay().gather(sources);
+        job.relay().gather(sources, Slices.from(request).partitions());
       }
       serving.acquire();
       try {

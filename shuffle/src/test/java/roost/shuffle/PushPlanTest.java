@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.shuffle.PushPlan.Push;
 import roost.shuffle.held.OutputId;
 import roost.wire.proto.PartitionHome;
@@ -31,6 +33,63 @@ class PushPlanTest {
 
     assertThat(pushes).hasSize(599).allMatch(push -> push.slices().outputs().size() == 25);
     assertThat(plan.takeSafe()).hasSize(25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aWideJobsTinyOutputIsSafeAtTheMateWhetherOrNotThisWorkerIsAHome(int firstHome) {
+    plan = new PushPlan(worker(0), new Random(1), 20 * LARGE, 0);
+    house(firstHome, 1000);
+    List<Push> pushes = new ArrayList<>();
+    for (int map = 0; map < 25; map++) {
+      plan.made(new OutputId(map, map), 1000 * 300, 1000);
+      pushes.addAll(deliverAll((map + 1) * 20 * SECOND));
+      assertThat(plan.takeSafe()).containsExactly(new OutputId(map, map));
+    }
+
+    assertThat(pushes.stream().map(push -> push.route().destination().getName()).distinct())
+        .containsExactlyInAnyOrder(plan.mateName(), plan.secondMateName());
+    assertThat(
+            pushes.stream()
+                .filter(push -> push.route().destination().getName().equals(plan.mateName()))
+                .filter(push -> push.slices().outputs().contains(new OutputId(0, 0)))
+                .flatMap(push -> push.slices().partitions().stream().boxed()))
+        .hasSize(1000 - firstHome)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aWideJobsOutputIsNotSafeIfTheMateGotItDamaged() {
+    plan = new PushPlan(worker(0), new Random(1), 20 * LARGE, 0);
+    house(600);
+    plan.made(OUTPUT, 600 * 300, 600);
+    deliverAll(5 * SECOND);
+    assertThat(plan.takeSafe()).isEmpty();
+
+    plan.ended(plan.next(10 * SECOND), List.of(OUTPUT), 10 * SECOND);
+    deliverAll(10 * SECOND);
+
+    assertThat(plan.takeSafe()).isEmpty();
+  }
+
+  @Test
+  void aWideJobStillPushesBatchesThatAreWorthAConnection() {
+    plan = new PushPlan(worker(0), new Random(1), 20 * LARGE, 0);
+    house(600);
+    plan.made(OUTPUT, 600 * RelayPlan.SMALL_PAIR_BYTES, 600);
+
+    assertThat(deliverAll(200 * SECOND)).filteredOn(push -> !push.route().spare()).hasSize(599);
+  }
+
+  @Test
+  void aWideJobWithBriefMapsMakesNoCopyOfAllItsOutput() {
+    plan = new PushPlan(worker(0), new Random(1), 20 * LARGE, 0);
+    house(600);
+    plan.made(OUTPUT, 600 * 300, 600);
+    plan.mapsDone(9 * SECOND);
+
+    assertThat(deliverAll(200 * SECOND)).singleElement().matches(Push::toMate);
+    assertThat(plan.takeSafe()).isEmpty();
   }
 
   @Test
@@ -97,8 +156,12 @@ class PushPlanTest {
 
   /** Worker {@code i} is home to partition {@code i}, and the next one is its mate. */
   private void house(int workers) {
+    house(0, workers);
+  }
+
+  private void house(int first, int workers) {
     List<PartitionHome> homes =
-        IntStream.range(0, workers)
+        IntStream.range(first, workers)
             .mapToObj(
                 i ->
                     PartitionHome.newBuilder()

@@ -3,6 +3,7 @@ package roost.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,6 +69,33 @@ class RelayTest extends ShuffleFixture {
     second.close();
 
     assertReads(first, 1);
+  }
+
+  @Test
+  void aMapThatRanAgainIsRelayedTooAndItsSourceIsAskedOnce() throws Exception {
+    MapOutputs lost = outputs.toBuilder().setSources(0, -1).build();
+    for (TestWorker home : List.of(first, second)) {
+      home.job.sources(lost);
+      home.job.expect(home.job.homePartitions().getFirst());
+    }
+    TestWorker again = worker("b", PLENTY);
+    put(again, 0, outputs.getMapDigests(0));
+    outputs = lost.toBuilder().addWorkers(again.info).setSources(0, SOURCES).build();
+
+    assertReads(first, 0);
+    again.close();
+
+    assertReads(second, 1);
+  }
+
+  @Test
+  void aHomeKeepsItsRelayWhenTheListOfHomesShifts() {
+    List<PartitionHome> homes = new ArrayList<>(List.of(home(second.info, 1), home(first.info, 0)));
+    IntStream.range(0, SOURCES).forEach(i -> homes.add(home(workers.get(i).info, 2 + i)));
+    var before = new RelayPlan(first.info, homes).toAsk(outputs).keySet();
+    homes.removeFirst();
+
+    assertThat(new RelayPlan(first.info, homes).toAsk(outputs).keySet()).isEqualTo(before);
   }
 
   @Test
