@@ -74,7 +74,7 @@ class FetchPlanTest {
     plan.want(BitSet.valueOf(new long[] {1}));
 
     for (int tried = 1; tried <= tries; tried++) {
-      long start = tried * 10 * SECOND;
+      long start = 10 * SECOND * tried;
       Fetch fetch = plan.next(start);
       assertThat(plan.ended(fetch, fetch.slices().outputs(), start + seconds * SECOND))
           .isEqualTo(tried < tries ? List.of() : List.of(0));
