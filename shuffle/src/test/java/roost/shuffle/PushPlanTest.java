@@ -43,7 +43,7 @@ class PushPlanTest {
     List<Push> pushes = new ArrayList<>();
     for (int map = 0; map < 25; map++) {
       plan.made(new OutputId(map, map), 1000 * 300, 1000);
-      pushes.addAll(deliverAll((map + 1) * 20 * SECOND));
+      pushes.addAll(deliverAll(20 * SECOND * (map + 1)));
       assertThat(plan.takeSafe()).containsExactly(new OutputId(map, map));
     }
 
