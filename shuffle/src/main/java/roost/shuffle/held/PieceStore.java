@@ -92,6 +92,7 @@ public final class PieceStore {
   public final class Space implements AutoCloseable {
     private final List<SpillFile> files = new ArrayList<>();
     private Unspilled unspilled = new Unspilled();
+    private Unspilled beingSpilled = new Unspilled();
     private int arrivals;
     private long memoryBytes;
     private long pieces;
@@ -155,7 +156,9 @@ public final class PieceStore {
       synchronized (PieceStore.this) {
         account(-memoryBytes, -pieces);
         closed = true;
-        unspilled = new Unspilled();
+        // Others get this memory at once, and the job's index or a hung spill may outlast that.
+        unspilled.dropBytes();
+        beingSpilled.dropBytes();
         spaces.remove(this);
         garbage = List.copyOf(files);
       }
@@ -178,6 +181,7 @@ public final class PieceStore {
       spilling = true;
       Space largest = Collections.max(spaces, Comparator.comparingLong(s -> s.memoryBytes));
       Unspilled pieces = largest.unspilled;
+      largest.beingSpilled = pieces;
       largest.unspilled = new Unspilled();
       spills++;
       Path folder = folders.get((int) (spills % folders.size()));
@@ -208,7 +212,7 @@ public final class PieceStore {
         lastFailure = e;
       }
     }
-    if (!endSpill(space, taken, written > 0 ? file : null)) {
+    if (!endSpill(space, written > 0 ? file : null)) {
       delete(file);
     }
   }
@@ -254,13 +258,14 @@ public final class PieceStore {
   }
 
   /** Returns whether the job keeps the file. */
-  private synchronized boolean endSpill(Space space, Unspilled taken, @Nullable SpillFile file) {
+  private synchronized boolean endSpill(Space space, @Nullable SpillFile file) {
     spilling = false;
     notifyAll();
     if (space.closed) {
       return false;
     }
-    space.unspilled.restore(taken);
+    space.unspilled.restore(space.beingSpilled);
+    space.beingSpilled = new Unspilled();
     return file != null && space.files.add(file);
   }
 

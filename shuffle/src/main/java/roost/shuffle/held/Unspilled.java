@@ -24,6 +24,10 @@ final class Unspilled {
         });
   }
 
+  void dropBytes() {
+    shelves.values().forEach(shelf -> shelf.forEach(piece -> piece.bytes = null));
+  }
+
   /** Shelf by shelf, with each map's pieces together and the maps in order of arrival. */
   List<HeldPiece> inSpillOrder() {
     List<HeldPiece> ordered = new ArrayList<>();
