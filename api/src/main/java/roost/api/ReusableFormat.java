@@ -5,7 +5,8 @@ package roost.api;
  * read and decode those again. It pays where the records are far smaller than the files.
  *
  * <p>A split's records must depend only on its file's bytes, its range and {@link #version}, and
- * {@link #read} must have no other effect, since it may be skipped. A failed read is never kept.
+ * {@link #read} must have no other effect, since it may be skipped, or repeated after the job has
+ * ended. A failed read is never kept.
  */
 public interface ReusableFormat<R> extends InputFormat<R> {
   /** The name under which a format's records are kept. */

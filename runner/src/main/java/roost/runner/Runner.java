@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
+import roost.runner.input.FollowUps;
 import roost.runner.task.Tasks;
 import roost.wire.WorkerFolder;
 import roost.wire.methods.RunnerMethods;
@@ -37,6 +38,7 @@ final class Runner {
 
   private final long id;
   private final Machine machine;
+  private final FollowUps followUps;
   private final Runnable halt;
   private final JobClasses classes;
   private final Tasks tasks = new Tasks();
@@ -46,9 +48,10 @@ final class Runner {
 
   private record Ending(AttemptEnded event, boolean outOfMemory) {}
 
-  Runner(long id, Machine machine, Runnable halt) {
+  Runner(long id, Machine machine, FollowUps followUps, Runnable halt) {
     this.id = id;
     this.machine = machine;
+    this.followUps = followUps;
     this.halt = halt;
     classes = new JobClasses(WorkerFolder.runnerJar(machine.folder().disks().getFirst(), id));
   }
@@ -113,6 +116,7 @@ final class Runner {
             () -> {
               AttemptEnded ended = attempt.run(tasks::run);
               attempts.remove(attempt.id());
+              followUps.adopt(attempt);
               endings.add(new Ending(ended, attempt.ranOutOfMemory()));
             });
   }
@@ -141,6 +145,10 @@ final class Runner {
 
   private void reportProgress(Exchange session) throws IOException {
     session.send(WorkerEvent.getDefaultInstance());
+    if (followUps.advanced()) {
+      // Progress of no attempt, so that the worker doesn't take this runner for spare.
+      session.send(WorkerEvent.newBuilder().setProgress(AttemptProgress.newBuilder()).build());
+    }
     for (Attempt attempt : attempts.values()) {
       AttemptProgress.Builder progress = attempt.progress().takeIfAdvanced();
       if (progress != null) {

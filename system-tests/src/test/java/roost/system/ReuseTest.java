@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -110,6 +111,24 @@ class ReuseTest {
     await(() -> copiesOf("first") + copiesOf("second") + copiesOf("twice") == 0);
   }
 
+  /** Each map makes a pack, and a worker's memory holds 256 at most. */
+  @Test
+  void whatOverflowsTheWorkersMemoryIsKeptWithoutAnotherJob() throws Exception {
+    int files = 1300;
+    Path wide = Files.createDirectory(scratch.resolve("wide"));
+    for (int position = 1; position <= files; position++) {
+      Files.writeString(wide.resolve(position + ".vcf"), vcf(position, "wide" + position, "0/1"));
+    }
+    cluster.ok("put", wide, "/wide");
+    long size = filesBelow(wide.toFile()).mapToLong(File::length).sum();
+    String input = "--input=/wide --pheno=/table";
+
+    Answer first = scan(input + " --maps=" + files);
+    await(() -> copiesOf("wide") == (long) COPIES * files);
+    assertThat(scan(input)).isEqualTo(new Answer(first.text(), size));
+    cluster.ok("rm", "-r", "/wide");
+  }
+
   @Test
   void aFileThatIsRefusedIsRefusedEveryNight() throws Exception {
     put(vcf(1, "sound", "0/1") + "1\t2\t.\tA\tC\t.\t.\t.\tGT\t0/0\n", "/bad.vcf");
@@ -180,11 +199,12 @@ class ReuseTest {
     return new Answer(text.toString(), report.get("reused_input_bytes").getAsLong());
   }
 
-  private static int copiesOf(String variantId) throws IOException {
-    int copies = 0;
+  private static long copiesOf(String variantId) throws IOException {
+    Pattern pattern = Pattern.compile(variantId);
+    long copies = 0;
     for (Path file : keptFiles()) {
       try {
-        copies += Files.readString(file, ISO_8859_1).contains(variantId) ? 1 : 0;
+        copies += pattern.matcher(Files.readString(file, ISO_8859_1)).results().count();
       } catch (NoSuchFileException ignored) {
         // Its worker has just removed it.
       }

@@ -28,7 +28,7 @@ import roost.wire.proto.Traffic;
  * latest. An interrupt ends a wait early, and stays set.
  */
 public final class Throttle {
-  public static final Throttle NONE = new Throttle(Map.of(), null, null, null);
+  public static final Throttle NONE = new Throttle(Map.of(), null, null, null, false);
 
   /** Streams are charged this much at a time, as read-ahead and write-back would move them. */
   public static final int UNIT_BYTES = 4 << 20;
@@ -56,16 +56,19 @@ public final class Throttle {
   private final @Nullable Budget disk;
   private final @Nullable Budget outbound;
   private final @Nullable Budget inbound;
+  private final boolean yields;
 
   private Throttle(
       Map<Path, Budget> disks,
       @Nullable Budget disk,
       @Nullable Budget outbound,
-      @Nullable Budget inbound) {
+      @Nullable Budget inbound,
+      boolean yields) {
     this.disks = disks;
     this.disk = disk;
     this.outbound = outbound;
     this.inbound = inbound;
+    this.yields = yields;
   }
 
   /** For a worker: makes the budget files if need be, and sets their limits. */
@@ -99,14 +102,19 @@ public final class Throttle {
     }
     ByteBuffer uplink = uplinkFile == null ? own : map(uplinkFile, FILE_BYTES);
     return new Throttle(
-        budgets, budgets.get(disks.getFirst()), budget(uplink, 0), budget(uplink, 1));
+        budgets, budgets.get(disks.getFirst()), budget(uplink, 0), budget(uplink, 1), false);
+  }
+
+  /** The same budgets, for work that can wait: all that it does on a disk counts as repair. */
+  public Throttle yielding() {
+    return new Throttle(disks, disk, outbound, inbound, true);
   }
 
   /** The throttle of the disk on which this file or folder lies. */
   public Throttle on(Path path) {
     for (Map.Entry<Path, Budget> other : disks.entrySet()) {
       if (other.getValue() != disk && path.startsWith(other.getKey())) {
-        return new Throttle(disks, other.getValue(), outbound, inbound);
+        return new Throttle(disks, other.getValue(), outbound, inbound, yields);
       }
     }
     return this;
@@ -131,7 +139,8 @@ public final class Throttle {
 
   public long bookDisk(Traffic traffic, long fileId, long offset, long bytes) {
     long now = System.nanoTime();
-    return disk == null ? now : disk.bookAccess(traffic, fileId, offset, bytes, now);
+    Traffic kind = yields ? Traffic.REPAIR : traffic;
+    return disk == null ? now : disk.bookAccess(kind, fileId, offset, bytes, now);
   }
 
   /** How much a stream on this disk should book at a time. */

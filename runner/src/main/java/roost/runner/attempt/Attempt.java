@@ -11,6 +11,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import roost.api.PerTask;
 import roost.api.Pipeline;
+import roost.api.ReusableFormat;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
 import roost.runner.sort.SpillSpace;
@@ -50,6 +51,7 @@ public final class Attempt {
   private List<InputSplit> splits = List.of();
   private String place = "";
   private boolean ranOutOfMemory;
+  private @Nullable ReusableFormat<?> unkept;
   private @Nullable Thread thread;
   private volatile boolean killed;
 
@@ -183,6 +185,15 @@ public final class Attempt {
   /** Says what the task is reading, for the message of a failure. */
   public void reading(String place) {
     this.place = place;
+  }
+
+  /** Notes that the worker had no room for some of what this format decoded. */
+  public void leaveUnkept(ReusableFormat<?> format) {
+    unkept = format;
+  }
+
+  public @Nullable ReusableFormat<?> unkept() {
+    return unkept;
   }
 
   public String name() {

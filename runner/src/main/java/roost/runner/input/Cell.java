@@ -22,6 +22,10 @@ record Cell(InputSplit split, long block, long offset) {
   /** Large enough to hide what a format spends on finding its first record. */
   static final long BYTES = 4 << 20;
 
+  static List<Cell> ofAll(List<InputSplit> splits, boolean splittable) {
+    return splits.stream().flatMap(split -> of(split, splittable).stream()).toList();
+  }
+
   /** Gives each cell to the one split that holds its middle. */
   static List<Cell> of(InputSplit split, boolean splittable) {
     List<Extent> extents = split.getFile().getData().getExtentsList();

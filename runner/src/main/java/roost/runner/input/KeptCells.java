@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
-import roost.runner.attempt.Attempt;
+import roost.runner.attempt.Machine;
+import roost.runner.attempt.Progress;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
 import roost.wire.KeptFile.Entry;
@@ -22,7 +24,9 @@ final class KeptCells {
     }
   }
 
-  private final Attempt attempt;
+  private final Machine machine;
+  private final Progress progress;
+  private final Consumer<String> log;
   private final Map<Integer, Entry> byIndex = new HashMap<>();
 
   /** What the task needs of each file, which is read in one go. */
@@ -31,8 +35,10 @@ final class KeptCells {
   private @Nullable KeptFile loadedFile;
   private byte[] loaded = {};
 
-  KeptCells(Attempt attempt) {
-    this.attempt = attempt;
+  KeptCells(Machine machine, Progress progress, Consumer<String> log) {
+    this.machine = machine;
+    this.progress = progress;
+    this.log = log;
   }
 
   void find(String form, List<Cell> cells) {
@@ -43,7 +49,7 @@ final class KeptCells {
           .put(cells.get(i).offset(), i);
     }
     for (int group : wanted.keySet().stream().map(Frames::group).distinct().toList()) {
-      for (KeptFile file : KeptFile.list(attempt.machine().folder(), group)) {
+      for (KeptFile file : KeptFile.list(machine.folder(), group)) {
         NavigableMap<Long, Integer> indexes = wanted.get(file.block());
         Long next = indexes == null ? null : indexes.ceilingKey(file.first());
         if (indexes != null
@@ -105,17 +111,16 @@ final class KeptCells {
   }
 
   private void charge(KeptFile file, Span span) {
-    attempt
-        .machine()
+    machine
         .throttle()
         .on(file.path())
         .disk(Traffic.FOREGROUND, file.id(), span.start, span.end - span.start);
-    attempt.progress().advance();
+    progress.advance();
   }
 
   /** The worker replaces the file once it is offered those cells again. */
   private void discard(KeptFile file, String cause) {
     spans.remove(file);
-    attempt.context().log("Reading the input in place of " + file.path() + ": " + cause);
+    log.accept("Reading the input in place of " + file.path() + ": " + cause);
   }
 }

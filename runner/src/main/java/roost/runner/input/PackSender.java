@@ -1,16 +1,17 @@
 package roost.runner.input;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import roost.runner.attempt.Attempt;
+import java.util.function.Consumer;
 import roost.runner.attempt.Machine;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
+import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptPack;
@@ -22,7 +23,8 @@ final class PackSender {
   private static final int MOST_CELLS = 1 << 16;
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  private final Attempt attempt;
+  private final Machine machine;
+  private final Consumer<String> log;
   private final String form;
 
   /** For each group that this worker holds. */
@@ -30,14 +32,15 @@ final class PackSender {
 
   private final KeptPack.Builder pack = KeptPack.newBuilder();
   private long bytes;
+  private boolean refused;
 
-  PackSender(Attempt attempt, String form) {
-    this.attempt = attempt;
+  PackSender(Machine machine, List<GroupLocation> locations, String form, Consumer<String> log) {
+    this.machine = machine;
     this.form = form;
-    for (GroupLocation location : attempt.launch().getLocationsList()) {
+    this.log = log;
+    for (GroupLocation location : locations) {
       List<WorkerInfo> workers = location.getHoldersList();
-      if (workers.stream()
-          .anyMatch(w -> w.getAddress().equals(attempt.machine().workerAddress()))) {
+      if (workers.stream().anyMatch(w -> w.getAddress().equals(machine.workerAddress()))) {
         holders.put(location.getGroup(), workers);
       }
     }
@@ -48,9 +51,14 @@ final class PackSender {
     return holders.containsKey(Frames.group(cell.block()));
   }
 
+  /** Whether the worker had no room for a pack. No more cells are wanted then. */
+  boolean wasRefused() {
+    return refused;
+  }
+
   void add(Cell cell, ByteString content) {
     if (cell.block() != pack.getIndexOrBuilder().getBlock()
-        || bytes >= PACK_BYTES
+        || bytes + content.size() > PACK_BYTES
         || pack.getContentsCount() == MOST_CELLS) {
       flush();
     }
@@ -63,24 +71,26 @@ final class PackSender {
                 .setSource(cell.source())
                 .setLength(content.size())
                 .setChecksum(KeptFile.checksum(content)));
-    pack.addContents(content).setSourceBytes(pack.getSourceBytes() + cell.bytes());
+    pack.addContents(content);
     bytes += content.size();
   }
 
   void flush() {
     List<WorkerInfo> workers = holders.get(Frames.group(pack.getIndex().getBlock()));
     if (workers != null) {
-      Machine machine = attempt.machine();
       try {
         machine
             .rpc()
             .call(
                 machine.workerAddress(),
                 StoreMethods.KEEP,
-                pack.addAllHolders(workers).build(),
+                pack.addAllHolders(workers).setFromRunner(true).build(),
                 PATIENCE);
-      } catch (IOException e) {
-        attempt.context().log("This task's decoded input is not kept: " + e.getMessage());
+      } catch (RoostException e) {
+        refused = e.code() == ErrorCode.UNAVAILABLE;
+        if (!refused) {
+          log.accept("This task's decoded input is not kept: " + e.getMessage());
+        }
         holders.clear();
       }
     }

@@ -1,13 +1,11 @@
 package roost.runner.input;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import roost.api.Bytes;
-import roost.api.Codec;
 import roost.api.InputFormat.Sink;
 import roost.api.ReusableFormat;
 import roost.api.Split;
@@ -19,11 +17,6 @@ import roost.wire.proto.InputSplit;
  * in the same order either way, also when the job has turned reuse off.
  */
 final class ReusingInput<R> implements TaskInput<R> {
-  private static final int MOST_CELL_BYTES = 16 << 20;
-
-  /** A cell may outgrow its source by this much, since any file that is left out costs a seek. */
-  private static final int SLACK_BYTES = 4 << 10;
-
   /** A task that decodes for less gains nothing from reuse, and would feel the cost of keeping. */
   private static final double BRIEF_NANOS = 1e9;
 
@@ -51,13 +44,12 @@ final class ReusingInput<R> implements TaskInput<R> {
     this.attempt = attempt;
     this.format = format;
     enabled = !attempt.job().setup().getJob().getSpec().getNoReuse();
-    cells =
-        attempt.splits().stream()
-            .flatMap(split -> Cell.of(split, format.splittable()).stream())
-            .toList();
+    cells = Cell.ofAll(attempt.splits(), format.splittable());
     String form = ReusableFormat.formOf(format);
-    sender = new PackSender(attempt, form);
-    kept = new KeptCells(attempt);
+    sender =
+        new PackSender(
+            attempt.machine(), attempt.launch().getLocationsList(), form, attempt.context()::log);
+    kept = new KeptCells(attempt.machine(), attempt.progress(), attempt.context()::log);
     if (enabled) {
       kept.find(form, cells);
     }
@@ -84,7 +76,7 @@ final class ReusingInput<R> implements TaskInput<R> {
     Cell cell = cells.get(index);
     Bytes content = kept.read(index);
     if (content != null) {
-      replay(content, format.codec(split), records);
+      CellContent.replay(content, format.codec(split), records);
       attempt.usage().setReusedInput(attempt.usage().getReusedInput() + cell.bytes());
     } else {
       long start = System.nanoTime();
@@ -98,6 +90,9 @@ final class ReusingInput<R> implements TaskInput<R> {
     }
     if (index == cells.size() - 1) {
       sender.flush();
+      if (sender.wasRefused()) {
+        attempt.leaveUnkept(format);
+      }
     }
   }
 
@@ -116,38 +111,11 @@ final class ReusingInput<R> implements TaskInput<R> {
     return System.nanoTime() - start;
   }
 
-  private void replay(Bytes content, Codec<R> codec, Sink<R> records) throws IOException {
-    var in = CodedInputStream.newInstance(content.array(), content.offset(), content.length());
-    Bytes record = new Bytes();
-    while (!in.isAtEnd()) {
-      int length = in.readRawVarint32();
-      record.set(content.array(), content.offset() + in.getTotalBytesRead(), length);
-      in.skipRawBytes(length);
-      records.accept(codec.decode(record));
-    }
-  }
-
   private void decodeAndKeep(Cell cell, Split split, Sink<R> records) throws IOException {
-    long limit = Math.min(cell.bytes() + SLACK_BYTES, MOST_CELL_BYTES);
-    Codec<R> codec = format.codec(split);
-    ByteString.Output content = ByteString.newOutput();
-    CodedOutputStream out = CodedOutputStream.newInstance(content);
-    format.read(
-        split,
-        record -> {
-          if (out.getTotalBytesWritten() <= limit) {
-            Bytes encoded = codec.encode(record);
-            out.writeUInt32NoTag(encoded.length());
-            out.writeRawBytes(encoded.array(), encoded.offset(), encoded.length());
-          }
-          records.accept(record);
-        });
+    Optional<ByteString> content = CellContent.record(format, split, records);
     // The format may have caught a failed read, or the order to stop.
     attempt.faults().check();
     attempt.progress().step();
-    out.flush();
-    if (content.size() <= limit) {
-      sender.add(cell, content.toByteString());
-    }
+    content.ifPresent(bytes -> sender.add(cell, bytes));
   }
 }

@@ -15,6 +15,7 @@ import roost.client.FileReader;
 import roost.client.RangeScan;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Progress;
+import roost.runner.input.StoredSplit;
 import roost.runner.input.TaskInput;
 import roost.runner.sort.ExternalSorter;
 import roost.runner.sort.SortBuffer;

@@ -9,6 +9,7 @@ import roost.api.Mapper;
 import roost.api.Pipeline;
 import roost.client.RoostClient;
 import roost.runner.attempt.Attempt;
+import roost.runner.input.StoredSplit;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.InputSplit;

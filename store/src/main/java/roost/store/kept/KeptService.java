@@ -1,11 +1,12 @@
 package roost.store.kept;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import roost.store.disk.Site;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
@@ -20,12 +21,17 @@ import roost.wire.rpc.RpcServer;
 
 /** Takes packs from runners and other workers, and decides when they get the disk and how much. */
 public final class KeptService {
-  private static final Logger LOG = LoggerFactory.getLogger(KeptService.class);
   private static final double SHARE_OF_BLOCKS = 0.15;
   private static final long LEAST_LIMIT = 16 << 20;
 
   /** More than blocks can fill between two looks at the free space. */
   private static final long LEAVE_FREE = 4L << 30;
+
+  /** Far more than passes between two questions of a runner that has cells left to decode. */
+  private static final long RUNNER_FIRST_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Each report costs the metadata service a manifest. */
+  private static final long BETWEEN_REPORTS_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Site site;
   private final IntConsumer onNewFile;
@@ -33,8 +39,14 @@ public final class KeptService {
   private final KeptShelf shelf;
   private final PackCourier courier;
   private final ReentrantLock writing = new ReentrantLock();
+  private final Set<Integer> unreportedGroups = new HashSet<>();
+  private long reportDueAt = System.nanoTime();
   private volatile boolean idle;
   private volatile long limit;
+  private volatile long copiesWelcomeAt = System.nanoTime();
+
+  /** The size of the last pack, if that did not fit within the limit. */
+  private volatile long turnedAwayBytes;
 
   /** {@code onNewFile} takes its group, whose source may have been deleted in the meantime. */
   public KeptService(Site site, Rpc rpc, IntConsumer onNewFile) {
@@ -72,48 +84,68 @@ public final class KeptService {
     }
   }
 
-  private Empty accept(KeptPack pack) throws RoostException {
-    if (pack.getSourceBytes() == 0 && (!idle || backlog.isCrowded())) {
-      throw new RoostException(ErrorCode.UNAVAILABLE, site.self().getName() + " is busy");
-    }
-    if (site.isAcrossRacksFrom(pack.getRack())) {
-      site.throttle().receiveAcrossRacks(Traffic.REPAIR, pack.getSerializedSize());
-    }
-    if (pack.getContentsCount() > 0) {
-      backlog.offer(pack, System.nanoTime());
-    }
-    // Fast disks fill the backlog long before the next regular call.
-    if (backlog.isCrowded() && !writing.isLocked()) {
-      Thread.startVirtualThread(this::writeOrLog);
+  private Empty accept(KeptPack pack) throws IOException {
+    if (pack.getContentsCount() == 0) {
+      checkReadyFor(pack.getFromRunner());
+    } else if (pack.getFromRunner()) {
+      busyUnless(backlog.offer(pack, System.nanoTime()));
+    } else {
+      if (site.isAcrossRacksFrom(pack.getRack())) {
+        site.throttle().receiveAcrossRacks(Traffic.REPAIR, pack.getSerializedSize());
+      }
+      busyUnless(idle && backlog.offer(pack, System.nanoTime()));
+      write();
     }
     return Empty.getDefaultInstance();
+  }
+
+  /** Cells that no holder has yet come before copies, for the disk and for the space. */
+  private void checkReadyFor(boolean runner) throws IOException {
+    if (runner) {
+      // This paces the runner, and shows it all that is kept.
+      write();
+      copiesWelcomeAt = System.nanoTime() + RUNNER_FIRST_NANOS;
+    }
+    busyUnless(idle && !backlog.isFull() && (runner || System.nanoTime() - copiesWelcomeAt >= 0));
+    if (turnedAwayBytes > 0 && shelf.bytes() + turnedAwayBytes > limit) {
+      throw new RoostException(ErrorCode.INVALID, site.self().getName() + " may keep no more");
+    }
+  }
+
+  private void busyUnless(boolean ready) throws RoostException {
+    if (!ready) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, site.self().getName() + " is busy");
+    }
   }
 
   /** Writes the packs that are due. */
   public void write() throws IOException {
     writing.lock();
     try {
+      reportNewFiles();
       writeWhatIsDue();
     } finally {
       writing.unlock();
     }
   }
 
-  private void writeOrLog() {
-    try {
-      write();
-    } catch (IOException e) {
-      LOG.warn("Cannot keep decoded input: {}", e.toString());
+  private void reportNewFiles() {
+    if (!unreportedGroups.isEmpty() && System.nanoTime() - reportDueAt >= 0) {
+      unreportedGroups.forEach(onNewFile::accept);
+      unreportedGroups.clear();
+      reportDueAt = System.nanoTime() + BETWEEN_REPORTS_NANOS;
     }
   }
 
   private void writeWhatIsDue() throws IOException {
     KeptPack pack;
     while ((pack = backlog.take(idle, System.nanoTime())) != null) {
-      if (makeRoom(pack)) {
+      boolean fits = makeRoom(pack);
+      turnedAwayBytes = fits ? 0 : pack.getSerializedSize();
+      if (fits) {
         Optional<KeptFile> file = shelf.add(pack, idle ? Traffic.REPAIR : Traffic.FOREGROUND);
         if (file.isPresent()) {
-          onNewFile.accept(Frames.group(file.get().block()));
+          unreportedGroups.add(Frames.group(file.get().block()));
           courier.add(file.get(), pack.getHoldersList());
         }
       }

@@ -6,51 +6,43 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.KeptPack;
 
-/**
- * Packs that wait in memory for the disk. While a job runs they are written only to make room, and
- * only up to a share of what it read. Thread-safe, and does no I/O.
- */
+/** Packs that wait in memory until no job wants the disk. Thread-safe, and does no I/O. */
 final class PackBacklog {
-  static final long MOST_BYTES = 64 << 20;
-  private static final double SHARE_OF_READS = 0.09;
+  /** The last pack may go beyond it. */
+  private static final long MOST_BYTES = 16 << 20;
 
   /** Charged for each pack, which thus pays for its seek and for its objects. */
   private static final int OVERHEAD_BYTES = 64 << 10;
 
-  /** For workers that are never idle. It lets at most half a MiB a second through. */
+  /** For workers that are never idle. */
   static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
 
   private record Waiting(KeptPack pack, long since) {}
 
   private final Queue<Waiting> packs = new ArrayDeque<>();
   private long bytes;
-  private long credit;
 
-  /** Drops the pack if there is no room. A later job then decodes its cells again. */
-  synchronized void offer(KeptPack pack, long now) {
-    credit = Math.min(MOST_BYTES, credit + (long) (SHARE_OF_READS * pack.getSourceBytes()));
-    if (bytes + cost(pack) <= MOST_BYTES) {
-      packs.add(new Waiting(pack, now));
-      bytes += cost(pack);
+  /** Returns whether there was room. */
+  synchronized boolean offer(KeptPack pack, long now) {
+    if (isFull()) {
+      return false;
     }
+    packs.add(new Waiting(pack, now));
+    bytes += cost(pack);
+    return true;
   }
 
-  synchronized boolean isCrowded() {
-    return bytes > MOST_BYTES * 3 / 4;
+  synchronized boolean isFull() {
+    return bytes >= MOST_BYTES;
   }
 
   /** The next pack to write, if one is due. */
   synchronized @Nullable KeptPack take(boolean idle, long now) {
     Waiting next = packs.peek();
-    if (next == null) {
+    if (next == null || (!idle && now - next.since < LONGEST_WAIT.toNanos())) {
       return null;
     }
-    long cost = cost(next.pack);
-    if (!idle && now - next.since < LONGEST_WAIT.toNanos() && !(isCrowded() && credit >= cost)) {
-      return null;
-    }
-    credit = Math.max(0, credit - cost);
-    bytes -= cost;
+    bytes -= cost(next.pack);
     return packs.remove().pack;
   }
 

@@ -1,6 +1,7 @@
 package roost.store.kept;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -9,8 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,8 +21,10 @@ import roost.store.disk.Site;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
+import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.methods.StoreMethods;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptPack;
 import roost.wire.proto.WorkerInfo;
@@ -34,7 +37,7 @@ class KeptServiceTest {
   private static final ByteString CONTENT = ByteString.copyFrom(new byte[MIB]);
 
   private final Rpc rpc = new Rpc("test");
-  private final CountDownLatch written = new CountDownLatch(1);
+  private final List<Integer> reported = new CopyOnWriteArrayList<>();
   private WorkerFolder folder;
   private RpcServer server;
   private KeptService kept;
@@ -45,7 +48,7 @@ class KeptServiceTest {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     server = new RpcServer("127.0.0.1:0", "test");
     Site site = new Site(WorkerInfo.getDefaultInstance(), folder, new Disk(), Throttle.NONE);
-    kept = new KeptService(site, rpc, _ -> written.countDown());
+    kept = new KeptService(site, rpc, reported::add);
     kept.serveOn(server);
     server.start();
     kept.fitTo(LARGE, LARGE, LARGE);
@@ -57,7 +60,7 @@ class KeptServiceTest {
     rpc.close();
   }
 
-  /** Offers packs of a MiB, each decoded from five. */
+  /** Offers packs of a MiB. */
   private void offer(String form, int packs) throws IOException {
     for (int offset = 0; offset < packs; offset++) {
       send(form, offset);
@@ -71,9 +74,19 @@ class KeptServiceTest {
             .setOffset(offset)
             .setLength(MIB)
             .setChecksum(KeptFile.checksum(CONTENT));
-    KeptPack.Builder pack = KeptPack.newBuilder().addContents(CONTENT).setSourceBytes(5 * MIB);
+    KeptPack.Builder pack = KeptPack.newBuilder().addContents(CONTENT).setFromRunner(true);
     pack.getIndexBuilder().setForm(form).setBlock(Frames.blockId(1, 0)).addCells(cell);
     rpc.call(server.address(), StoreMethods.KEEP, pack.build(), Duration.ofMinutes(1));
+  }
+
+  private void ask(boolean asRunner) throws IOException {
+    KeptPack question = KeptPack.newBuilder().setFromRunner(asRunner).build();
+    rpc.call(server.address(), StoreMethods.KEEP, question, Duration.ofMinutes(1));
+  }
+
+  private static void assertRefused(ErrorCode code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(RoostException.class, e -> assertThat(e.code()).isEqualTo(code));
   }
 
   private List<KeptFile> files() {
@@ -81,29 +94,38 @@ class KeptServiceTest {
   }
 
   @Test
-  void aBusyWorkerWritesOnlyItsShareOfWhatWasReadAndHoldsABoundedRest() throws IOException {
-    offer("a", 40);
+  void aBusyWorkerWritesNothingAndRefusesWhatItCannotHold() throws IOException {
+    offer("a", 16);
+    assertRefused(ErrorCode.UNAVAILABLE, () -> send("a", 16));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> ask(true));
     assertThat(files()).isEmpty();
-    kept.setIdle(true);
-    kept.write();
-    assertThat(files()).hasSize(40);
 
-    kept.setIdle(false);
-    offer("b", 300);
-    int whileBusy = files().size() - 40;
-    assertThat(whileBusy).isBetween(100, 300 * 5 * 9 / 100);
     kept.setIdle(true);
-    kept.write();
-    assertThat(files().size() - 40 - whileBusy).isBetween(48, 64);
+    ask(true);
+    assertThat(files()).hasSize(16);
   }
 
   @Test
-  void aCrowdedBacklogIsWrittenWithoutWaitingForTheNextRound() throws Exception {
+  void aRunnerThatAsksFirstIsNeverRefusedUntilAJobComes() throws IOException {
+    kept.setIdle(true);
     for (int offset = 0; offset < 50; offset++) {
       send("a", offset);
+      ask(true);
     }
-    assertThat(written.await(1, TimeUnit.MINUTES)).isTrue();
-    kept.write();
+    assertThat(files()).hasSize(50);
+    kept.setIdle(false);
+    assertRefused(ErrorCode.UNAVAILABLE, () -> ask(true));
+  }
+
+  @Test
+  void aWorkerAtItsLimitAsksForNoMoreUntilThatRises() throws IOException {
+    kept.setIdle(true);
+    kept.fitTo(130 * MIB, LARGE, LARGE);
+    offer("a", 20);
+    assertRefused(ErrorCode.INVALID, () -> ask(false));
+    assertRefused(ErrorCode.INVALID, () -> ask(true));
+    kept.fitTo(LARGE, LARGE, LARGE);
+    ask(true);
   }
 
   @Test
@@ -112,6 +134,14 @@ class KeptServiceTest {
     backlog.offer(KeptPack.getDefaultInstance(), 0);
     assertThat(backlog.take(false, PackBacklog.LONGEST_WAIT.toNanos() - 1)).isNull();
     assertThat(backlog.take(false, PackBacklog.LONGEST_WAIT.toNanos())).isNotNull();
+  }
+
+  @Test
+  void aNewFilesGroupIsReportedInCaseItsSourceHasGone() throws IOException {
+    kept.setIdle(true);
+    offer("a", 1);
+    kept.write();
+    assertThat(reported).containsExactly(1);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package roost.runner.task;
+package roost.runner.input;
 
 import java.io.IOException;
 import java.util.Objects;
@@ -7,16 +7,16 @@ import roost.runner.attempt.ClusterFaults;
 import roost.wire.proto.InputSplit;
 
 /** A split whose bytes come from the block store. */
-record StoredSplit(InputSplit split, Source source, ClusterFaults faults, Listener listener)
+public record StoredSplit(InputSplit split, Source source, ClusterFaults faults, Listener listener)
     implements Split {
 
   /** Reads as {@link Split#read} does. */
-  interface Source {
+  public interface Source {
     int read(long position, byte[] into, int offset, int length) throws IOException;
   }
 
   /** Hears of each read before it is made. */
-  interface Listener {
+  public interface Listener {
     void read(long position, int bytes) throws IOException;
   }
 
