@@ -118,7 +118,7 @@ final class FetchPlan {
     }
     failedAtNanos.put(fetch.source(), nowNanos);
     boolean excused =
-        tookNanos >= Fetcher.SOURCE_TIMEOUT.toNanos()
+        tookNanos >= SliceStreams.SOURCE_TIMEOUT.toNanos()
             && silences.merge(fetch.source(), 1, Integer::sum)
                 <= outputsBySource.size() / SOURCES_PER_EXTRA_TRY;
     return excused ? List.of() : missing;

@@ -16,23 +16,19 @@ import roost.shuffle.FetchPlan.Fetch;
 import roost.shuffle.held.Holdings;
 import roost.shuffle.held.OutputId;
 import roost.wire.RoostException;
-import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
-import roost.wire.rpc.Exchange;
 
 /** Brings one job's reducer input to this worker, and lets readers wait for it. Thread-safe. */
 final class Fetcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
   private static final int FAN_IN = 16;
-  static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REEXAMINE = Duration.ofMillis(500);
 
   private final long job;
-  private final Site site;
   private final Holdings holdings;
   private final SliceStreams streams;
   private final Consumer<WorkerEvent> scheduler;
@@ -49,7 +45,6 @@ final class Fetcher implements AutoCloseable {
   /** {@code relays} may claim slices of the wanted partitions before their sources are asked. */
   Fetcher(
       long job,
-      Site site,
       Holdings holdings,
       SliceStreams streams,
       Consumer<WorkerEvent> scheduler,
@@ -57,7 +52,6 @@ final class Fetcher implements AutoCloseable {
     this.relays = relays;
     this.scheduler = scheduler;
     this.job = job;
-    this.site = site;
     this.holdings = holdings;
     this.streams = streams;
     this.arrivals = new Arrivals(holdings);
@@ -68,8 +62,8 @@ final class Fetcher implements AutoCloseable {
     homes = latest;
   }
 
-  /** Returns what is wanted of a push, which is not fetched until {@link #pushEnded}. */
-  synchronized Slices pushStarts(Slices offered) {
+  /** Returns what is wanted of a push or a relay, which is not fetched until that has ended. */
+  synchronized Slices claim(Slices offered) {
     return arrivals.claim(offered);
   }
 
@@ -224,12 +218,8 @@ final class Fetcher implements AutoCloseable {
   private List<OutputId> fetchFrom(WorkerInfo peer, Slices slices)
       throws RoostException, InterruptedException {
     long lacking = countLacking(slices);
-    var request = slices.toMessage(job, site.self().getRack());
-    try (Exchange exchange =
-        site.rpc().open(peer.getAddress(), ShuffleMethods.FETCH, request, SOURCE_TIMEOUT)) {
-      List<OutputId> failed = streams.receive(exchange, slices, peer.getRack());
-      exchange.finish();
-      return failed;
+    try {
+      return streams.fetch(peer, slices);
     } catch (RoostException e) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

@@ -41,8 +41,8 @@ public final class JobShuffle implements AutoCloseable {
     this.onClose = onClose;
     space = site.store().newSpace();
     holdings = new Holdings(space);
-    streams = new SliceStreams(site, space, shelves, holdings);
-    fetcher = new Fetcher(job, site, holdings, streams, scheduler, this::askRelays);
+    streams = new SliceStreams(job, site, space, shelves, holdings);
+    fetcher = new Fetcher(job, holdings, streams, scheduler, this::askRelays);
     relay = new RackRelay(job, site, holdings, streams, fetcher);
     pusher = new Pusher(job, site, streams, scheduler);
   }
@@ -140,7 +140,7 @@ public final class JobShuffle implements AutoCloseable {
 
   /** Takes what it lacks of the slices that a peer offers. */
   void acceptPush(PushOffer offer, Exchange peer) throws RoostException, InterruptedException {
-    peer.timeout(Fetcher.SOURCE_TIMEOUT);
+    peer.timeout(SliceStreams.SOURCE_TIMEOUT);
     List<OutputId> failed;
     try (Pulse _ = Pulse.start(peer, PushReply.getDefaultInstance())) {
       site.pushesIn().acquire();
@@ -159,7 +159,7 @@ public final class JobShuffle implements AutoCloseable {
 
   private List<OutputId> receivePush(SliceSet offered, Exchange peer)
       throws RoostException, InterruptedException {
-    Slices wanted = fetcher.pushStarts(Slices.from(offered));
+    Slices wanted = fetcher.claim(Slices.from(offered));
     List<OutputId> failed = wanted.outputs();
     try {
       peer.send(PushReply.newBuilder().setWanted(wanted.toMessage(offered.getJob(), "")).build());

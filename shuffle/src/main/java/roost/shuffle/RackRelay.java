@@ -1,6 +1,5 @@
 package roost.shuffle;
 
-import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,16 +19,14 @@ import roost.wire.proto.PartitionHome;
 import roost.wire.proto.RelayRequest;
 import roost.wire.proto.RelaySource;
 import roost.wire.proto.WorkerInfo;
-import roost.wire.rpc.Exchange;
-import roost.wire.rpc.Method;
 
 /**
  * Moves a small shuffle through one relay in each rack, so that a worker talks to its rack mates
  * and to one worker of every other rack, and not to all. Thread-safe.
  *
- * <p>Relays are asked again whenever sources change, and no answer depends on them. Like a push it
- * claims the slices that it expects, and the {@link Fetcher} then gets whatever has not come, and
- * reports what is missing.
+ * <p>Relays are asked again whenever sources change, and no answer depends on them. Like a push, a
+ * request claims the slices that it expects, and the {@link Fetcher} then gets whatever has not
+ * come, and reports what is missing.
  */
 final class RackRelay {
   private static final Logger LOG = LoggerFactory.getLogger(RackRelay.class);
@@ -38,6 +35,11 @@ final class RackRelay {
   private record Held(WorkerInfo source, OutputId output) {}
 
   private record Gathering(WorkerInfo source, Slices slices) {}
+
+  private interface Transfer {
+    /** Returns the outputs that did not arrive whole. */
+    List<OutputId> run() throws RoostException, InterruptedException;
+  }
 
   private final long job;
   private final Site site;
@@ -86,7 +88,7 @@ final class RackRelay {
       BitSet partitions,
       MapOutputs outputs) {
     List<OutputId> inRack = sources.values().stream().flatMap(List::stream).toList();
-    Slices claimed = fetcher.pushStarts(new Slices(inRack, partitions));
+    Slices claimed = fetcher.claim(new Slices(inRack, partitions));
     if (claimed.outputs().isEmpty()) {
       return;
     }
@@ -94,7 +96,9 @@ final class RackRelay {
         () -> {
           boolean complete = false;
           try {
-            complete = receive(relay, ShuffleMethods.RELAY, request(claimed, sources), claimed);
+            RelayRequest request = request(claimed, sources);
+            complete =
+                allCame(relay, () -> streams.ask(relay, ShuffleMethods.RELAY, request, claimed));
           } finally {
             fetcher.relayEnded(claimed, complete, outputs);
           }
@@ -153,18 +157,12 @@ final class RackRelay {
   }
 
   private boolean gather(Gathering each) {
-    var request = each.slices().toMessage(job, site.self().getRack());
-    return receive(each.source(), ShuffleMethods.FETCH, request, each.slices());
+    return allCame(each.source(), () -> streams.fetch(each.source(), each.slices()));
   }
 
-  /** Returns whether all came. */
-  private <Q extends Message> boolean receive(
-      WorkerInfo peer, Method<Q, ?> method, Q request, Slices slices) {
-    try (Exchange exchange =
-        site.rpc().open(peer.getAddress(), method, request, Fetcher.SOURCE_TIMEOUT)) {
-      boolean complete = streams.receive(exchange, slices, peer.getRack()).isEmpty();
-      exchange.finish();
-      return complete;
+  private boolean allCame(WorkerInfo peer, Transfer transfer) {
+    try {
+      return transfer.run().isEmpty();
     } catch (RoostException | InterruptedException e) {
       LOG.info("Job {}: nothing is relayed from {}: {}", job, peer.getName(), e.getMessage());
       return false;

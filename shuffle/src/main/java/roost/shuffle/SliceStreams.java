@@ -1,6 +1,8 @@
 package roost.shuffle;
 
+import com.google.protobuf.Message;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,25 +17,33 @@ import roost.shuffle.held.PieceReader;
 import roost.shuffle.held.PieceStore;
 import roost.throttle.Throttle;
 import roost.wire.RoostException;
+import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.PieceBatch;
 import roost.wire.proto.Traffic;
+import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Method;
 
 /** Both ends of a stream of one job's slices between two workers. Each end verifies every piece. */
 final class SliceStreams {
   /** In place of a partition: all of the output's pieces have been sent. */
   static final int END_OF_OUTPUT = -1;
 
+  /** A live sender is never silent for this long, since it has a {@link Pulse}. */
+  static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
+
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_PIECES = 512;
 
+  private final long job;
   private final Site site;
   private final PieceStore.Space space;
   private final Shelves shelves;
   private final Holdings holdings;
   private final AtomicLong crossRackBytes = new AtomicLong();
 
-  SliceStreams(Site site, PieceStore.Space space, Shelves shelves, Holdings holdings) {
+  SliceStreams(long job, Site site, PieceStore.Space space, Shelves shelves, Holdings holdings) {
+    this.job = job;
     this.site = site;
     this.space = space;
     this.shelves = shelves;
@@ -86,6 +96,22 @@ final class SliceStreams {
       batch.add(index, piece, payload);
     }
     batch.endOutput(index);
+  }
+
+  /** Asks a peer for slices, and then does as {@link #receive}. */
+  List<OutputId> fetch(WorkerInfo peer, Slices slices) throws RoostException, InterruptedException {
+    return ask(peer, ShuffleMethods.FETCH, slices.toMessage(job, site.self().getRack()), slices);
+  }
+
+  /** The same, with any request that the peer answers by sending these slices. */
+  <Q extends Message> List<OutputId> ask(
+      WorkerInfo peer, Method<Q, ?> method, Q request, Slices slices)
+      throws RoostException, InterruptedException {
+    try (Exchange exchange = site.rpc().open(peer.getAddress(), method, request, SOURCE_TIMEOUT)) {
+      List<OutputId> failed = receive(exchange, slices, peer.getRack());
+      exchange.finish();
+      return failed;
+    }
   }
 
   /** Receives the slices into the holdings, and returns the outputs that did not arrive whole. */
