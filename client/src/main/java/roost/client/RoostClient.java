@@ -4,11 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.EntryStream;
 import roost.client.cluster.Namespace;
@@ -24,7 +21,6 @@ import roost.client.write.BlockWriter;
 import roost.client.write.NewFile;
 import roost.client.write.StreamUpload;
 import roost.throttle.Throttle;
-import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
@@ -32,7 +28,6 @@ import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
-import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
@@ -190,19 +185,7 @@ public final class RoostClient implements AutoCloseable {
 
   /** Where a file's bytes are, in their order. */
   public List<FileLocation> locate(String path) throws IOException {
-    StatReply file = namespace.statFile(RoostPaths.normalize(path));
-    Map<Integer, List<WorkerInfo>> holders = new HashMap<>();
-    for (GroupLocation location : file.getLocationsList()) {
-      holders.put(location.getGroup(), location.getHoldersList());
-    }
-    List<FileLocation> locations = new ArrayList<>();
-    long offset = 0;
-    for (Extent extent : file.getEntry().getData().getExtentsList()) {
-      List<WorkerInfo> replicas = holders.getOrDefault(Frames.group(extent.getBlock()), List.of());
-      locations.add(new FileLocation(offset, extent.getLength(), replicas));
-      offset += extent.getLength();
-    }
-    return locations;
+    return namespace.locate(RoostPaths.normalize(path));
   }
 
   /** Counts the blocks that lack some or all of their copies. */

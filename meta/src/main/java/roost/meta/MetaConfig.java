@@ -22,20 +22,7 @@ public record MetaConfig(
     long blockSize,
     Duration repairDelay,
     Duration deleteDelay) {
-  private static final long LEAST_BLOCK_SIZE = 128 << 10;
-  private static final long MOST_BLOCK_SIZE = 64L << 30;
-
-  public MetaConfig {
-    if (blockSize < LEAST_BLOCK_SIZE || blockSize > MOST_BLOCK_SIZE) {
-      throw new IllegalArgumentException(
-          "The block size must be from 128k to 64g, and is " + blockSize + " bytes");
-    }
-    if (repairDelay.isNegative() || deleteDelay.isNegative()) {
-      throw new IllegalArgumentException("The repair and delete delays cannot be negative");
-    }
-  }
-
-  /** Leaves the secret out. */
+  /** Leaves the keys out. */
   @Override
   public String toString() {
     return "%s on %s, folder %s, members %s, block size %d, repair delay %s, delete delay %s"

@@ -37,13 +37,13 @@ class BlocksTest {
     assertThat(block().getLiveList()).containsExactly(0L, 108L, thirdAt, thirdAt + 108);
     log.run(createFiles(second));
     assertThat(block().getLiveList()).containsExactly(0L, thirdAt + 108);
-    long revision = log.manifest(1).getRevision();
+    long revision = log.state.topology().findGroup(1).getRevision();
 
     log.run(remove("/2", false));
     log.reap(100);
 
     assertThat(block().getLiveList()).containsExactly(0L, 108L, thirdAt, thirdAt + 108);
-    assertThat(log.manifest(1).getRevision()).isGreaterThan(revision);
+    assertThat(log.state.topology().findGroup(1).getRevision()).isGreaterThan(revision);
   }
 
   @Test

@@ -39,6 +39,7 @@ final class FakeMeta implements AutoCloseable {
   private final Manifest.Builder manifest =
       Manifest.newBuilder().setClusterId("ours").setEpoch(1).setNextBlock(Frames.blockId(GROUP, 1));
   private List<String> holders = List.of();
+  private long revision;
 
   FakeMeta() throws IOException {
     server.handle(MetaMethods.MUTATE, this::apply);
@@ -66,7 +67,7 @@ final class FakeMeta implements AutoCloseable {
 
   synchronized void edit(Consumer<Manifest.Builder> change) {
     change.accept(manifest);
-    manifest.setRevision(manifest.getRevision() + 1);
+    revision++;
   }
 
   /** Seals a block, with these extents as all that is live in it. */
@@ -127,7 +128,7 @@ final class FakeMeta implements AutoCloseable {
           Assignment.newBuilder()
               .setGroup(GROUP)
               .setEpoch(manifest.getEpoch())
-              .setRevision(manifest.getRevision())
+              .setRevision(revision)
               .build());
     }
     return HeartbeatReply.newBuilder().addAllAssignments(assignments).build();

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.client.read.Distance;
 import roost.store.disk.Disk;
 import roost.store.read.ReadService;
 import roost.store.read.ReadStream;
@@ -30,8 +31,7 @@ class HungDiskTest {
           StoreMethods.READ,
           (request, exchange) -> {
             try (ReadStream stream = reads.answer(request, exchange)) {
-              stream.sendFrom(
-                  (_, _) -> {}, stream.end(), _ -> thawed.join(), ReadStream.Origin.LOCAL);
+              stream.sendFrom((_, _) -> {}, stream.end(), _ -> thawed.join(), Distance.LOCAL);
             }
           });
       server.start();

@@ -25,9 +25,6 @@ public final class ThrottleOptions {
   double uplinkMibS;
 
   public Throttle.Limits limits() {
-    if (!(diskMibS >= 0 && seekMillis >= 0 && uplinkMibS >= 0)) {
-      throw new IllegalArgumentException("Throttles can't be negative; 0 turns one off");
-    }
     return new Throttle.Limits(diskMibS, seekMillis, uplinkMibS);
   }
 

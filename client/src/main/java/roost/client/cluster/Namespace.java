@@ -1,9 +1,13 @@
 package roost.client.cluster;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import roost.client.FileLocation;
+import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -11,11 +15,14 @@ import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.GroupLocation;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Paths;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
+import roost.wire.proto.WorkerInfo;
 
 /** Look-ups by normalized path. */
 public record Namespace(MetaClient meta) {
@@ -40,6 +47,22 @@ public record Namespace(MetaClient meta) {
       throw new RoostException(ErrorCode.INVALID, path + " is a folder. Name a file in it.");
     }
     return reply;
+  }
+
+  public List<FileLocation> locate(String path) throws IOException {
+    StatReply file = statFile(path);
+    Map<Integer, List<WorkerInfo>> holders = new HashMap<>();
+    for (GroupLocation location : file.getLocationsList()) {
+      holders.put(location.getGroup(), location.getHoldersList());
+    }
+    List<FileLocation> locations = new ArrayList<>();
+    long offset = 0;
+    for (Extent extent : file.getEntry().getData().getExtentsList()) {
+      List<WorkerInfo> replicas = holders.getOrDefault(Frames.group(extent.getBlock()), List.of());
+      locations.add(new FileLocation(offset, extent.getLength(), replicas));
+      offset += extent.getLength();
+    }
+    return locations;
   }
 
   public @Nullable Entry find(String path) throws IOException {

@@ -15,10 +15,6 @@ public final class Suspects {
     sinceNanos.put(worker, System.nanoTime());
   }
 
-  public void forgive(String worker) {
-    sinceNanos.remove(worker);
-  }
-
   public List<String> names() {
     long now = System.nanoTime();
     sinceNanos.values().removeIf(since -> now - since > MEMORY_NANOS);

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Workers;
 import roost.client.read.HolderReader.Source;
+import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -38,10 +39,7 @@ public final class BlockReader {
     this.meta = meta;
     this.workers = workers;
     this.local = local;
-    holders =
-        local == null
-            ? new HolderReader(meta.rpc())
-            : new HolderReader(meta.rpc(), local.throttle());
+    holders = new HolderReader(meta.rpc(), local == null ? Throttle.NONE : local.throttle());
   }
 
   boolean isOnWorker() {
@@ -97,7 +95,7 @@ public final class BlockReader {
       holders.read(
           range,
           sources(range, location, own),
-          (frames, offset, cameFrom, _) -> {
+          (frames, offset, cameFrom) -> {
             scatter(frames, offset, pages);
             scope.meter().add(cameFrom);
           });

@@ -4,8 +4,8 @@ import roost.wire.proto.Locality;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.WorkerInfo;
 
-/** How far a worker is from a reader. All are remote to a reader outside the cluster. */
-enum Distance {
+/** How far bytes come, the nearest first. All are remote to a reader outside the cluster. */
+public enum Distance {
   LOCAL(0),
   RACK(1),
   REMOTE(2);
@@ -25,7 +25,12 @@ enum Distance {
     return worker.getRack().equals(reader.getRack()) ? RACK : REMOTE;
   }
 
-  Locality of(long bytes) {
+  /** The furthest that any of these bytes came. */
+  public static Distance of(Locality bytes) {
+    return bytes.getRemote() > 0 ? REMOTE : bytes.getRack() > 0 ? RACK : LOCAL;
+  }
+
+  public Locality count(long bytes) {
     Locality.Builder locality = Locality.newBuilder();
     return switch (this) {
       case LOCAL -> locality.setLocal(bytes).build();

@@ -136,7 +136,7 @@ final class HedgedRead {
     running.retainAll(List.of(winner));
     long offset = next;
     next += chunk.frames().remaining();
-    sink.accept(chunk.frames(), offset, chunk.cameFrom(), winner.source);
+    sink.accept(chunk.frames(), offset, chunk.cameFrom());
     waitingSince = System.nanoTime();
     winner.consumed.release();
   }
@@ -209,7 +209,7 @@ final class HedgedRead {
       boolean relayed =
           header.hasCameFrom()
               && (distance == Distance.LOCAL || header.getCameFrom().getRemote() > 0);
-      events.add(new Chunk(this, frames, relayed ? header.getCameFrom() : distance.of(length)));
+      events.add(new Chunk(this, frames, relayed ? header.getCameFrom() : distance.count(length)));
       consumed.acquire();
       return length;
     }

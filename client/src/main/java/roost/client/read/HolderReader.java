@@ -30,8 +30,7 @@ public final class HolderReader {
   /** Takes a range's verified frames in order, on the caller's thread. */
   public interface Sink {
     /** The buffer is valid only during the call. {@code offset} is its place in the block. */
-    void accept(ByteBuffer frames, long offset, Locality cameFrom, Source source)
-        throws IOException;
+    void accept(ByteBuffer frames, long offset, Locality cameFrom) throws IOException;
   }
 
   /** A worker to ask, and how long it may be silent before the next is asked too. */
@@ -43,12 +42,7 @@ public final class HolderReader {
   private final Throttle throttle;
   private final Suspects suspects = new Suspects();
 
-  /** A reader that leaves the uplink's budget to its caller. */
-  public HolderReader(Rpc rpc) {
-    this(rpc, Throttle.NONE);
-  }
-
-  /** A reader that charges what it receives from other racks. */
+  /** Charges the throttle for what it receives from other racks. */
   public HolderReader(Rpc rpc, Throttle throttle) {
     this.rpc = rpc;
     this.throttle = throttle;

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import roost.client.cluster.Patience;
@@ -39,13 +38,12 @@ final class HedgedWrite {
                 ? tries.poll(patience.current().toNanos(), NANOSECONDS)
                 : tries.take();
       }
-      patience.took(first.get().nanos);
-      return first.get().drafts;
+      // A try fails only after it has been round the cluster, so the others are no better off.
+      Synced synced = Pause.until(first);
+      patience.took(synced.nanos);
+      return synced.drafts;
     } catch (InterruptedException e) {
       throw Pause.interrupted();
-    } catch (ExecutionException e) {
-      // A try fails only after it has been round the cluster, so the others are no better off.
-      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
     }
   }
 

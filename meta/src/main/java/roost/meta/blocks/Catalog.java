@@ -74,7 +74,6 @@ public final class Catalog {
     Manifest.Builder manifest =
         Manifest.newBuilder()
             .setEpoch(group.getEpoch())
-            .setRevision(group.getRevision())
             .setLocation(location(group, this::worker))
             .setJoining(group.getJoining())
             .setNextBlock(Frames.blockId(id, group.getNextBlock()));

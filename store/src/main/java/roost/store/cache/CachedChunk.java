@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import roost.client.read.Distance;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
@@ -18,7 +19,6 @@ import roost.store.disk.FrameSource;
 import roost.store.disk.ReadPacer;
 import roost.store.disk.Site;
 import roost.store.read.ReadStream;
-import roost.store.read.ReadStream.Origin;
 import roost.wire.proto.Traffic;
 
 /**
@@ -31,7 +31,7 @@ final class CachedChunk implements FrameSource {
   private final Path file;
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private final AtomicLong bytesServed = new AtomicLong();
-  private volatile Origin origin = Origin.LOCAL;
+  private volatile Distance origin = Distance.LOCAL;
   private long bytesReported;
   private volatile byte @Nullable [] memory;
   private volatile boolean shared;
@@ -62,7 +62,7 @@ final class CachedChunk implements FrameSource {
     }
   }
 
-  void fill(byte[] frames, Origin cameFrom) {
+  void fill(byte[] frames, Distance cameFrom) {
     memory = frames;
     origin = cameFrom;
     loaded.complete(true);
@@ -82,15 +82,15 @@ final class CachedChunk implements FrameSource {
         this,
         stream.end(),
         offset -> memory == null ? pacer.readyAt(offset) : System.nanoTime(),
-        forOwnRack ? reportJourney(stream) : Origin.LOCAL);
+        forOwnRack ? reportJourney(stream) : Distance.LOCAL);
     bytesServed.addAndGet(stream.end() - start);
   }
 
   /** The chunk came here once, so only its first readers count the trip, up to its size. */
-  private synchronized Origin reportJourney(ReadStream stream) {
+  private synchronized Distance reportJourney(ReadStream stream) {
     boolean first = bytesReported < chunk.size();
     bytesReported += stream.end() - stream.position();
-    return first ? origin : Origin.LOCAL;
+    return first ? origin : Distance.LOCAL;
   }
 
   void moveToDisk() throws IOException {

@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.client.read.Distance;
 import roost.store.disk.Site;
-import roost.store.read.ReadStream.Origin;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -35,7 +35,7 @@ final class ChunkCache {
 
   /** Fills a buffer with a chunk's verified frames, and says how far they came. */
   interface Loader {
-    Origin load(ByteBuffer into) throws IOException, InterruptedException;
+    Distance load(ByteBuffer into) throws IOException, InterruptedException;
   }
 
   /** Chunks in order of last use. A tiny one counts as a frame, which bounds their number. */
@@ -164,7 +164,7 @@ final class ChunkCache {
       }
       try {
         byte[] frames = new byte[entry.chunk().size()];
-        Origin origin = loader.load(ByteBuffer.wrap(frames));
+        Distance origin = loader.load(ByteBuffer.wrap(frames));
         synchronized (this) {
           memory.add(entry);
           entry.fill(frames, origin);

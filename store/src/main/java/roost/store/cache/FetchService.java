@@ -13,12 +13,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.client.read.Distance;
 import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
 import roost.store.disk.Site;
 import roost.store.read.ReadService;
 import roost.store.read.ReadStream;
-import roost.store.read.ReadStream.Origin;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -160,7 +160,7 @@ public final class FetchService {
 
   private void relay(ReadRequest part, List<Source> sources, ReadStream stream) throws IOException {
     holders.read(
-        part, sources, (frames, _, cameFrom, _) -> stream.relay(frames, Origin.of(cameFrom)));
+        part, sources, (frames, _, cameFrom) -> stream.relay(frames, Distance.of(cameFrom)));
   }
 
   private void readCached(ReadRequest request, Exchange exchange)
@@ -196,16 +196,16 @@ public final class FetchService {
     return cache.get(chunk, request.getShared(), into -> load(chunk, request, into));
   }
 
-  private Origin load(Chunk chunk, ReadRequest request, ByteBuffer into)
+  private Distance load(Chunk chunk, ReadRequest request, ByteBuffer into)
       throws IOException, InterruptedException {
     ReadRequest whole = part(request, chunk.start(), chunk.end());
-    Set<Origin> origins = EnumSet.of(Origin.LOCAL);
+    Set<Distance> origins = EnumSet.of(Distance.LOCAL);
     holders.read(
         whole,
         routes.forOwner(chunk, whole),
-        (frames, _, cameFrom, _) -> {
+        (frames, _, cameFrom) -> {
           into.put(frames.duplicate());
-          origins.add(Origin.of(cameFrom));
+          origins.add(Distance.of(cameFrom));
         });
     return Collections.max(origins);
   }

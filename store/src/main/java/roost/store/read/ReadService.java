@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import roost.client.read.Distance;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.ReadPacer;
@@ -56,7 +57,7 @@ public final class ReadService {
             stream.position(),
             stream.end());
     try (BlockFile file = stream.silently(() -> site.disk().open(path, StandardOpenOption.READ))) {
-      stream.sendFrom(file, stream.end(), pacer::readyAt, ReadStream.Origin.LOCAL);
+      stream.sendFrom(file, stream.end(), pacer::readyAt, Distance.LOCAL);
     } catch (IOException e) {
       if (!stream.readerGone()) {
         damage.suspect(block, stream.position());

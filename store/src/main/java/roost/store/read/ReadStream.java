@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import roost.client.read.Distance;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
@@ -14,7 +15,6 @@ import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Locality;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.Traffic;
@@ -30,27 +30,6 @@ public final class ReadStream implements AutoCloseable {
 
   /** Repair writes at its small share of a busy disk, so it takes bytes at long intervals. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
-
-  /** How far bytes had to come to reach this worker. */
-  public enum Origin {
-    LOCAL,
-    RACK,
-    REMOTE;
-
-    public static Origin of(Locality cameFrom) {
-      return cameFrom.getRemote() > 0 ? REMOTE : cameFrom.getRack() > 0 ? RACK : LOCAL;
-    }
-
-    Locality count(long bytes) {
-      Locality.Builder locality = Locality.newBuilder();
-      return (switch (this) {
-            case LOCAL -> locality.setLocal(bytes);
-            case RACK -> locality.setRack(bytes);
-            case REMOTE -> locality.setRemote(bytes);
-          })
-          .build();
-    }
-  }
 
   private final Site site;
   private final ReadRequest request;
@@ -103,7 +82,7 @@ public final class ReadStream implements AutoCloseable {
    *
    * @param readyAt says for an offset when the disk will have read all bytes before it
    */
-  public void sendFrom(FrameSource source, long until, LongUnaryOperator readyAt, Origin origin)
+  public void sendFrom(FrameSource source, long until, LongUnaryOperator readyAt, Distance origin)
       throws IOException, InterruptedException {
     while (position < until) {
       long next = Math.min(until, position + BufferPool.BUFFER_BYTES);
@@ -138,7 +117,7 @@ public final class ReadStream implements AutoCloseable {
   }
 
   /** Passes on the next frames, which the caller has verified. */
-  public void relay(ByteBuffer frames, Origin origin) throws RoostException {
+  public void relay(ByteBuffer frames, Distance origin) throws RoostException {
     Throttle.awaitTime(bookSend(frames.remaining()));
     send(frames, origin);
   }
@@ -159,7 +138,7 @@ public final class ReadStream implements AutoCloseable {
         : System.nanoTime();
   }
 
-  private synchronized void send(ByteBuffer frames, Origin origin) throws RoostException {
+  private synchronized void send(ByteBuffer frames, Distance origin) throws RoostException {
     try {
       ReadChunk chunk =
           ReadChunk.newBuilder().setCameFrom(origin.count(frames.remaining())).build();

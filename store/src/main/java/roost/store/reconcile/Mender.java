@@ -163,8 +163,7 @@ final class Mender {
               .map(source -> new Source(source.worker(), source.method(), HEDGE_AFTER))
               .toList();
       try {
-        holders.read(
-            request, sources, (frames, _, cameFrom, _) -> store(out, frames, cameFrom, end));
+        holders.read(request, sources, (frames, _, cameFrom) -> store(out, frames, cameFrom, end));
       } catch (CaughtUp | RoostException e) {
         if (position == start) {
           throw e;

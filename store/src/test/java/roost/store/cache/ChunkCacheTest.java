@@ -13,9 +13,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.client.read.Distance;
 import roost.store.disk.Disk;
 import roost.store.disk.Site;
-import roost.store.read.ReadStream.Origin;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.WorkerFolder;
@@ -117,10 +117,10 @@ class ChunkCacheTest {
     return entry;
   }
 
-  private Origin load(int index, ByteBuffer into) {
+  private Distance load(int index, ByteBuffer into) {
     loads.incrementAndGet();
     Frames.seal(into, 0, Frames.DATA_BYTES, 1, chunk(index).start());
-    return Origin.REMOTE;
+    return Distance.REMOTE;
   }
 
   private static int goodBytes(CachedChunk entry) throws IOException {

@@ -1,8 +1,5 @@
 package roost.wire.access;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.MessageDigest;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
@@ -54,13 +51,5 @@ public final class Security {
   /** The role of a caller that has proved to hold {@code credential}. */
   public Role roleOf(Credential credential) {
     return credential.identity().equals(ownTasks) ? Role.RUNNER : credential.role();
-  }
-
-  /** Checks a credential that was sent whole, as a browser sends a password. */
-  public Optional<Role> roleOf(String password) {
-    byte[] given = password.getBytes(UTF_8);
-    return expected(Credential.parse(password).identity())
-        .filter(known -> MessageDigest.isEqual(given, known.secretText().getBytes(UTF_8)))
-        .map(this::roleOf);
   }
 }
