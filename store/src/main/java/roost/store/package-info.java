@@ -1,4 +1,4 @@
-/** The block store of a worker: pipeline, repair, scrubbing and rack cache. */
+/** A worker's block store: claims and watches its disks, joins the cluster and starts the rest. */
 @NullMarked
 package roost.store;
 

@@ -1,4 +1,4 @@
-/** Messages, authenticated RPC and the checksummed frame format. */
+/** What several kinds of process share: the frame format, a worker's folders, and call helpers. */
 @NullMarked
 package roost.wire;
 

@@ -1,4 +1,4 @@
-/** Commands that run one node in the foreground, or act on the metadata members. */
+/** Commands that run one node in the foreground, or show and change a cluster's nodes. */
 @NullMarked
 package roost.cli.nodes;
 

@@ -1,4 +1,4 @@
-/** The choice of groups to move, and of where to. */
+/** Which groups move, and where to: for repair, for a drain, or for balance. */
 @NullMarked
 package roost.meta.repair;
 
