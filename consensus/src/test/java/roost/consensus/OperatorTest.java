@@ -11,12 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.wire.Census;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RecoverReply;
 import roost.wire.proto.ReplaceRequest;
+import roost.wire.rpc.Rpc;
 
 /** Recovery and replacement. */
 class OperatorTest {
@@ -105,6 +107,14 @@ class OperatorTest {
           "a hint", () -> group.node(lost).status().getWaitingFor().contains("roost meta replace"));
       group.call(leader, MemberMethods.REPLACE, request);
       group.assertAllHoldAcknowledged();
+
+      // An old client file finds it too.
+      try (Rpc rpc = new Rpc(TestNode.SECURITY)) {
+        Census census = Census.take(addresses, rpc);
+        assertThat(census.addresses()).isEqualTo(newAddresses);
+        assertThat(census.members()).containsOnlyKeys(group.names);
+        assertThat(census.unanswered()).isEmpty();
+      }
 
       // The others keep their old member list, across a restart too.
       group.stop(List.of(leader));

@@ -80,7 +80,7 @@ final class Observer {
   private Overview survey() throws IOException {
     Census census = Census.take(members, meta.rpc());
     Overview.Builder survey = Overview.newBuilder();
-    members.forEach((name, address) -> survey.addMembers(member(name, address, census)));
+    census.addresses().forEach((name, address) -> survey.addMembers(member(name, address, census)));
     if (census.workerList() != null) {
       survey.setWorkers(census.workerList());
       try {

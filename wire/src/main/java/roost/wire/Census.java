@@ -3,6 +3,7 @@ package roost.wire;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +20,7 @@ import roost.wire.rpc.Rpc;
 public final class Census {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  private final Map<String, String> addresses = new TreeMap<>();
   private final Map<String, MemberStatus> members = new ConcurrentSkipListMap<>();
   private final Map<String, String> unanswered = new ConcurrentSkipListMap<>();
   private final Map<String, WorkerState> workers = new ConcurrentSkipListMap<>();
@@ -26,14 +28,35 @@ public final class Census {
 
   private Census() {}
 
-  /** Asks each metadata node directly, so that it answers without a quorum too. */
+  /**
+   * Asks each metadata node directly, so that it answers without a quorum too. One that is silent
+   * is also sought where the others say that it has moved.
+   */
   public static Census take(Map<String, String> addressesByName, Rpc rpc) {
     Census census = new Census();
-    try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-      addressesByName.forEach(
-          (name, address) -> askers.execute(() -> census.ask(name, address, rpc)));
-    }
+    census.askAll(addressesByName, rpc);
+    census.askAll(census.moved(), rpc);
     return census;
+  }
+
+  private void askAll(Map<String, String> addressesByName, Rpc rpc) {
+    addresses.putAll(addressesByName);
+    unanswered.keySet().removeAll(addressesByName.keySet());
+    try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
+      addressesByName.forEach((name, address) -> askers.execute(() -> ask(name, address, rpc)));
+    }
+  }
+
+  private Map<String, String> moved() {
+    Map<String, String> moved = new TreeMap<>();
+    for (MemberStatus member : members.values()) {
+      if (member.getCaughtUp()) {
+        moved.putAll(member.getMovedMap());
+      }
+    }
+    moved.keySet().retainAll(unanswered.keySet());
+    moved.entrySet().removeAll(addresses.entrySet());
+    return moved;
   }
 
   private void ask(String name, String address, Rpc rpc) {
@@ -51,6 +74,11 @@ public final class Census {
         unanswered.put(name, String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  /** Where each metadata node was last sought. */
+  public Map<String, String> addresses() {
+    return addresses;
   }
 
   public Map<String, MemberStatus> members() {

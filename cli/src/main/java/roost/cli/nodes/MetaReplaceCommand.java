@@ -39,7 +39,7 @@ public final class MetaReplaceCommand implements Callable<Integer> {
               ReplaceRequest.newBuilder().setName(name).setAddress(address).build());
     }
     System.out.printf(
-        "%s is now at %s. Put that address in the member lists and client files.%n", name, address);
+        "%s is now at %s. Put that address in all nodes' and clients' files.%n", name, address);
     return 0;
   }
 }

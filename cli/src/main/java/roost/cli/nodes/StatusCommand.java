@@ -52,11 +52,11 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClientConfig config = conf.config();
-    Map<String, String> addresses = MetaCommand.members(config);
     Census census;
     try (Rpc rpc = config.rpc()) {
-      census = Census.take(addresses, rpc);
+      census = Census.take(MetaCommand.members(config), rpc);
     }
+    Map<String, String> addresses = census.addresses();
     List<Row> rows = new ArrayList<>();
     addresses.forEach((name, address) -> rows.add(memberRow(name, address, census)));
     census.workers().values().forEach(worker -> rows.add(workerRow(worker)));

@@ -1,8 +1,11 @@
 package roost.consensus.raft;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -57,6 +60,11 @@ final class Peers {
   String address(String name) {
     String configured = Objects.requireNonNull(config.addressesByName().get(name), name);
     return retired(name).contains(configured) ? lastMove(name).getAddress() : configured;
+  }
+
+  /** By name, where the replaced members are now. */
+  Map<String, String> moved() {
+    return roster.get().getMovesMap().keySet().stream().collect(toMap(name -> name, this::address));
   }
 
   List<String> retired(String name) {

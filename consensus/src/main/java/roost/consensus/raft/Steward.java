@@ -63,6 +63,7 @@ final class Steward {
         .setFollows(role.leader())
         .setLastEntry(Positions.toWire(lastEntry))
         .setGroup(peers.group())
+        .putAllMoved(peers.moved())
         .build();
   }
 
