@@ -1,7 +1,9 @@
 package roost.worker.agent;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,18 +43,24 @@ public final class SchedulerLink implements AutoCloseable {
 
   private final Rpc rpc;
   private final Agent agent;
-  private final List<Thread> threads;
+  private final Map<String, Thread> threadsByAddress = new HashMap<>();
   private volatile long epoch;
   private long sessions;
   private boolean attached;
+  private boolean closed;
 
   public SchedulerLink(Rpc rpc, List<String> members, Agent agent) {
     this.rpc = rpc;
     this.agent = agent;
-    // Virtual threads take turns, and in a busy shuffle a turn can come later than a timeout.
-    Thread.Builder builder = Thread.ofPlatform().daemon().name("scheduler-link");
-    threads = members.stream().map(member -> builder.unstarted(() -> keepTrying(member))).toList();
-    threads.forEach(Thread::start);
+    members.forEach(this::startTrying);
+  }
+
+  private synchronized void startTrying(String member) {
+    if (!closed) {
+      // Virtual threads take turns, and in a busy shuffle a turn can come later than a timeout.
+      Thread.Builder builder = Thread.ofPlatform().daemon().name("scheduler-link");
+      threadsByAddress.computeIfAbsent(member, _ -> builder.start(() -> keepTrying(member)));
+    }
   }
 
   private void keepTrying(String member) {
@@ -64,6 +72,10 @@ public final class SchedulerLink implements AutoCloseable {
           attach(member, sessionsBefore);
         } catch (RoostException e) {
           LOG.debug("No scheduler at {}: {}", member, e.getMessage());
+          // A member that has been replaced leads from an address that this worker was not given.
+          if (!e.failure().getLeader().isEmpty()) {
+            startTrying(e.failure().getLeader());
+          }
           // Each try is a handshake. If a member is slow to refuse, all the workers' are too many.
           Thread.sleep(
               Duration.ofNanos(Math.min(4 * (System.nanoTime() - start), LONGEST_PAUSE.toNanos())));
@@ -73,7 +85,7 @@ public final class SchedulerLink implements AutoCloseable {
         Thread.sleep(
             MEAN_PAUSE_MILLIS / 2 + ThreadLocalRandom.current().nextInt(MEAN_PAUSE_MILLIS));
       }
-    } catch (InterruptedException closed) {
+    } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
@@ -133,7 +145,8 @@ public final class SchedulerLink implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    threads.forEach(Thread::interrupt);
+  public synchronized void close() {
+    closed = true;
+    threadsByAddress.values().forEach(Thread::interrupt);
   }
 }

@@ -26,6 +26,8 @@ import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Failure;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobSetup;
@@ -103,6 +105,26 @@ class TaskAgentTest {
     scheduler.close();
     paused.close();
     rpc.close();
+  }
+
+  @Test
+  void aLeaderAtANewAddressIsFoundThroughItsFollower() throws Exception {
+    setUpAndLaunch(0);
+    awaitRun(0);
+    link.close();
+    Failure hint =
+        Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setLeader(scheduler.address()).build();
+    try (RpcServer follower = new RpcServer("127.0.0.1:0", "secret")) {
+      follower.stream(
+          SchedulerMethods.ATTACH,
+          (_, _) -> {
+            throw new RoostException(hint);
+          });
+      follower.start();
+      link = new SchedulerLink(rpc, List.of(follower.address()), agent);
+
+      assertThat(sessions.take().attach().getRunningList()).containsExactly(map(0));
+    }
   }
 
   @Test
