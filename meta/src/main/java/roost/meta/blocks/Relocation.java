@@ -40,6 +40,8 @@ public final class Relocation {
   }
 
   /**
+   * Gives each group the holders that the survey found.
+   *
    * @param stampMillis varies the gap, or two restores of one backup would draw the same ids
    */
   public void apply(Survey survey, long stampMillis) {
