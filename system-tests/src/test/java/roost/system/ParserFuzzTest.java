@@ -25,6 +25,7 @@ import roost.meta.namespace.FilePath;
 import roost.runner.sort.Chunk;
 import roost.runner.sort.RunReader;
 import roost.runner.sort.RunWriter;
+import roost.wire.Checksums;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
 import roost.wire.proto.KeptCell;
@@ -84,7 +85,7 @@ class ParserFuzzTest {
   void keptForms() throws IOException {
     ByteString content = ByteString.copyFromUtf8("decoded records");
     KeptCell.Builder cell =
-        KeptCell.newBuilder().setLength(content.size()).setChecksum(KeptFile.checksum(content));
+        KeptCell.newBuilder().setLength(content.size()).setChecksum(Checksums.of(content));
     KeptIndex.Builder index = KeptIndex.newBuilder().setBlock(7).addCells(cell).addCells(cell);
     KeptFile file = new KeptFile(folder.resolve("kept"), 7, 0, 0, 0);
     KeptPack.Builder pack = KeptPack.newBuilder().setIndex(index);

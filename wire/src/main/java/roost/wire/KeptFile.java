@@ -14,7 +14,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptIndex;
@@ -42,7 +41,7 @@ public record KeptFile(Path path, long block, int form, long first, long last) {
 
     /** Whether its content is sound in bytes that were read from {@code start} of its file. */
     public boolean isSoundIn(byte[] bytes, long start) {
-      return checksum(contentIn(bytes, start)) == cell.getChecksum();
+      return Checksums.of(contentIn(bytes, start)) == cell.getChecksum();
     }
 
     public ByteString contentIn(byte[] bytes, long start) {
@@ -91,19 +90,13 @@ public record KeptFile(Path path, long block, int form, long first, long last) {
     }
   }
 
-  public static int checksum(ByteString bytes) {
-    CRC32C crc = new CRC32C();
-    bytes.asReadOnlyByteBufferList().forEach(crc::update);
-    return (int) crc.getValue();
-  }
-
   /** Does not sync: what a power cut tears fails its checksum. */
   public static void write(KeptPack pack, Path path) throws IOException {
     try (var out =
         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path), 1 << 16))) {
       ByteString index = pack.getIndex().toByteString();
       out.writeInt(index.size());
-      out.writeInt(checksum(index));
+      out.writeInt(Checksums.of(index));
       index.writeTo(out);
       for (ByteString content : pack.getContentsList()) {
         content.writeTo(out);
@@ -124,7 +117,7 @@ public record KeptFile(Path path, long block, int form, long first, long last) {
       byte[] bytes = new byte[Math.clamp(length, 0, MOST_INDEX_BYTES)];
       in.readFully(bytes);
       KeptIndex index = KeptIndex.parseFrom(bytes);
-      if (checksum(ByteString.copyFrom(bytes)) != expected || index.getBlock() != block) {
+      if (Checksums.of(bytes, 0, bytes.length) != expected || index.getBlock() != block) {
         throw new RoostException(ErrorCode.CORRUPT, "Bad index in " + path);
       }
       List<Entry> entries = new ArrayList<>();

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import roost.runner.attempt.Machine;
+import roost.wire.Checksums;
 import roost.wire.Frames;
-import roost.wire.KeptFile;
 import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ErrorCode;
@@ -70,7 +70,7 @@ final class PackSender {
                 .setOffset(cell.offset())
                 .setSource(cell.source())
                 .setLength(content.size())
-                .setChecksum(KeptFile.checksum(content)));
+                .setChecksum(Checksums.of(content)));
     pack.addContents(content);
     bytes += content.size();
   }

@@ -38,7 +38,7 @@ final class MapTask {
           pipeline,
           new SortingEmitter<>(pipeline, partitions, sorter, attempt.progress()));
       attempt.faults().check();
-      Shuffle.send(attempt, sorter);
+      MapOutput.send(attempt, sorter);
     }
   }
 

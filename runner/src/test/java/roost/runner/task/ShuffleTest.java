@@ -183,7 +183,7 @@ class ShuffleTest {
             for (int i = 0; i < pairs.length; i += 2) {
               sorter.accept(0, Bytes.of(pairs[i]), Bytes.of(pairs[i + 1]));
             }
-            Shuffle.send(attempt, sorter);
+            MapOutput.send(attempt, sorter);
           }
         });
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.store.disk.Disk;
 import roost.store.disk.Site;
 import roost.throttle.Throttle;
+import roost.wire.Checksums;
 import roost.wire.Frames;
 import roost.wire.KeptFile;
 import roost.wire.RoostException;
@@ -70,10 +71,7 @@ class KeptServiceTest {
 
   private void send(String form, int offset) throws IOException {
     KeptCell.Builder cell =
-        KeptCell.newBuilder()
-            .setOffset(offset)
-            .setLength(MIB)
-            .setChecksum(KeptFile.checksum(CONTENT));
+        KeptCell.newBuilder().setOffset(offset).setLength(MIB).setChecksum(Checksums.of(CONTENT));
     KeptPack.Builder pack = KeptPack.newBuilder().addContents(CONTENT).setFromRunner(true);
     pack.getIndexBuilder().setForm(form).setBlock(Frames.blockId(1, 0)).addCells(cell);
     rpc.call(server.address(), StoreMethods.KEEP, pack.build(), Duration.ofMinutes(1));

@@ -15,7 +15,7 @@ import roost.wire.proto.PutMapOutput;
 import roost.wire.rpc.Exchange;
 
 /** Hands a map's sorted output to its worker, and names it by a digest of its bytes. */
-final class Shuffle implements Chunk.Sink {
+final class MapOutput implements Chunk.Sink {
   private static final long MULTIPLIER = 0xBF58476D1CE4E5B9L;
 
   private final Attempt attempt;
@@ -23,7 +23,7 @@ final class Shuffle implements Chunk.Sink {
   private long digest = 1;
   private long sent;
 
-  private Shuffle(Attempt attempt, Exchange exchange) {
+  private MapOutput(Attempt attempt, Exchange exchange) {
     this.attempt = attempt;
     this.exchange = exchange;
   }
@@ -33,7 +33,7 @@ final class Shuffle implements Chunk.Sink {
     ClusterFaults faults = attempt.faults();
     try (Exchange exchange =
         faults.call(() -> attempt.machine().openShuffle(RunnerMethods.PUT_MAP_OUTPUT, request))) {
-      Shuffle output = new Shuffle(attempt, exchange);
+      MapOutput output = new MapOutput(attempt, exchange);
       RunWriter writer = new RunWriter(output);
       sorter.drainTo(writer);
       writer.flush();
