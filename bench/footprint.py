@@ -14,14 +14,19 @@ def proc_figure(pid: int, file: str, label: str) -> int:
     return int(Path(f"/proc/{pid}/{file}").read_text().split(label)[1].split()[0])
 
 
+def user_and_kernel(folder: Path) -> list[float]:
+    """The CPU seconds of the process or thread that has this folder in /proc."""
+    fields = (folder / "stat").read_text().rpartition(")")[2].split()
+    return [int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in fields[11:13]]
+
+
 def footprint_of(pid: int) -> tuple[float, ...]:
     handles = []
     for handle in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
             handles.append(os.readlink(handle))
-    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     return (proc_figure(pid, "smaps_rollup", "Pss:") * 1024 / 1e6, proc_figure(pid, "status", "Threads:"), len(handles),
-            sum(handle.startswith("socket:") for handle in handles), sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"))
+            sum(handle.startswith("socket:") for handle in handles), sum(user_and_kernel(Path(f"/proc/{pid}"))))
 
 
 def describe_footprints(nodes: list[int]) -> str:

@@ -23,6 +23,15 @@ def add_cluster_options(parser: argparse.ArgumentParser, throttles: bool = True)
         parser.add_argument(f"--{throttle}", type=float, default=0)
 
 
+def parse_with_night_throttles(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    """Unless told otherwise, disks are slow and seek, and an uplink carries a fifth of what its rack's disks do."""
+    parser.set_defaults(disk_mib_s=10, disk_seek_ms=8, uplink_mib_s=None)
+    options = parser.parse_args()
+    if options.uplink_mib_s is None:
+        options.uplink_mib_s = options.workers_per_rack * options.disk_mib_s / 5
+    return options
+
+
 def throttle_flags(options: argparse.Namespace) -> list[str]:
     """The throttles that were asked for, as flags of `cluster start`."""
     values = {name: getattr(options, name.replace("-", "_")) for name in THROTTLES}
@@ -84,6 +93,9 @@ class Cluster:
 
     def nodes(self) -> list[dict]:
         return json.loads(self.run("cluster", "status", "--dir", self.folder, "--json"))["nodes"]
+
+    def workers(self) -> list[dict]:
+        return [node for node in self.nodes() if node["role"] == "worker"]
 
 
 def wait_until(condition: Callable[[], bool]) -> None:
