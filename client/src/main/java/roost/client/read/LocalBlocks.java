@@ -10,6 +10,7 @@ import roost.client.ReadMeter;
 import roost.client.cluster.Pause;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
+import roost.wire.Prefetch;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.methods.StoreMethods;
@@ -28,6 +29,11 @@ import roost.wire.rpc.Rpc;
 public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throttle throttle) {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
+  static {
+    // The first native call takes a tenth of a second to link, which no task should wait for.
+    Thread.ofPlatform().daemon().start(() -> Prefetch.start(Path.of("/dev/null"), 0, 1));
+  }
+
   /** Returns false if another copy is needed, because this worker has none or a bad one. */
   boolean load(List<Page> pages, GroupLocation location, ReadMeter meter) throws IOException {
     if (!holds(location)) {
@@ -39,6 +45,7 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     Path path = folder.block(block);
     Throttle disk = throttle.on(path);
     try (FileChannel file = FileChannel.open(path)) {
+      Prefetch.start(path, reached, pages.getLast().end());
       long readyAt = book(disk, block, reached, pages.getFirst());
       for (int i = 0; i < pages.size(); i++) {
         Page page = pages.get(i);

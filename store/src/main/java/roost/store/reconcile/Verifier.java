@@ -11,6 +11,7 @@ import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Site;
 import roost.wire.Frames;
+import roost.wire.Prefetch;
 import roost.wire.proto.Traffic;
 
 /** Checks this worker's own frames. */
@@ -38,6 +39,7 @@ final class Verifier {
       long limit = Math.min(Math.min(end, start + stride), file.size());
       if (limit > start) {
         site.throttle().on(file.path()).disk(traffic, block, start, limit - start);
+        site.disk().run(() -> Prefetch.start(file.path(), start, limit));
       }
       for (boolean good = true; good && position < limit; position += buffer.remaining()) {
         file.readGoodFrames(buffer, block, position, limit);
