@@ -1,8 +1,8 @@
 # Design review of the job side
 
 One pass by a reviewer, a model, that wrote none of this code. It read `api`, `formats`, `runner`, `worker`, `shuffle`, `stream`,
-`examples`, `cohort` and the job commands whole, most of `scheduler` and `bench/`, and the scan's mapper, reducer and shuffle
-records. It did not read the VCF parser, the statistics, the table reader, the plots or the peers' harness. The question was whether
+`examples`, `cohort` and the job commands whole, most of `scheduler` and `bench/`, and the scan's mapper, reducer, shuffle
+records and VCF reader. It did not read the decoding of calls, the statistics, the table reader, the plots or the peers' harness. The question was whether
 a slice can be lost, doubled or taken from two attempts, whether an order depends on timing, and whether anything hangs or grows.
 
 ## Defects
@@ -28,6 +28,7 @@ Before, the job failed after 40 minutes. A job may be delayed, so waiting is rig
 | "Safe" reports | They only decide whether a map runs again at once. A wrong one ends in a report of missing output, and a rerun |
 | Incremental news | A session starts with whole lists, and a change without one breaks the session. A new digest is always sent whole |
 | Shared prefixes | The writer forgets its last record at each partition, so a slice decodes alone, after any other |
+| Range boundaries | A sample stops by the bytes that it has read, and the scan's header cache changes those. I took this for a breach of rule 8, wrongly: once a VCF window has given a key, its next read is past the window's end, which stops it anyway. Only a header of about 16 MiB could matter |
 | A worker that starts again without a disk | The scheduler sees a restart. Threads of the old parts may still delete a spill or staged copy whose name the new parts reuse, but that shows as a damaged or missing file, which is fetched or made again |
 
 ## Simplified
