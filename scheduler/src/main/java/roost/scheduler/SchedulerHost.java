@@ -35,6 +35,12 @@ public final class SchedulerHost implements AutoCloseable {
     removeOldPlans(scratch);
     server.stream(SchedulerMethods.ATTACH, this::attach);
     server.handle(
+        SchedulerMethods.LEADS,
+        nothing -> {
+          var _ = leading();
+          return nothing;
+        });
+    server.handle(
         SchedulerMethods.JOB_STATUS, request -> queries.status(request, leading().loop()));
     server.handle(SchedulerMethods.LIST_JOBS, _ -> queries.list(leading().loop()));
   }

@@ -21,5 +21,9 @@ public final class SchedulerMethods {
   public static final Method<Empty, JobList> LIST_JOBS =
       new Method<>(42, Role.ANALYST, Empty::parser, JobList::parser);
 
+  /** Fails unless this member runs the scheduler. */
+  public static final Method<Empty, Empty> LEADS =
+      new Method<>(43, Role.NODE, Empty::parser, Empty::parser);
+
   private SchedulerMethods() {}
 }

@@ -11,6 +11,7 @@ import roost.wire.Amendments;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
+import roost.wire.proto.Empty;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
@@ -76,7 +77,7 @@ public final class SchedulerLink implements AutoCloseable {
           if (!e.failure().getLeader().isEmpty()) {
             startTrying(e.failure().getLeader());
           }
-          // Each try is a handshake. If a member is slow to refuse, all the workers' are too many.
+          // A member that is slow to refuse is overloaded, and every other worker is trying too.
           Thread.sleep(
               Duration.ofNanos(Math.min(4 * (System.nanoTime() - start), LONGEST_PAUSE.toNanos())));
         } catch (RuntimeException e) {
@@ -91,6 +92,8 @@ public final class SchedulerLink implements AutoCloseable {
   }
 
   private void attach(String member, long sessionsBefore) throws RoostException {
+    // A refused stream loses its connection, so each try during an election would be a handshake.
+    var _ = rpc.call(member, SchedulerMethods.LEADS, Empty.getDefaultInstance(), ATTACH_TIMEOUT);
     Attach request = agent.state().setEpoch(epoch).build();
     try (Exchange exchange = rpc.open(member, SchedulerMethods.ATTACH, request, ATTACH_TIMEOUT)) {
       SchedulerOrder order = exchange.receive(SchedulerOrder.parser());

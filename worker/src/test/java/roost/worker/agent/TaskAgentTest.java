@@ -81,6 +81,7 @@ class TaskAgentTest {
           sessions.add(new Session(attach, exchange));
           testOver.await();
         });
+    scheduler.handle(SchedulerMethods.LEADS, nothing -> nothing);
     scheduler.start();
     agent =
         new TaskAgent(
@@ -115,15 +116,33 @@ class TaskAgentTest {
     Failure hint =
         Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setLeader(scheduler.address()).build();
     try (RpcServer follower = new RpcServer("127.0.0.1:0", "secret")) {
-      follower.stream(
-          SchedulerMethods.ATTACH,
-          (_, _) -> {
+      follower.handle(
+          SchedulerMethods.LEADS,
+          _ -> {
             throw new RoostException(hint);
           });
       follower.start();
       link = new SchedulerLink(rpc, List.of(follower.address()), agent);
 
       assertThat(sessions.take().attach().getRunningList()).containsExactly(map(0));
+    }
+  }
+
+  @Test
+  void aMemberThatDoesNotLeadIsAskedAgainOnTheSameConnection() throws Exception {
+    BlockingQueue<Thread> connections = new LinkedBlockingQueue<>();
+    link.close();
+    try (RpcServer follower = new RpcServer("127.0.0.1:0", "secret")) {
+      follower.handle(
+          SchedulerMethods.LEADS,
+          _ -> {
+            connections.add(Thread.currentThread());
+            throw new RoostException(ErrorCode.NOT_LEADER, "an election is under way");
+          });
+      follower.start();
+      link = new SchedulerLink(rpc, List.of(follower.address()), agent);
+
+      assertThat(connections.take()).isSameAs(connections.take());
     }
   }
 
