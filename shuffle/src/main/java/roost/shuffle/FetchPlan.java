@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -23,14 +23,9 @@ import roost.wire.proto.WorkerInfo;
  *
  * <p>A source is asked once for all that is wanted from it, and has one request at a time. A source
  * that failed rests, unless the scheduler names the sources anew.
- *
- * <p>Among many workers a silent source is probably busy with the others, and running its maps
- * again would only send them all to the next. So it gets more tries. The scheduler finds the dead
- * itself.
  */
 final class FetchPlan {
   private static final long REST_NANOS = 2_000_000_000L;
-  private static final int SOURCES_PER_EXTRA_TRY = 128;
 
   record Fetch(WorkerInfo source, Slices slices) {}
 
@@ -39,8 +34,7 @@ final class FetchPlan {
   private final BitSet wanted = new BitSet();
   private final Map<WorkerInfo, List<OutputId>> outputsBySource = new LinkedHashMap<>();
   private final SequencedSet<WorkerInfo> unexamined = new LinkedHashSet<>();
-  private final Map<WorkerInfo, Long> busySinceNanos = new HashMap<>();
-  private final Map<WorkerInfo, Integer> silences = new HashMap<>();
+  private final Set<WorkerInfo> busy = new HashSet<>();
   private final Map<WorkerInfo, Long> failedAtNanos = new HashMap<>();
 
   /** {@code lacking} says which of some partitions of an output still have to be fetched. */
@@ -94,9 +88,9 @@ final class FetchPlan {
       WorkerInfo source = unexamined.removeFirst();
       Long failedAt = failedAtNanos.get(source);
       boolean resting = failedAt != null && nowNanos - failedAt < REST_NANOS;
-      Slices slices = resting || busySinceNanos.containsKey(source) ? null : lackingFrom(source);
+      Slices slices = resting || busy.contains(source) ? null : lackingFrom(source);
       if (slices != null) {
-        busySinceNanos.put(source, nowNanos);
+        busy.add(source);
         return new Fetch(source, slices);
       }
     }
@@ -105,23 +99,17 @@ final class FetchPlan {
 
   /** Returns the maps to report: those that failed, if this source is still the one named. */
   List<Integer> ended(Fetch fetch, List<OutputId> failed, long nowNanos) {
-    long tookNanos = nowNanos - Objects.requireNonNull(busySinceNanos.remove(fetch.source()));
+    busy.remove(fetch.source());
     unexamined.add(fetch.source());
     List<Integer> missing =
         outputsOf(fetch.source()).stream()
             .filter(Set.copyOf(failed)::contains)
             .map(OutputId::map)
             .toList();
-    if (missing.isEmpty()) {
-      silences.remove(fetch.source());
-      return missing;
+    if (!missing.isEmpty()) {
+      failedAtNanos.put(fetch.source(), nowNanos);
     }
-    failedAtNanos.put(fetch.source(), nowNanos);
-    boolean excused =
-        tookNanos >= SliceStreams.SOURCE_TIMEOUT.toNanos()
-            && silences.merge(fetch.source(), 1, Integer::sum)
-                <= outputsBySource.size() / SOURCES_PER_EXTRA_TRY;
-    return excused ? List.of() : missing;
+    return missing;
   }
 
   /** Outputs nearly always lack the same partitions. Those that don't get a later request. */

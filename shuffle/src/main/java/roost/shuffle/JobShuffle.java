@@ -54,6 +54,7 @@ public final class JobShuffle implements AutoCloseable {
     Homes homes = Homes.of(setup.getHomesList(), site.self());
     homedHere = homes.here();
     shelves.arrange(homes, setup.getReduces());
+    streams.shareAmong(setup.getHomesCount());
     fetcher.homes(homes);
     pusher.homes(homes);
     relay.homes(setup.getHomesList());
@@ -67,6 +68,7 @@ public final class JobShuffle implements AutoCloseable {
   public void sources(MapOutputs outputs) {
     pusher.mapsDone();
     fetcher.sources(outputs);
+    relay.sources(outputs);
   }
 
   /** Starts to fetch a partition, and with it all the others whose home is here. */

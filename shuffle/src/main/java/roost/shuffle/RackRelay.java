@@ -46,6 +46,7 @@ final class RackRelay {
   private final Holdings holdings;
   private final SliceStreams streams;
   private final Fetcher fetcher;
+  private final Departures departures = new Departures();
   private final ReentrantLock gathering = new ReentrantLock();
 
   /** What each source was asked for. Asked again, a dead one would hold up each caller in turn. */
@@ -63,6 +64,11 @@ final class RackRelay {
 
   void homes(List<PartitionHome> latest) {
     homes = latest;
+    departures.homes(latest.stream().map(PartitionHome::getWorker).toList());
+  }
+
+  void sources(MapOutputs latest) {
+    departures.sources(latest.getWorkersList());
   }
 
   /**
@@ -162,10 +168,13 @@ final class RackRelay {
 
   private boolean allCame(WorkerInfo peer, Transfer transfer) {
     try {
+      departures.waitFor(peer);
       return transfer.run().isEmpty();
     } catch (RoostException | InterruptedException e) {
       LOG.info("Job {}: nothing is relayed from {}: {}", job, peer.getName(), e.getMessage());
       return false;
+    } finally {
+      departures.stopWaiting();
     }
   }
 }

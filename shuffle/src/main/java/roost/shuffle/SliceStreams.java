@@ -32,6 +32,7 @@ final class SliceStreams {
   /** A live sender is never silent for this long, since it has a {@link Pulse}. */
   static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final int HOMES_PER_TIMEOUT = 128;
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_PIECES = 512;
 
@@ -41,6 +42,7 @@ final class SliceStreams {
   private final Shelves shelves;
   private final Holdings holdings;
   private final AtomicLong crossRackBytes = new AtomicLong();
+  private volatile Duration patience = SOURCE_TIMEOUT;
 
   SliceStreams(long job, Site site, PieceStore.Space space, Shelves shelves, Holdings holdings) {
     this.job = job;
@@ -48,6 +50,14 @@ final class SliceStreams {
     this.space = space;
     this.shelves = shelves;
     this.holdings = holdings;
+  }
+
+  /**
+   * Among many homes a silent peer is probably busy with the others. Giving up on it would waste a
+   * handshake, and send them all on to the next. The scheduler finds the dead by itself.
+   */
+  void shareAmong(int homes) {
+    patience = SOURCE_TIMEOUT.multipliedBy(1 + homes / HOMES_PER_TIMEOUT);
   }
 
   /** Returns the bytes received from other racks since the last call. */
@@ -107,7 +117,8 @@ final class SliceStreams {
   <Q extends Message> List<OutputId> ask(
       WorkerInfo peer, Method<Q, ?> method, Q request, Slices slices)
       throws RoostException, InterruptedException {
-    try (Exchange exchange = site.rpc().open(peer.getAddress(), method, request, SOURCE_TIMEOUT)) {
+    try (Exchange exchange =
+        site.rpc().openPatiently(peer.getAddress(), method, request, patience)) {
       List<OutputId> failed = receive(exchange, slices, peer.getRack());
       exchange.finish();
       return failed;

@@ -11,8 +11,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import roost.shuffle.FetchPlan.Fetch;
 import roost.shuffle.held.OutputId;
 import roost.wire.proto.WorkerInfo;
@@ -63,22 +61,6 @@ class FetchPlanTest {
     name(2, 2);
 
     assertThat(plan.ended(fetch, fetch.slices().outputs(), 0)).containsExactly(0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"60, 3, 1", "600, 3, 5", "600, 0, 1"})
-  void aSilentSourceGetsMoreTriesAmongManyAndOneThatRefusesGetsNone(
-      int workers, int seconds, int tries) {
-    name(workers, workers);
-    IntStream.range(1, workers).forEach(map -> held.add(new OutputId(map, map)));
-    plan.want(BitSet.valueOf(new long[] {1}));
-
-    for (int tried = 1; tried <= tries; tried++) {
-      long start = 10 * SECOND * tried;
-      Fetch fetch = plan.next(start);
-      assertThat(plan.ended(fetch, fetch.slices().outputs(), start + seconds * SECOND))
-          .isEqualTo(tried < tries ? List.of() : List.of(0));
-    }
   }
 
   private void name(int maps, int workers) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +16,7 @@ import roost.wire.proto.MapOutputs;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.RpcServer;
 
 /** Partitions 0 and 1 live in rack a. The sources are in rack b, and 2 and 3 live on its relay. */
 class RelayTest extends ShuffleFixture {
@@ -96,6 +98,50 @@ class RelayTest extends ShuffleFixture {
     homes.removeFirst();
 
     assertThat(new RelayPlan(first.info, homes).toAsk(outputs).keySet()).isEqualTo(before);
+  }
+
+  @Test
+  void aWideJobWaitsOutARelayThatIsSlowToShakeHands() throws Exception {
+    assertReads(first, 0);
+    for (TestWorker source : workers.subList(0, SOURCES)) {
+      source.close();
+    }
+    try (RpcServer busy = new RpcServer("127.0.0.1:0", TestWorker.SECRET)) {
+      relay.shuffle.serveOn(busy);
+      second.job.setUp(wideSetup(relay.info.toBuilder().setAddress(busy.address()).build()));
+      second.job.sources(outputs);
+      second.job.expect(1);
+
+      assertThat(second.events.poll(SliceStreams.SOURCE_TIMEOUT.toSeconds() + 1, TimeUnit.SECONDS))
+          .isNull();
+      busy.start();
+
+      assertReads(second, 1);
+    }
+  }
+
+  @Test
+  void aSilentRelayIsLeftAsSoonAsTheSchedulerDropsIt() throws Exception {
+    try (RpcServer silent = new RpcServer("127.0.0.1:0", TestWorker.SECRET)) {
+      JobSetup setup = wideSetup(relay.info.toBuilder().setAddress(silent.address()).build());
+      second.job.setUp(setup);
+      second.job.sources(outputs);
+      second.job.expect(1);
+
+      second.job.setUp(setup.toBuilder().removeHomes(0).build());
+
+      assertReads(second, 1);
+    }
+  }
+
+  /** So many homes that a peer gets longer than any test may take. */
+  private JobSetup wideSetup(WorkerInfo inRackB) {
+    JobSetup.Builder setup = JobSetup.newBuilder().setReduces(PARTITIONS);
+    setup.addHomes(home(inRackB, 2, 3)).addHomes(home(second.info, 1));
+    for (int i = 0; i < 3000; i++) {
+      setup.addHomes(home(WorkerInfo.newBuilder().setName("idle" + i).setRack("c").build()));
+    }
+    return setup.build();
   }
 
   @Test

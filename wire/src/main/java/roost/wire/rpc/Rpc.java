@@ -62,7 +62,19 @@ public final class Rpc implements AutoCloseable {
   /** Starts a stream. Call {@link Exchange#finish} after its last message, and always close it. */
   public <Q extends Message> Exchange open(
       String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    Exchange exchange = new Exchange(link(address, timeout), this::release, Allowance.UNLIMITED);
+    Duration greeting = timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT;
+    return start(link(address, greeting), method, request, timeout);
+  }
+
+  /** Like {@link #open}, but the handshake gets the whole timeout, however long that is. */
+  public <Q extends Message> Exchange openPatiently(
+      String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
+    return start(link(address, timeout), method, request, timeout);
+  }
+
+  private <Q extends Message> Exchange start(
+      Link link, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
+    Exchange exchange = new Exchange(link, this::release, Allowance.UNLIMITED);
     exchange.timeout(timeout);
     try {
       exchange.sendRequest(method.id(), request);
@@ -87,8 +99,7 @@ public final class Rpc implements AutoCloseable {
     }
     Link link = null;
     try {
-      link =
-          Link.connect(address, timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT);
+      link = Link.connect(address, timeout);
       Handshake.asClient(link, credential, tls);
       return link;
     } catch (IOException e) {
