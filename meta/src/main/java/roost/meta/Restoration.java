@@ -27,6 +27,10 @@ import roost.wire.proto.JobState;
  * read but not changed, and workers delete nothing.
  */
 public final class Restoration {
+  public static final String WHY_FROZEN =
+      "The metadata was restored from a backup, and nothing can change until an admin runs"
+          + " `roost meta resume`";
+
   private Restoration() {}
 
   /** Fills the empty folder of one metadata node. */
@@ -71,10 +75,7 @@ public final class Restoration {
     }
     if (cluster.getFrozen()
         && !(command.hasSurvey() || command.hasRegisterWorker() || command.hasUpkeep())) {
-      throw new RoostException(
-          ErrorCode.DENIED,
-          "The metadata was restored from a backup, and nothing can change until an admin runs"
-              + " `roost meta resume`");
+      throw new RoostException(ErrorCode.DENIED, WHY_FROZEN);
     }
   }
 }

@@ -49,6 +49,7 @@ class BackupTest {
       for (String holder : holders) {
         cluster.ok("drain", holder);
       }
+      assertThat(cluster.roost("status").out()).doesNotContain("roost meta resume");
       cluster.ok("rm", "/removed");
       Path later = put(cluster, "later");
       cluster.stopNodes();
@@ -67,6 +68,7 @@ class BackupTest {
       Outcome frozen = cluster.roost("put", later, "/later");
       assertThat(frozen.exitCode()).isEqualTo(5);
       assertThat(frozen.err()).contains("roost meta resume");
+      assertThat(cluster.roost("status").out()).contains("roost meta resume");
       assertThat(cluster.roost("job", "status", job, "--json").out()).contains("cancelled");
       List<Path> before = blockFiles(cluster);
       cluster.ok("meta", "resume", "--check", "--anyway");

@@ -85,13 +85,16 @@ public final class StatusCommand implements Callable<Integer> {
     }
     WorkerList workers = census.workerList();
     return member.getLeader()
-        ? new Row(name, null, address, LEADER, workers == null ? "" : moves(workers))
+        ? new Row(name, null, address, LEADER, workers == null ? "" : unsettled(workers))
         : new Row(name, null, address, READY, "");
   }
 
-  /** Empty if all data is where it should be. */
-  private static String moves(WorkerList workers) {
+  /** Empty if writes are taken, and all data is where it should be. */
+  private static String unsettled(WorkerList workers) {
     List<String> parts = new ArrayList<>();
+    if (!workers.getWriteObstacle().isEmpty()) {
+      parts.add(workers.getWriteObstacle());
+    }
     if (workers.getRepairing() > 0) {
       parts.add("repairing: " + workers.getRepairing() + " groups on the move");
     }

@@ -3,6 +3,7 @@ package roost.meta.node;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.MetaState;
+import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Drains;
 import roost.meta.jobs.JobRecords;
@@ -25,11 +26,13 @@ record StatusService(Office office, ReplicatedLog log, MetaState state) {
 
   private WorkerList workers() throws RoostException {
     WorkerList list = office.term().call(Controller::workers);
-    if (state.topology().draining().isEmpty()) {
-      return list;
-    }
     try (View.Snapshot snapshot = log.readLocal()) {
-      return Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), list);
+      if (Restoration.isFrozen(snapshot)) {
+        return list.toBuilder().setWriteObstacle(Restoration.WHY_FROZEN).build();
+      }
+      return state.topology().draining().isEmpty()
+          ? list
+          : Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), list);
     }
   }
 
