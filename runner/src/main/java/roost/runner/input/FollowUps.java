@@ -1,6 +1,5 @@
 package roost.runner.input;
 
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -68,7 +67,8 @@ public final class FollowUps {
   private boolean isSettled(Machine machine, Leftover leftover) {
     try {
       return new FollowUp(machine, progress, leftover).run();
-    } catch (IOException | RuntimeException | LinkageError e) {
+    } catch (Throwable e) {
+      // A job's format may throw anything, and the other maps still wait.
       System.err.println("A map's decoded input is left to the next job: " + e);
       return true;
     }
