@@ -21,7 +21,7 @@ def phases(logs: Path, start: float) -> str:
         for stamp, event in EVENT.findall(log.read_text()):
             if (millis := round((datetime.fromisoformat(stamp).timestamp() - start) * 1000)) > 0:
                 times[event].append(millis)
-    spans = [f"staged {min(times['Staged'])}-{max(times['Staged'])}"]
+    spans = [f"staged {min(times['Staged'])}-{max(times['Staged'])}"] if times["Staged"] else []
     for phase in "SAMPLE", "MAP", "REDUCE", "FINISH":
         if ends := times[f"Ended {phase}"]:
             spans.append(f"{phase.lower()} {min(times[f'Launched {phase}'])}-{min(ends)}-{max(ends)}")

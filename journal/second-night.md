@@ -96,7 +96,7 @@ The benchmark's packs fit in memory, so I cut the backlog from 64 to 4 MiB to se
 second, and more than the backlog's spare quarter arrived in between. A disk of 200 MB/s would do the same to 64 MiB. Now a crowded
 backlog is written at once. The share went from 8% to 9%, since the form is now 8.8% of `night`. I did not repeat the run after that.
 
-Building the rest on idle disks is still not done: it needs the job's code after the job. The next scan builds it.
+That still left the rest to the next scan. [A follow-up](#the-follow-up) has since replaced the share.
 
 ## Brief tasks
 Each brief task kept its first 4 MiB, which on `small` is a quarter of the input, encoded for a replay that was no faster than parsing.
@@ -116,3 +116,67 @@ for brief tasks. Now the worker checks a cell that it is offered again, and repl
 One run gave 0.38 on `night` and 0.12 on plain text. That halves the night, so reuse stays, but it misses a third, which the small runs above had
 reached once in two. I had put five clusters on one VM to fit three seeds into a short sitting. They ran at half the pace that I had planned for, and most
 runs were lost; one cluster at a time would have given as many figures, and cleaner ones.
+
+## The follow-up
+A real worker has 58 GB of form and had 64 MiB for it. What could not be written within 9% was dropped until the next scan.
+
+| Option | Verdict |
+|---|---|
+| Write it all on the first night, in long runs | Not built. By arithmetic from the shapes' kept sizes, the form is about 40% of bgzip GT, so no run is long enough for such a cohort. On `night` it would add 9% to a first night that is at 1.17 of its floor, and on plain text 4% to one at 1.10 |
+| The 9% share, and a follow-up for the rest | Not built. The share counted bytes, and on a disk of 200 MB/s a 4 MiB pack's two seeks add 76%. The benchmark, whose packs fit in memory, would never have shown that cost |
+| A background job, or attempts that the worker starts | Not built. Both need the job, its staged table and its folders to outlive it, and a way to pre-empt them |
+| **The runner goes over the refused maps again** | Built. A format needs only its split, and the runner has it loaded already. I had been wrong that the job's code was the obstacle |
+
+So the first night writes nothing, and stops encoding at the first refusal. A small benchmark then has the same first night as a large cohort.
+The price is a second read of the cohort, once, and that a worker which is never idle keeps almost nothing, where it used to take two nights.
+The backlog went from 64 to 16 MiB, so that the full-size `night` benchmark overflows it too.
+
+The follow-up asks its worker for leave after each MiB, and the worker writes its backlog before it answers. That one call paces it, pauses it and
+tells it when the limit is reached. Copies from other holders wait meanwhile: a form of 40% fits the 15% once, and not three times.
+Reading that path showed two older faults. A cell of nearly 16 MiB made a message too large to send. And each written pack fetched its group's
+manifest, which by arithmetic is thousands a second on 600 workers. Those are now gathered for 10 s.
+
+The runs here and below are single and only indicative: 1.8 GB of `night` on 4 × 3 workers, disks of 5 MiB/s and uplinks of 3, on 10 cores of a host at a load of 40 to 70.
+
+| Backlog, against 14 MiB of form for each worker | Seed | First night | Kept, of the stored copies | Idle time for that | Second night |
+|---|---|---|---|---|---|
+| 64 MiB, before | 903 | 34.58 s | 9.2% | 33 s | 11.39 s (0.329) |
+| 16 MiB | 903 | 34.56 s | 9.2% | 43 s | 10.92 s (0.316) |
+| 1 MiB, in a temporary build | 904 | 34.66 s | 9.1% | 74 s | 11.40 s (0.329), with one copy |
+
+Before the last of those second nights, `--one-copy` deleted two of each group's three copies. It reused 1,567 MB of 1,801, where a scheduler
+that ignored them would find a third. Holders without the form took the last maps, which ended at 10.0 s in place of 6.5; the uplinks hid that.
+My limit of five minutes cut that run off in its next scan, so its outputs were not compared.
+
+A last run disturbed the follow-up: 1 GB on three workers, with disks of 12 MiB/s, which it was reading at 34 MB/s together. A one-file scan beside it took
+0.9 s, against 1.0 to 1.4 s on the idle cluster. Under a long scan it fell to 2 MB/s within a second, and then to nothing. Then a tenth of the files were
+removed under it, with a delete delay of 2 s. The next scan reused 838 of the 853 MB that stayed and gave the bytes of `--no-reuse`, and `fsck` was content.
+I did not look into the other 15 MB. Each removed file costs the follow-up about a second of retries, so the script may have stopped waiting too early.
+
+## The second night's timeline
+From `bench/second-night --trace`, for the first row above:
+
+| Seconds | What runs | Links into the racks |
+|---|---|---|
+| 0 to 0.3 | The client and the plan | Idle |
+| to 2.4 | The new table: a holder's disk, the uplinks and each worker's disk, one after the other | Idle but for 0.7 s |
+| to 2.9 | The sample, whose mapper needs the table | Idle |
+| to 7.1 | Maps, which keep the disks busy | Half used for a second, then full |
+| to about 10.3 | The rest of the shuffle. The first reducer ends at 9.1 | Full |
+| to 11.4 | The last reducers, and their output | |
+
+The busiest link works for 7.4 s. The deflated 2-bit genotypes, which define the uplinks' floor, would take 8.4 s. So the shuffle is below that
+floor already, and the other 4 s are costs that don't grow with the cohort. By arithmetic a real second night is thus near a quarter of the first, and a
+benchmark of 30 s is where a third is hardest. I built none of these, whose gains are arithmetic:
+
+| Option | Would gain, of a first night at full size | Why not |
+|---|---|---|
+| Bit-packed sums, no repeated count, shorter record headers | 5 of 68 bytes: 0.015 | About 57 are the uncalled samples, carriers and sums, and the two lists are near their entropy. It would complicate two formats |
+| Stream the table through the rack cache | 0.5 s: 0.014 | Nothing on a real night |
+| Run a map in the rack of the partition that it feeds | Up to a third of such a map's crossings | Only the benchmark's maps lie within one file. A real one has 2,000 |
+| Keep last night's boundaries | 0.5 s | Parts must be the same without reuse |
+
+**Rebalancing.** That load left workers with 331 to 554 MiB, around a mean of 446. Rebalancing begins two minutes after a worker is 10% and one block of
+256 MiB off its share. At this size none is, but at twice the size some seeds would be, and two minutes after the start is about when the second night runs.
+That fits the blocks that appeared in the run of 0.38, though I did not repeat that run. Rebalancing is right to act: it takes repair's share, and the two
+holders that stay still have the form. The benchmark was wrong to time it, and now lets it finish before the first night.

@@ -47,7 +47,11 @@ public final class FollowUps {
   private synchronized void add(Leftover leftover) {
     if (splits < MOST_SPLITS) {
       if (leftovers.isEmpty()) {
-        Thread.ofPlatform().daemon().name("follow-up").start(() -> workFrom(leftover));
+        Thread.ofPlatform()
+            .daemon()
+            .inheritInheritableThreadLocals(false)
+            .name("follow-up")
+            .start(() -> workFrom(leftover));
       }
       leftovers.add(leftover);
       splits += leftover.splits().size();
