@@ -25,7 +25,7 @@ depth, since tests may run as root, to whom no folder is locked.
 - `LeaderService` serves writers and workers; `Office` holds the term, and `StatusService` answers operators.
 - `FolderClaim` locks and prepares; `FolderIdentity` is the file, and `DiskProbe` the test of a disk.
 - Written once now: whether a block is open, how far bytes came (`Distance`), the limits of the block size (two checks said 1g and
-  64g) and of the throttles.
+  64g) and of the throttles, and deleting a tree.
 - Gone: a password check that the page never used, `Suspects.forgive`, an argument that no reader used, and `Manifest.revision`.
 
 commons-io was the obvious way to delete a tree once, and was the first defect's cause. So the one copy is hand-made.
@@ -35,7 +35,8 @@ Nearly all that `duplicates` lists on this side is the same shape only: protobuf
 
 | What | Why |
 |---|---|
-| `RoostClient` serves both users and runners | Its methods only delegate. Splitting it would give runners two objects to pass around |
+| `RoostClient` serves both users and runners | Its methods only delegate, and few are for runners. A split would give them two objects to pass around |
+| Nothing in Roost calls `RoostClient.download` | docs/files.md offers it to programs |
 | With `tls=off`, anyone with a credential can get between a worker and another node, since a fetch names the holders' addresses | Found by reading, not tried. TLS, the default, binds the proofs to the session. docs/security.md now says so |
 | The 6,001st client's connection is closed without a reason | It then tries another node. A proper refusal would end its call at once |
 | An unreadable `worker.properties` on one disk stops the whole worker | It can't be told from a newer format, which must not be touched |

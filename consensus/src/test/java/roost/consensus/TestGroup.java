@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import roost.consensus.raft.Limits;
-import roost.consensus.storage.Disk;
 import roost.wire.RoostException;
+import roost.wire.Trees;
 import roost.wire.proto.ErrorCode;
 import roost.wire.rpc.Method;
 import roost.wire.rpc.Rpc;
@@ -127,7 +127,7 @@ final class TestGroup implements AutoCloseable {
 
   void wipe(List<String> members) throws IOException {
     for (String name : members) {
-      Disk.deleteTree(folder(name));
+      Trees.delete(folder(name));
     }
   }
 

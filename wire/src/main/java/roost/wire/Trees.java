@@ -8,13 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 
-/** Local folders that tasks have written to. */
+/** Trees of local files. */
 public final class Trees {
   private Trees() {}
 
   /**
    * Deletes a file or a folder if it exists, and follows no link. Unlike the libraries, it opens up
-   * folders that their owner can't list or write to.
+   * folders that a task has locked against their owner.
    */
   public static void delete(Path path) throws IOException {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {

@@ -6,11 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
 import roost.consensus.View;
-import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
 import roost.wire.RoostException;
 import roost.wire.Syncs;
+import roost.wire.Trees;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberRoute;
@@ -27,7 +27,7 @@ record SnapshotReceiver(Peers peers, Engine engine, Path scratch) {
       receiveFiles(exchange, Files.createDirectory(staged.state()));
       engine.install(staged, verify(staged.state()));
     } finally {
-      Disk.deleteTree(staged.path());
+      Trees.delete(staged.path());
     }
     exchange.send(Empty.getDefaultInstance());
   }

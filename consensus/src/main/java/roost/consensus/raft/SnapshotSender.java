@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import roost.consensus.storage.Disk;
+import roost.wire.Trees;
 import roost.wire.proto.Empty;
 import roost.wire.proto.SnapshotChunk;
 import roost.wire.rpc.Exchange;
@@ -31,7 +32,7 @@ record SnapshotSender(Peers peers, Replica replica, Trimmer trimmer, Path scratc
       exchange.finish();
     } finally {
       trimmer.release();
-      Disk.deleteTree(outgoing);
+      Trees.delete(outgoing);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import roost.wire.RoostException;
 import roost.wire.Syncs;
+import roost.wire.Trees;
 import roost.wire.proto.ErrorCode;
 
 /**
@@ -115,7 +116,7 @@ public final class MemberFolder implements AutoCloseable {
       Files.move(root.resolve(NEW_FORMAT), root.resolve(FORMAT), StandardCopyOption.ATOMIC_MOVE);
       Syncs.syncWithParents(root);
     }
-    Disk.deleteTree(scratch());
+    Trees.delete(scratch());
     Files.createDirectory(scratch());
     List<Path> replicas = replicas(root);
     generation = replicas.stream().mapToLong(MemberFolder::generationOf).max().orElse(1);
@@ -124,7 +125,7 @@ public final class MemberFolder implements AutoCloseable {
     Syncs.sync(root);
     for (Path replica : replicas) {
       if (generationOf(replica) < generation) {
-        Disk.deleteTree(replica);
+        Trees.delete(replica);
       }
     }
   }

@@ -24,6 +24,7 @@ import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
+import roost.wire.Trees;
 
 /**
  * The state in RocksDB. It has no write-ahead log of its own: the Raft log is one, and a crash
@@ -51,7 +52,7 @@ public final class RocksStore implements AutoCloseable {
     Path unpacked = Files.createTempDirectory(scratch, "native");
     NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
     RocksDB.loadLibrary();
-    Disk.deleteTree(unpacked);
+    Trees.delete(unpacked);
   }
 
   public RocksStore(Path directory) throws IOException {
@@ -166,7 +167,7 @@ public final class RocksStore implements AutoCloseable {
     Path directory = obsolete;
     if (directory != null) {
       try {
-        Disk.deleteTree(directory);
+        Trees.delete(directory);
       } catch (IOException e) {
         LOG.warn("Cannot delete {}; the next start will: {}", directory, e.toString());
       }
