@@ -1,0 +1,41 @@
+# Following the manual on separate machines
+
+A model that had not read the Java source set up a cluster from the docs and the example units, and then followed the operator's and analyst's pages.
+These are single runs of real processes, and none is a benchmark.
+
+The cluster was nine VMs of 2 cores, with workers in three racks, five of the VMs also metadata nodes, and one worker with two disks. Nodes
+ran from the archive, as an account of their own, with the default TLS and confinement. The VMs did not run systemd, so a shell loop ran
+the units' command lines, and **the units themselves were not run**. Nor was `ssh`: each machine asked `roost can-stop` in its turn.
+The page was fetched with `curl`, not opened in a browser. The cohort was `night` at 1.2 GB in 10,000 files.
+
+## What worked as written
+
+| Step | Result |
+|---|---|
+| `put`, `import`, `scan`, `stream`, the examples and a job built by Maven | `roost verify` passed all 46,832 rows. Later scans were compared with that one by digest |
+| Upgrade node by node, under scans | 14 nodes in 51 s. None of 10 scans failed or differed |
+| Empty one of a worker's two disks, and drain another worker, under scans | 18 scans, all the same |
+| Back up, drain a worker, empty all five metadata folders, restore | All 104 blocks were found, and the scan was the same |
+| Withdraw an analyst; change the keys; `roost meta recover` | As described |
+
+## What got in the way
+
+| Found | Cause | Fix |
+|---|---|---|
+| After `roost meta replace`, **no task ran** while the new node led. A job waited 172 s, until another node was made to lead | A worker's link to the scheduler tried only its file's addresses. All other calls follow the leader's hint, so files worked and the workers looked ready. `OperatorTest` has no workers | The link starts a thread for each leader that it is told of. `TaskAgentTest` |
+| After that command, `status`, `can-stop`, the page and the health check called the node silent | They too asked only their file's address, and a node reads its file once. The docs said that nothing needs a restart | A member's status carries the logged moves, and the census follows them. `OperatorTest` |
+| The health check said `ok` on a restored cluster that refused every change | It knew only placement's reasons to refuse a write | The freeze is such a reason too, and `status` prints it. `BackupTest` |
+| The replaced node's page failed the certificate check | `roost init` names only the first five hosts | Docs: each node may have its own certificate |
+| The restore's command failed as printed | It lacked `--conf` | Docs |
+| Nothing said to make the account, which keys the units read, which ports to open, or how to upgrade | | Docs |
+
+The first two fixes were then checked on the VMs: with a second replacement leading and no file changed but its own, a scan ran, and
+`status` and the health check were clean.
+
+Restarting every worker after a replacement would also have worked. It lost because it turns one dead machine into 600 restarts, and a
+forgotten step shows only at some later election.
+
+## Left as it is
+
+- An `import` from a folder that doesn't exist fails, but leaves its empty target folder.
+- `roost job list` shows no path for an import.
