@@ -71,6 +71,7 @@ public final class Main {
       if (nemesis.heal("the start")) {
         try (Workload workload = new Workload(cli, history, home.resolve("inputs"), seed)) {
           workload.start();
+          workload.startImports(home.resolve("source"));
           nemesis.run(workload, faults, rounds);
           workload.stopAndAudit();
           workload.removeAll();

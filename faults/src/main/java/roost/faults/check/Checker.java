@@ -74,6 +74,10 @@ public final class Checker {
   }
 
   private void checkArea(List<Op> area) {
+    if (area.stream().anyMatch(op -> op.kind() == Kind.IMPORT)) {
+      Imports.violation(area).ifPresent(violations::add);
+      return;
+    }
     int before = violations.size();
     Map<String, List<Op>> makers =
         area.stream().filter(Names::creates).collect(groupingBy(Op::value));
@@ -104,7 +108,7 @@ public final class Checker {
       report(Promise.RECOVERY, "not true: " + op.path() + ": " + op.detail());
     } else if (op.outcome() == Outcome.HUNG) {
       report(Promise.PROGRESS, "never returned: " + op);
-    } else if (op.is(Kind.JOB, Outcome.FAILED)) {
+    } else if (op.is(Kind.JOB, Outcome.FAILED) || op.is(Kind.IMPORT, Outcome.FAILED)) {
       report(Promise.JOBS_SURVIVE, op.toString());
     }
   }

@@ -22,6 +22,8 @@ public record Op(
     REMOVE,
     /** The path is the output. The value is the summary of a failure-free run's output. */
     JOB,
+    /** The value is the source's files, as {@code name=content}. A read gives those it found. */
+    IMPORT,
     /** The path names the fault. The value is {@link #TOLERABLE} if service must go on. */
     FAULT,
     /** The path says what had to become true, such as a healthy fsck. */

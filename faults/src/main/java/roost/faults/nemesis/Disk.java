@@ -18,6 +18,10 @@ final class Disk {
   // The long commit interval leaves unsynced whatever Roost does not sync itself.
   private static final String MOUNT = "mount -o loop,discard,commit=600 \"$1.img\" \"$1\"";
 
+  interface Step {
+    void on(Disk disk) throws IOException, InterruptedException;
+  }
+
   private final Path mount;
 
   Disk(Path mount) throws IOException, InterruptedException {

@@ -9,7 +9,7 @@ import java.util.List;
 import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 
-/** The loss of one disk among several. */
+/** Faults of workers that have several disks. */
 final class LostDisks {
   private LostDisks() {}
 
@@ -21,7 +21,7 @@ final class LostDisks {
     List<Machine> victims = stage.pick(stage.cluster().workers(), 2);
     each(victims, machine -> machine.restartOn(List.of(machine.disk, machine.spare())));
     stage.tolerate(victims + " with two disks", 5);
-    requireWhole(stage, victims + " use two disks");
+    stage.requireWhole(victims + " use two disks");
 
     Disk broken = either(stage, victims.getFirst());
     Disk detached = either(stage, victims.getLast());
@@ -30,11 +30,11 @@ final class LostDisks {
     detached.detach();
     stage.tolerate(List.of(broken.folder(), detached.folder()) + " lost");
     stage.history().require("fsck names both disks", Stage.HEALING, () -> named(stage, 2));
-    requireWhole(stage, victims + " refill the other disk");
+    stage.requireWhole(victims + " refill the other disk");
 
     each(victims, Machine::kill);
     each(victims, Machine::start);
-    requireWhole(stage, victims + " start without the disk");
+    stage.requireWhole(victims + " start without the disk");
     boolean bare = !Files.exists(detached.folder().resolve(DiskFaults.BLOCKS));
     stage
         .history()
@@ -45,19 +45,35 @@ final class LostDisks {
     broken.remount();
     detached.attach();
     each(victims, Machine::start);
-    requireWhole(stage, victims + " take the old disk back");
+    stage.requireWhole(victims + " take the old disk back");
     stage.history().require("fsck names no disk", Stage.HEALING, () -> named(stage, 0));
     each(victims, machine -> machine.restartOn(List.of(machine.disk)));
     stage.tolerate(victims + " with one disk");
   }
 
+  /**
+   * Every worker gets a second disk, and keeps it through restarts and a power cut that takes two
+   * machines. Then the second disks go, one by one.
+   */
+  static void twoEach(Stage stage) throws InterruptedException {
+    List<Machine> workers = stage.cluster().workers();
+    each(workers, machine -> machine.restartOn(List.of(machine.disk, machine.spare())));
+    stage.tolerate("all with two disks", 5);
+    ProcessFaults.flap(stage);
+    stage.command("can-stop", workers.getFirst().name);
+    stage.requireWhole("all use two disks");
+    PowerFaults.cutLosingTwo(stage);
+    each(stage.cluster().all, Machine::start);
+    for (Machine worker : workers) {
+      stage.command("can-stop", worker.name);
+      each(List.of(worker), machine -> machine.restartOn(List.of(machine.disk)));
+    }
+    stage.tolerate("all with one disk");
+  }
+
   private static Disk either(Stage stage, Machine machine)
       throws IOException, InterruptedException {
     return stage.random().nextBoolean() ? machine.disk : machine.spare();
-  }
-
-  private static void requireWhole(Stage stage, String condition) {
-    stage.history().require(condition, Stage.HEALING, stage.cluster()::whole);
   }
 
   private static Result named(Stage stage, int count) throws IOException {

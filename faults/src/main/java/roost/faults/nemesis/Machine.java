@@ -64,6 +64,12 @@ final class Machine {
     return spare;
   }
 
+  void onDisks(Disk.Step step) throws IOException, InterruptedException {
+    for (Disk used : inUse) {
+      step.on(used);
+    }
+  }
+
   void restartOn(List<Disk> disks) throws IOException, InterruptedException {
     inUse = disks;
     kill();

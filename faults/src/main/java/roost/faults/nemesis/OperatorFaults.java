@@ -22,36 +22,62 @@ final class OperatorFaults {
     List<Machine> drained = victims.subList(0, 1);
     String name = drained.getFirst().name;
     stage.awaitMoment();
-    command(stage, "drain", "--detach", name);
+    stage.command("drain", "--detach", name);
     List<Machine> leader = List.of(stage.leader());
     each(leader, Machine::kill);
     each(leader, Machine::start);
-    command(stage, "drain", name);
-    command(stage, "can-stop", name);
+    stage.command("drain", name);
+    stage.command("can-stop", name);
 
     DiskFaults.wipe(victims);
     each(victims, Machine::start);
-    command(stage, "drain", "--undo", name);
+    stage.command("drain", "--undo", name);
     stage.tolerate(victims);
     stage.history().require(name + " is filled", Stage.HEALING, () -> holdsData(stage, name));
     each(drained, Machine::kill);
     stage.tolerate(drained);
   }
 
+  /**
+   * A drain, and then the rebalancing that undoes it, each meet a storm and a power cut. In
+   * between, the drained worker and two others lose their disks.
+   */
+  static void drainInStorm(Stage stage) throws InterruptedException {
+    List<Machine> victims = stage.pick(stage.cluster().workers(), 3);
+    String name = victims.getFirst().name;
+    stage.command("drain", "--detach", name);
+    stormAndCut(stage);
+    stage.command("drain", name);
+    stage.command("can-stop", name);
+
+    DiskFaults.wipe(victims);
+    each(victims, Machine::start);
+    stage.command("can-stop", name);
+    stage.command("drain", "--undo", name);
+    stage.history().require(name + " is filled", Stage.HEALING, () -> holdsData(stage, name));
+    stormAndCut(stage);
+  }
+
+  private static void stormAndCut(Stage stage) throws InterruptedException {
+    boolean cutFirst = stage.random().nextBoolean();
+    if (!cutFirst) {
+      NetworkFaults.storm(stage);
+    }
+    PowerFaults.cutAndLose(stage, List.of());
+    each(stage.cluster().all, Machine::start);
+    if (cutFirst) {
+      NetworkFaults.storm(stage);
+    }
+  }
+
   static void rollingRestart(Stage stage) throws InterruptedException {
     List<Machine> all = stage.cluster().all;
     for (Machine machine : stage.pick(all, all.size())) {
-      command(stage, "can-stop", machine.name);
+      stage.command("can-stop", machine.name);
       each(List.of(machine), Machine::kill);
       each(List.of(machine), Machine::start);
     }
     stage.tolerate("all, one by one");
-  }
-
-  private static void command(Stage stage, String... args) {
-    stage
-        .history()
-        .require(String.join(" ", args), Stage.HEALING, () -> stage.cluster().cli.run(args));
   }
 
   private static Result holdsData(Stage stage, String name) throws IOException {

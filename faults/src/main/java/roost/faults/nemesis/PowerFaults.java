@@ -44,7 +44,7 @@ final class PowerFaults {
   static void cutAfterRepair(Stage stage) throws InterruptedException {
     List<Machine> others = new ArrayList<>(stage.cluster().workers());
     others.removeAll(restartEmpty(stage));
-    if (stage.history().require("emptied workers refill", Stage.HEALING, stage.cluster()::whole)) {
+    if (stage.requireWhole("emptied workers refill")) {
       cutAndLose(stage, stage.pick(others, 2));
     }
   }
@@ -63,14 +63,14 @@ final class PowerFaults {
     return nodes;
   }
 
-  private static void cutAndLose(Stage stage, List<Machine> lost) throws InterruptedException {
+  static void cutAndLose(Stage stage, List<Machine> lost) throws InterruptedException {
     List<Machine> all = stage.cluster().all;
     each(all, machine -> machine.signal("STOP"));
-    each(all, machine -> machine.disk.dropUnsynced());
+    each(all, machine -> machine.onDisks(Disk::dropUnsynced));
     each(all, machine -> machine.signal("KILL"));
     each(all, Machine::kill);
-    each(all, machine -> machine.disk.remount());
-    each(lost, machine -> machine.disk.empty());
+    each(all, machine -> machine.onDisks(Disk::remount));
+    each(lost, machine -> machine.onDisks(Disk::empty));
     stage.endure("all, losing the disks of " + lost, 0);
   }
 }

@@ -3,11 +3,16 @@ package roost.faults.nemesis;
 import static roost.faults.nemesis.Cluster.each;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
 import roost.faults.nemesis.Stage.Moment;
+import roost.faults.workload.JobKind;
 
 /** Faults of processes and clocks. The nemesis restarts, resumes and reconnects afterwards. */
 final class ProcessFaults {
@@ -40,6 +45,33 @@ final class ProcessFaults {
     stage.await(Moment.HALF_REDUCED);
     each(victims, Machine::kill);
     stage.tolerate(victims);
+  }
+
+  /**
+   * Once a worker has spilled a shuffle, another dies, whose partitions must then come out of those
+   * spills. The first follows it.
+   */
+  static void killInSpill(Stage stage) throws IOException, InterruptedException {
+    stage.workload().prepare(JobKind.SKEW);
+    Thread job = stage.workload().startJob(JobKind.SKEW);
+    List<Machine> spilled = new ArrayList<>();
+    while (spilled.isEmpty() && !job.join(Duration.ofMillis(10))) {
+      for (Machine worker : stage.cluster().workers()) {
+        if (!worker.disk.files(DiskFaults.SHUFFLE).isEmpty()) {
+          spilled.add(worker);
+        }
+      }
+    }
+    Result seen = spilled.isEmpty() ? Result.of(Outcome.FAILED, "no spill was seen") : Result.OK;
+    if (stage.history().require("the fault met a spill", Duration.ZERO, () -> seen)) {
+      List<Machine> first = stage.pick(spilled, 1);
+      List<Machine> other =
+          stage.pick(stage.allBut(first).stream().filter(m -> !m.isMeta()).toList(), 1);
+      each(other, Machine::kill);
+      stage.endure(other, stage.random().nextInt(4));
+      each(first, Machine::kill);
+      stage.tolerate(other + " and " + first + ", which had spilled");
+    }
   }
 
   static void killAll(Stage stage) throws InterruptedException {

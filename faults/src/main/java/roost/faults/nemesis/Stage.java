@@ -107,7 +107,7 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     Set<Long> seenRunning = new HashSet<>();
     awaitJob(
         job -> {
-          if (job.getState() == JobState.RUNNING) {
+          if (job.getState() == JobState.RUNNING && !isImport(job)) {
             seenRunning.add(job.getId());
           }
           return job.getState() == JobState.SUCCEEDED && seenRunning.contains(job.getId());
@@ -131,6 +131,7 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     int mapsLeft = report.getMaps() - report.getMapsDone();
     int reducesLeft = report.getReduces() - report.getReducesDone();
     return job.getState() == JobState.RUNNING
+        && !isImport(job)
         && report.getMapsDone() > 0
         && switch (moment) {
           case MAPPING -> mapsLeft > 0;
@@ -140,6 +141,20 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
                   && reducesLeft > 4;
           case COMMITTING -> mapsLeft + reducesLeft <= 1;
         };
+  }
+
+  /** An import commits no output, so its end is not the moment that faults wait for. */
+  private static boolean isImport(JobRecord job) {
+    return job.getSpec().getOutput().isEmpty();
+  }
+
+  /** Runs a {@code roost} command until it succeeds. */
+  void command(String... args) {
+    history.require(String.join(" ", args), HEALING, () -> cluster.cli.run(args));
+  }
+
+  boolean requireWhole(String condition) {
+    return history.require(condition, HEALING, cluster::whole);
   }
 
   /** Holds a fault that Roost must work through: for that long, and until it has. */

@@ -65,6 +65,8 @@ final class Audit {
     for (String area : areas) {
       if (Outputs.isOutput(area)) {
         Outputs.look(session, area);
+      } else if (ImportUser.isTarget(area)) {
+        ImportUser.look(session, area);
       } else {
         session.list(area);
         FileUser.FILES.forEach(file -> session.read(area + file));

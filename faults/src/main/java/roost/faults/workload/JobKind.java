@@ -17,7 +17,9 @@ public enum JobKind {
   /** A user's jar, partitioned by ranges from a sample. */
   SORT,
   /** Sends one reducer more than its worker keeps in memory. Run only on demand. */
-  SPILL;
+  SPILL,
+  /** Does so too, and sends a little to seven others, which then share that worker's spills. */
+  SKEW;
 
   static final List<JobKind> ROUTINE = List.of(SCAN, SUMS, KEYS, KEYS, COPY, SORT);
 
@@ -30,6 +32,9 @@ public enum JobKind {
       "awk -v seed=$((SRANDOM / 4)) 'BEGIN { srand(seed) } { print int(rand() * 1e6) \"\\t\" $0 }'";
   private static final String INFLATE =
       "awk 'NR % 8 == 0 { s = $0; while (length(s) < 49152) s = s s; print $1 \"\\t\" substr(s, 1, 49152) }'";
+  private static final String INFLATE_ONE_KEY =
+      "awk '{ s = $0; while (NR % 8 == 0 && length(s) < 49152) s = s s;"
+          + " print (NR % 8 ? $1 : 0) \"\\t\" substr(s, 1, 49152) }'";
 
   /** The start of the name of such a job's output. */
   public String label() {
@@ -61,6 +66,7 @@ public enum JobKind {
               "--maps=12",
               "--reduces=5");
       case SPILL -> stream(lines, 1, INFLATE, "--reducer=cksum");
+      case SKEW -> stream(lines, 8, INFLATE_ONE_KEY, "--reducer=cksum");
     };
   }
 

@@ -20,7 +20,7 @@ import roost.wire.proto.JobRecord;
 /** A client that runs jobs with the {@code roost} command, and watches their output meanwhile. */
 final class JobUser {
   private static final AtomicInteger NUMBERS = new AtomicInteger();
-  private static final Duration OUTAGE = Duration.ofMinutes(10);
+  static final Duration OUTAGE = Duration.ofMinutes(10);
 
   /** What happens to a job besides the nemesis's faults. */
   private enum Twist {

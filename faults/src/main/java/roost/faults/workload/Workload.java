@@ -72,6 +72,11 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Adds a client that imports a new local folder, which the workers must see too. */
+  public void startImports(Path source) throws IOException {
+    repeat(new ImportUser(connect(null), source, new Random(random.nextLong()))::step);
+  }
+
   /** Runs one prepared job beside the routine ones. */
   public Thread startJob(JobKind kind) {
     JobUser user = jobUser(own);

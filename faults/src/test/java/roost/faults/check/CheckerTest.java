@@ -10,6 +10,7 @@ import static roost.faults.check.Checker.Promise.PROGRESS;
 import static roost.faults.check.Checker.Promise.RECOVERY;
 import static roost.faults.history.Op.Kind.CONDITION;
 import static roost.faults.history.Op.Kind.FAULT;
+import static roost.faults.history.Op.Kind.IMPORT;
 import static roost.faults.history.Op.Kind.JOB;
 import static roost.faults.history.Op.Kind.LIST;
 import static roost.faults.history.Op.Kind.MOVE;
@@ -63,6 +64,33 @@ class CheckerTest {
     Op seen = op(3, 4, READ, A, ONE, OK);
     assertThat(broken(write, op(1, 2, READ, A, "", NOT_FOUND), seen)).isEmpty();
     assertThat(broken(write, seen, op(5, 6, READ, A, "", NOT_FOUND))).containsExactly(ONE_ORDER);
+  }
+
+  @Test
+  void importedFilesArriveWholeAndStay() {
+    Op done = op(0, 5, IMPORT, "/i", "a=1 b=2", OK);
+    Op half = op(1, 2, READ, "/i", "a=1", OK);
+    assertThat(broken(done, half, op(6, 7, READ, "/i", "b=2 a=1", OK))).isEmpty();
+    assertThat(broken(done, op(1, 2, READ, "/i", "a=0", OK))).containsExactly(EXACT_BYTES);
+    assertThat(broken(done, half, op(3, 4, READ, "/i", "b=2", OK))).containsExactly(ONE_ORDER);
+    assertThat(broken(done, op(6, 7, READ, "/i", "a=1", OK))).containsExactly(ONE_ORDER);
+    assertThat(broken(done, op(6, 7, READ, "/i", "", NOT_FOUND))).containsExactly(ONE_ORDER);
+    assertThat(broken(op(0, 5, IMPORT, "/i", "a=1", FAILED))).containsExactly(JOBS_SURVIVE);
+  }
+
+  @Test
+  void anImportThatHasEndedAddsNoFile() {
+    Op half = op(6, 7, READ, "/i", "a=1", OK);
+    Op all = op(10, 11, READ, "/i", "a=1 b=2", OK);
+    Op cancelled = op(0, 5, IMPORT, "/i", all.value(), ABANDONED);
+    Op resumed = op(8, 9, IMPORT, "/i", all.value(), OK);
+    assertThat(broken(cancelled, half, all)).containsExactly(NOTHING_CHANGED);
+    assertThat(broken(cancelled, half, resumed, all)).isEmpty();
+    assertThat(broken(op(0, 5, IMPORT, "/i", all.value(), UNKNOWN), half, all)).isEmpty();
+    Op removed = op(12, 13, REMOVE, "/i", "", OK);
+    assertThat(broken(resumed, removed, op(14, 15, READ, "/i", "", NOT_FOUND))).isEmpty();
+    assertThat(broken(resumed, removed, op(14, 15, READ, "/i", "a=1", OK)))
+        .containsExactly(NOTHING_CHANGED);
   }
 
   @Test
