@@ -1,6 +1,7 @@
 package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static roost.meta.TestCluster.REPAIR_SECONDS;
 import static roost.meta.TestCluster.rack;
@@ -63,12 +64,14 @@ class RebalancingTest {
 
     LongSummaryStatistics blocks =
         cluster.workers.keySet().stream().mapToLong(cluster::blocksOn).summaryStatistics();
-    assertThat((double) blocks.getMin()).isCloseTo(blocks.getAverage(), withinPercentage(10));
-    assertThat((double) blocks.getMax()).isCloseTo(blocks.getAverage(), withinPercentage(10));
+    // Within 5%, or one group of two blocks, which no move can improve on.
+    double slack = Math.max(2, 0.05 * blocks.getAverage());
+    assertThat((double) blocks.getMin()).isCloseTo(blocks.getAverage(), within(slack));
+    assertThat((double) blocks.getMax()).isCloseTo(blocks.getAverage(), within(slack));
     assertThat(cluster.workers.keySet())
         .allMatch(name -> cluster.partnersOf(name) >= leastPartners);
     long needed = added.stream().mapToLong(name -> cluster.groupsOf(name).size()).sum();
-    assertThat(swaps(cluster)).hasSizeLessThanOrEqualTo((int) (1.1 * needed + overfull));
+    assertThat(swaps(cluster)).hasSizeLessThanOrEqualTo((int) (needed + Math.max(2, overfull)));
     assertThat(cluster.leader.workers().getUnevenBytes()).isZero();
     cluster.steps.clear();
     cluster.failOver();

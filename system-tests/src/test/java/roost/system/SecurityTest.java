@@ -153,7 +153,7 @@ class SecurityTest {
   void noRequestOfAnAnalystHarmsANode() throws Exception {
     try (Rpc rpc = cluster.config("ann.conf").rpc()) {
       for (Method<?, ?> method : methods().values()) {
-        int seeds = method.request().get().equals(Empty.parser()) ? 1 : 20;
+        int seeds = method.request().get().equals(Empty.parser()) ? 1 : 40;
         for (int seed = 1; seed <= seeds && Role.ANALYST.covers(method.least()); seed++) {
           askEachKindOfNode(rpc, method, seed);
         }
@@ -163,7 +163,7 @@ class SecurityTest {
           Stream.of("create_files", "remove", "move", "submit_job", "end_job")
               .map(Command.getDescriptor()::findFieldByName)
               .toList();
-      for (int seed = 0; seed < 250; seed++) {
+      for (int seed = 0; seed < 500; seed++) {
         Command.Builder command = Command.newBuilder();
         FieldDescriptor kind = kinds.get(seed % kinds.size());
         command.setField(kind, new RandomMessages(seed).fill(command.newBuilderForField(kind)));

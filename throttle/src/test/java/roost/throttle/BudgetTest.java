@@ -82,7 +82,7 @@ class BudgetTest {
     long later = START + SECOND;
     assertThat(budget.bookTransfer(REPAIR, 3 * MIB, later)).isEqualTo(later);
     assertThat(budget.bookTransfer(REPAIR, MIB, later)).isGreaterThan(later + 90 * MILLI);
-    assertThat(budget.bookTransfer(FOREGROUND, 0, later)).isEqualTo(later);
+    assertThat(budget.bookTransfer(FOREGROUND, MIB, later)).isEqualTo(later);
     assertThat(budget.bookTransfer(REPAIR, MIB, later + 4 * SECOND)).isEqualTo(later + 4 * SECOND);
   }
 
