@@ -60,9 +60,10 @@ final class Budget {
   private final LongSupplier wallMillis;
 
   /** Not shared, since only the worker's own process repairs. */
-  private final RepairPace pace = new RepairPace();
+  private final RepairPace pace;
 
-  Budget(ByteBuffer slots, LongSupplier wallMillis) {
+  Budget(ByteBuffer slots, RepairPace pace, LongSupplier wallMillis) {
+    this.pace = pace;
     this.wallMillis = wallMillis;
     this.slots = slots;
   }

@@ -4,8 +4,9 @@ package roost.throttle;
  * Repair's share of a device whose speed nobody has given. Thread-safe, and handed the time.
  *
  * <p>Beside jobs, repair gets a tenth of the bytes, which needs no speed. But a job that leaves the
- * device mostly idle would starve it that way, so it also runs free for 0.7 s in every 10. If it
- * then outruns the jobs by far, they don't want the device, and it stays free.
+ * device mostly idle would starve it that way, so it may have what jobs leave of the slowest such
+ * device. It also runs free for 0.7 s in every 10. If it then outruns the jobs by far, they don't
+ * want the device, and it stays free.
  *
  * <p>A copy passes two disks and two uplinks. The free time follows the wall clock so that it is
  * the same for all of them. Machines whose clocks disagree only repair more slowly.
@@ -25,9 +26,16 @@ final class RepairPace {
   /** Well over the number of repairs that run at once, so that crowding a job out is not enough. */
   private static final int OUTRUN_FACTOR = 12;
 
-  /** In bytes a second. No disk or link is so slow that this is more than its share. */
-  private static final double LEAST_RATE = 256 << 10;
+  /** In bytes a second. Jobs that move less want no device. */
+  private static final double TRICKLE = 256 << 10;
 
+  /** In bytes a second: a seek for every 64 KB. */
+  private static final double SLOWEST_DISK = 7 << 20;
+
+  /** In bytes a second: one worker's part of a gigabit that its rack shares. */
+  private static final double SLOWEST_UPLINK = 3 << 20;
+
+  private final double leastSpeed;
   private long windowStart;
   private long jobBytesAtStart;
   private long repairBytes;
@@ -35,6 +43,18 @@ final class RepairPace {
   private long jobsSeenAt;
   private boolean wanted;
   private long nextTurn;
+
+  private RepairPace(double leastSpeed) {
+    this.leastSpeed = leastSpeed;
+  }
+
+  static RepairPace ofDisk() {
+    return new RepairPace(SLOWEST_DISK);
+  }
+
+  static RepairPace ofUplink() {
+    return new RepairPace(SLOWEST_UPLINK);
+  }
 
   /**
    * Returns when repair may move these bytes.
@@ -53,7 +73,8 @@ final class RepairPace {
       nextTurn = now;
       return now;
     }
-    double rate = Math.max(LEAST_RATE, urgent ? jobRate : jobRate / JOB_BYTES_PER_REPAIR_BYTE);
+    double rate =
+        Math.max(leastSpeed - jobRate, urgent ? jobRate : jobRate / JOB_BYTES_PER_REPAIR_BYTE);
     long turn = Math.min(Math.max(now, nextTurn), now + CYCLE_NANOS - phase);
     nextTurn = turn + (long) (SECOND * (bytes / rate));
     return turn;
@@ -70,7 +91,7 @@ final class RepairPace {
     }
     wanted =
         now - jobsSeenAt < MEMORY_NANOS
-            && jobRate >= LEAST_RATE
+            && jobRate >= TRICKLE
             && OUTRUN_FACTOR * jobRate > (double) repairBytes * SECOND / nanos;
     windowStart = now;
     jobBytesAtStart = jobBytes;

@@ -98,11 +98,15 @@ public final class Throttle {
     ByteBuffer own = map(ownFile, fileBytes(disks));
     Map<Path, Budget> budgets = new HashMap<>();
     for (int i = 0; i < disks.size(); i++) {
-      budgets.put(disks.get(i), budget(own, FIRST_DISK + i));
+      budgets.put(disks.get(i), budget(own, FIRST_DISK + i, RepairPace.ofDisk()));
     }
     ByteBuffer uplink = uplinkFile == null ? own : map(uplinkFile, FILE_BYTES);
     return new Throttle(
-        budgets, budgets.get(disks.getFirst()), budget(uplink, 0), budget(uplink, 1), false);
+        budgets,
+        budgets.get(disks.getFirst()),
+        budget(uplink, 0, RepairPace.ofUplink()),
+        budget(uplink, 1, RepairPace.ofUplink()),
+        false);
   }
 
   /** The same budgets, for work that can wait: all that it does on a disk counts as repair. */
@@ -193,8 +197,9 @@ public final class Throttle {
     }
   }
 
-  private static Budget budget(ByteBuffer file, int index) {
-    return new Budget(file.slice(index * Budget.BYTES, Budget.BYTES), System::currentTimeMillis);
+  private static Budget budget(ByteBuffer file, int index, RepairPace pace) {
+    return new Budget(
+        file.slice(index * Budget.BYTES, Budget.BYTES), pace, System::currentTimeMillis);
   }
 
   private static int fileBytes(List<Path> disks) {

@@ -18,7 +18,8 @@ class BudgetTest {
   private static final long START = 5000 * SECOND;
   private static final int MIB = 1 << 20;
 
-  private final Budget budget = new Budget(ByteBuffer.allocateDirect(Budget.BYTES), () -> 5000);
+  private final Budget budget =
+      new Budget(ByteBuffer.allocateDirect(Budget.BYTES), RepairPace.ofDisk(), () -> 5000);
 
   @Test
   void accessesQueueAtTheGivenRate() {
@@ -100,7 +101,8 @@ class BudgetTest {
   /** Plays streams of 1 MiB accesses for 1,000 s, and returns each class's MiB/s. */
   private static double[] race(
       double mibPerSecond, int foreground, Traffic other, int others, long foregroundPause) {
-    Budget disk = new Budget(ByteBuffer.allocateDirect(Budget.BYTES), () -> 5000);
+    Budget disk =
+        new Budget(ByteBuffer.allocateDirect(Budget.BYTES), RepairPace.ofDisk(), () -> 5000);
     disk.configure(mibPerSecond, 0, START);
     long[] readyAt = new long[foreground + others];
     Arrays.fill(readyAt, START);

@@ -49,9 +49,21 @@ class RepairPaceTest {
     }
   }
 
+  /** As when the clocks of a copy's two ends disagree, so that their free times never meet. */
+  @Test
+  void aLightJobDoesNotStarveRepairThatGetsNoFreeTime() {
+    RepairPace pace = RepairPace.ofDisk();
+    long units = 0;
+    for (long now = START; now < START + SECONDS * SECOND; units++) {
+      long jobBytes = 2L * UNIT * (now - START) / SECOND;
+      now = pace.book(UNIT, false, jobBytes, now, SECOND) + SECOND / 20;
+    }
+    assertThat(units / SECONDS).as("MiB/s").isBetween(4L, 6L);
+  }
+
   /** Repair's part of the time. A job rests after each access, for {@code rest} times as long. */
   private static double share(int mibPerSecond, int jobs, int rest, boolean urgent) {
-    RepairPace pace = new RepairPace();
+    RepairPace pace = RepairPace.ofDisk();
     PriorityQueue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::at));
     for (int i = 0; i < jobs + 4; i++) {
       steps.add(new Step(START + i, i >= jobs, false));
