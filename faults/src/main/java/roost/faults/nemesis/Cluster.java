@@ -22,6 +22,7 @@ import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Health;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.WorkerList;
 
 /**
  * Five metadata nodes and three racks of workers, on a switch that leads nowhere else. It must run
@@ -124,16 +125,16 @@ public final class Cluster implements AutoCloseable {
       }
     }
     long serving =
-        client
-            .meta()
-            .call(MetaMethods.WORKERS, Empty.getDefaultInstance())
-            .getWorkersList()
-            .stream()
+        workerList().getWorkersList().stream()
             .filter(worker -> !worker.getWorker().getSilent() && worker.getCaughtUp())
             .count();
     return serving == workers().size()
         ? replicated()
         : Result.of(Outcome.FAILED, "only " + serving + " workers have caught up");
+  }
+
+  WorkerList workerList() throws IOException {
+    return client.meta().call(MetaMethods.WORKERS, Empty.getDefaultInstance());
   }
 
   Result replicated() throws IOException {

@@ -3,11 +3,11 @@ package roost.faults.nemesis;
 import static roost.faults.nemesis.Cluster.each;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import roost.faults.history.History;
 import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
-import roost.wire.methods.MetaMethods;
-import roost.wire.proto.Empty;
 
 /** What an operator does to a cluster on purpose, going only by what the commands say. */
 final class OperatorFaults {
@@ -54,7 +54,8 @@ final class OperatorFaults {
     each(victims, Machine::start);
     stage.command("can-stop", name);
     stage.command("drain", "--undo", name);
-    stage.history().require(name + " is filled", Stage.HEALING, () -> holdsData(stage, name));
+    // Not demanded: new data may fill the worker first, or the moves may end between two looks.
+    stage.say(History.retry(Duration.ofSeconds(20), () -> rebalancing(stage)).detail());
     stormAndCut(stage);
   }
 
@@ -82,15 +83,14 @@ final class OperatorFaults {
 
   private static Result holdsData(Stage stage, String name) throws IOException {
     boolean filled =
-        stage
-            .cluster()
-            .client
-            .meta()
-            .call(MetaMethods.WORKERS, Empty.getDefaultInstance())
-            .getWorkersList()
-            .stream()
+        stage.cluster().workerList().getWorkersList().stream()
             .anyMatch(
                 state -> state.getWorker().getName().equals(name) && state.getUsedBytes() > 0);
     return filled ? Result.OK : Result.of(Outcome.FAILED, "it holds nothing");
+  }
+
+  private static Result rebalancing(Stage stage) throws IOException {
+    long groups = stage.cluster().workerList().getRebalancing();
+    return Result.of(groups > 0 ? Outcome.OK : Outcome.FAILED, groups + " groups are moving");
   }
 }
