@@ -126,6 +126,17 @@ class RebalancingTest {
   }
 
   @Test
+  void aHugeWorkerDoesNotKeepANewcomerFromItsShare() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    cluster.workers.get("r1w1").capacityBytes = 100 * DISK_BYTES;
+    add(cluster, 2, 4, 1);
+    cluster.runWhole(3 * ENOUGH_SECONDS);
+
+    long rest = 12 * 16 * 3 - cluster.blocksOn("r1w1");
+    assertThat((double) cluster.blocksOn("r2w4")).isCloseTo(rest / 12.0, withinPercentage(15));
+  }
+
+  @Test
   void aWorkerIsNotFilledBeyondItsFreeSpace() throws IOException {
     TestCluster cluster = loaded(4, 3);
     add(cluster, 1, 4, 1);

@@ -1,10 +1,13 @@
 package roost.meta.repair;
 
+import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import roost.meta.blocks.Groups;
 import roost.meta.stored.GroupRecord;
 import roost.wire.proto.WorkerInfo;
 
@@ -22,10 +25,12 @@ final class Shares {
     /** Of groups with no other copy in its rack. If it dies, their repair must cross racks. */
     long loneBytes;
 
+    private final long capacityBytes;
     private long incomingBytes;
 
-    private Load(WorkerInfo worker) {
+    private Load(WorkerInfo worker, long capacityBytes) {
       this.worker = worker;
+      this.capacityBytes = capacityBytes;
     }
 
     String name() {
@@ -52,12 +57,10 @@ final class Shares {
 
   Shares(Round round) {
     this.round = round;
-    double capacity = 0;
     for (WorkerInfo worker : round.topology.workers()) {
       if (round.roster.isLive(worker.getName()) && !worker.getDraining()) {
-        loads.add(new Load(worker));
+        loads.add(new Load(worker, round.roster.capacityBytes(worker.getName())));
         byName.put(worker.getName(), loads.getLast());
-        capacity += round.roster.capacityBytes(worker.getName());
       }
     }
     for (GroupRecord group : round.topology.groups()) {
@@ -66,9 +69,21 @@ final class Shares {
         add(Relief.underWayIn(group));
       }
     }
-    long total = loads.stream().mapToLong(load -> load.bytes).sum();
-    for (Load load : loads) {
-      load.shareBytes = total * (round.roster.capacityBytes(load.name()) / Math.max(1, capacity));
+    divide();
+  }
+
+  /** A worker holds one copy of a block at most. What that leaves of its part goes to the rest. */
+  private void divide() {
+    double bytes = loads.stream().mapToLong(load -> load.bytes).sum();
+    double capacity = loads.stream().mapToDouble(load -> load.capacityBytes).sum();
+    double oneCopy = bytes / Groups.COPIES;
+    for (Load load : loads.stream().sorted(comparingLong(load -> -load.capacityBytes)).toList()) {
+      load.shareBytes = bytes * (load.capacityBytes / Math.max(1, capacity));
+      if (load.shareBytes > oneCopy) {
+        load.shareBytes = oneCopy;
+        bytes -= oneCopy;
+        capacity -= load.capacityBytes;
+      }
     }
   }
 
