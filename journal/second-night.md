@@ -148,7 +148,10 @@ Before the last of those second nights, `--one-copy` deleted two of each group's
 that ignored them would find a third. Holders without the form took the last maps, which ended at 10.0 s in place of 6.5; the uplinks hid that.
 My limit of five minutes cut that run off in its next scan, so its outputs were not compared.
 
-A last run disturbed the follow-up: 1 GB on three workers, with disks of 12 MiB/s, which it was reading at 34 MB/s together. A one-file scan beside it took
+With the product's 16 MiB and 33 MiB of form for each worker (`--bytes 1200000000 --seed 907 --racks 2 --workers-per-rack 2 --disk-mib-s 20 --uplink-mib-s 8`,
+at `79e47e6`), the first night took 18.19 s against 18.56 with `--no-reuse`. The second took 5.89 s and reused 1,215 MB, and all outputs were the same.
+
+Another run disturbed the follow-up: 1 GB on three workers, with disks of 12 MiB/s, which it was reading at 34 MB/s together. A one-file scan beside it took
 0.9 s, against 1.0 to 1.4 s on the idle cluster. Under a long scan it fell to 2 MB/s within a second, and then to nothing. Then a tenth of the files were
 removed under it, with a delete delay of 2 s. The next scan reused 838 of the 853 MB that stayed and gave the bytes of `--no-reuse`, and `fsck` was content.
 I did not look into the other 15 MB. Each removed file costs the follow-up about a second of retries, so the script may have stopped waiting too early.
