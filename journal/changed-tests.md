@@ -19,7 +19,26 @@ wrong, and whether its replacement is as strict.
 | fb0e461 | `PublicDataTest` renames `END=` in its input | The scan refuses gVCF blocks, and that refusal moved into the reader. The same counts are compared, on slightly altered files |
 | 3317388, 620cc84, a62c683, 4260744, 69aca01 and others | New wording, rules or signatures | No limit, timing or seed changed |
 
-The checker (`faults/src/main/java/roost/faults/check`) and its time limits have not changed since their first commit.
+The checker (`faults/src/main/java/roost/faults/check`) and its time limits have not changed since their first commit, but for added rules for imports.
+
+## After 422ed2b
+
+The later changes were read in the same way, tests that were new and then changed included.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 10c9c07 | `SecurityTest` fuzzes with half as many requests, which the commit does not mention | **Strictness was lost**, and is restored. The whole set passes |
+| Before its first commit | `RebalancingTest` allowed workers to end 10% off their share, and a tenth more moves | **Too loose**: the manual says 5%. It now demands 5% or one group, and no moves beyond the newcomers' but two, or one for each overfull worker. The two bounds that [had failed](rebalancing.md) were guesses, and stay as corrected |
+| 765f3c0, d2c1508 | `BudgetTest`: without a limit, repair is paced for longer after a job's last byte | It follows a new rule. But the job that must not wait behind repair moved 0 bytes, and now moves 1 MiB. The rule itself [starved repair](io-scheduler.md#light-jobs) |
+| The simulation's operator | Only 40% of seeds rebalance, and `trust-half-copied-blocks` was caught in 2 of 150 seeds, against 12 in [the journal](simulation.md) | Nothing was lost. Of 450 seeds, 8 catch it now, 10 with the operator switched off, and 7 at 422ed2b. The 12 is older than that. At 2%, 150 seeds could miss it, so it now gets 600 |
+| Before its first commit | `SecurityTest` no longer demands that a job can't write to the launcher | The dropped line was never committed, so it could not be read. The manual promises the jars, the JDK and `/etc`, and the jars and `/etc` are checked. A checkout under `/tmp` does leave its launcher writable, as the manual's table implies |
+| 150de7a | `ShuffleTest`: maps out of order are no longer an error. `TestWorker.read`, and so `PullTest`, puts slices in map order itself | As strict. The order moved to the reducer's sort, where 15,000 shuffled maps and a new case in `ExternalSorterTest` demand it. A slice that comes twice or broken up still fails. The flipped-byte loop grew with the record |
+| b56eb48 | `LossTest` bounds the bytes that tell of 20 losses, not the number of messages | A new design. Stricter on delay, 0.5 s for 20 s, and the same final lists. Nothing bounds the number of messages now |
+| 1d8ab1d, 132e4f4 | `KeptServiceTest`'s bound went from 8% to 9%, and then to no writes at all while a job runs | Each followed the product's rule, and the last is exact |
+| f850290, 9afd8d0 | `LivenessTest` expects lists of lost groups and blocks | Stricter |
+| 7c2b3e6 | The consensus tests run with `Tls.OFF` | They had no TLS before. The fault runner's members each have an address of their own, so there Raft runs over TLS |
+| 35dc92d | `ChangingAClusterTest` restarts a member and a worker together | As strict. Both refusals are now read from one answer |
+| Others | `FolderClaimTest`'s four cases moved to `DiskSetTest`. New signatures. The fault runner gained four faults, and credentials | No limit, timing or seed changed |
 
 ## Read for wrong answers
 
@@ -29,5 +48,5 @@ Nothing that gives a wrong answer or loses data was found in these, by reading a
 |---|---|---|
 | Reuse | Each cell goes to the one split that holds its middle. A cell is used only if its form, extents and checksum match, and is kept only if no read failed | A run of files drops an imported file's time from its record, so a file that leaves or joins a run is decoded again |
 | Repeated small writes | Each try has its own block range, and only the first to be synced is committed | The losers run on after the close |
-| Import | A name is created once, and a file fails in place of its end if it changed | Its commits are not fenced by the job, so a paused task can save files after a cancel. [Guarantees](../docs/guarantees.md) now says so |
+| Import | A name is created once, and a file fails in place of its end if it changed | Its commits were not fenced by the job, so a paused task could save files after a cancel. They are now |
 | Parallel planner | Stretches depend on the pinned tree alone, and are dealt in walk order on one thread. The threads' number and timing decide nothing | |

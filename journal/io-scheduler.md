@@ -67,6 +67,18 @@ The model's jobs never pause, and real ones move bytes in bursts, so I let the p
 things. The sort left the link idle for up to 8 s, which repair rightly took. And bytes in flight stretch the free second to about 1.5 s, so it
 became 0.7 s. A worker sees only its own part of an uplink, so one whose tasks send nothing repairs at full speed beside its rack mates' shuffle.
 
+### Light jobs
+
+The first whole [fault run](fault-runner.md#the-second-check) with that rule failed. Its jobs move about 1.2 MB/s on each disk and 0.4 on each uplink,
+which counted as wanting them. Repair of small blocks on a busy host reached 6 to 12 MB/s in its free time, short of twelve times the jobs' rate. So it
+ran at 256 KiB/s in between, and two emptied workers took 40 s and later 80 s to refill. After `jump-clocks` the free times of a copy's two ends no longer met, and one
+worker was not whole after two minutes. A real cluster with skewed clocks and one light job would have needed days for a dead worker's share.
+
+A higher fixed floor would take too much of a slow device that is full. So repair may now have what jobs leave of the slowest plausible device, which
+needs no clock and is nothing on a full one. One figure of 8 MiB/s was tried first. In the model it gave repair 20.7% of a 10 MiB/s disk, over the
+test's bound, and it is too high for one worker's part of an uplink. Disks now count as 7 MiB/s, and uplinks as 3. Jobs that move about that much still hold repair
+to a ninth of it, under 1 MiB/s, unless it outruns them in its free time.
+
 ## Reboots
 
 The counters hold the monotonic clock, which starts again at a reboot, so an old file could book a disk for weeks. Clearing it at
