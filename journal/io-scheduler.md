@@ -72,7 +72,7 @@ became 0.7 s. A worker sees only its own part of an uplink, so one whose tasks s
 The first whole [fault run](fault-runner.md#the-second-check) with that rule failed. Its jobs move about 1.2 MB/s on each disk and 0.4 on each uplink,
 which counted as wanting them. Repair of small blocks on a busy host reached 6 to 12 MB/s in its free time, short of twelve times the jobs' rate. So it
 ran at 256 KiB/s in between, and two emptied workers took 40 s and later 80 s to refill. After `jump-clocks` the free times of a copy's two ends no longer met, and one
-worker was not whole after two minutes. A real cluster with skewed clocks and one light job would have needed days for a dead worker's share.
+worker was not whole after two minutes. By arithmetic, a real cluster with skewed clocks and one light job would have needed days for a dead worker's share.
 
 A higher fixed floor would take too much of a slow device that is full. So repair may now have what jobs leave of the slowest plausible device, which
 needs no clock and is nothing on a full one. One figure of 8 MiB/s was tried first. In the model it gave repair 20.7% of a 10 MiB/s disk, over the
