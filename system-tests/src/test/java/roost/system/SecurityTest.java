@@ -100,7 +100,9 @@ class SecurityTest {
         List.of(gone, gone.replace("gone", "back"), key, "admin:" + key, "task:x:" + key)) {
       try (Rpc rpc = new Rpc(secret)) {
         for (String node : List.of(cluster.metas.getFirst(), cluster.workers.getFirst())) {
-          assertThatThrownBy(() -> rpc.connect(node, TIMEOUT)).hasMessageContaining("not accept");
+          assertThatThrownBy(
+                  () -> rpc.call(node, MetaMethods.PEERS, Empty.getDefaultInstance(), TIMEOUT))
+              .hasMessageContaining("not accept");
         }
       }
     }

@@ -118,7 +118,7 @@ public final class MetaClient {
   }
 
   /**
-   * Connects to one member after another, giving each a head start, so that a silent one costs no
+   * Knocks at one member after another, giving each a head start, so that a silent one costs no
    * timeout. No request is sent, so nothing can be applied twice.
    */
   private String firstToRespond(int from) throws InterruptedIOException {
@@ -140,8 +140,8 @@ public final class MetaClient {
 
   private void probe(String address, Queue<String> responded) {
     try {
-      rpc.connect(address, MEMBER_TIMEOUT);
-    } catch (RoostException ignored) {
+      rpc.knock(address, MEMBER_TIMEOUT);
+    } catch (IOException ignored) {
       // The call itself meets the same failure, and reports it.
     } finally {
       responded.add(address);

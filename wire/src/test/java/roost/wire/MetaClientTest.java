@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,21 @@ class MetaClientTest {
           .mutate(Command.newBuilder());
     }
     assertThat(ids).hasSize(1);
+  }
+
+  @Test
+  void aMemberThatIsPassedOverIsSentNoHandshake() throws IOException {
+    String leader = member(_ -> Reply.getDefaultInstance());
+    try (ServerSocket member = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      String slow = "127.0.0.1:" + member.getLocalPort();
+      new MetaClient(rpc, List.of(slow, leader)).mutate(Command.newBuilder());
+
+      try (Socket caller = member.accept()) {
+        caller.shutdownOutput();
+
+        assertThat(caller.getInputStream().readAllBytes()).isEmpty();
+      }
+    }
   }
 
   private ErrorCode outcome(String... members) {

@@ -85,19 +85,26 @@ public final class Rpc implements AutoCloseable {
     return exchange;
   }
 
-  /** Opens a connection for a later call to use. */
-  public void connect(String address, Duration timeout) throws RoostException {
-    release(link(address, timeout));
+  /**
+   * Returns once the server has greeted, or at once if a connection to it is idle. It costs neither
+   * end a handshake.
+   */
+  public void knock(String address, Duration timeout) throws IOException {
+    Link known = wakeIdle(address);
+    if (known != null) {
+      release(known);
+      return;
+    }
+    try (Link link = Link.connect(address, timeout)) {
+      var _ = Greeting.read(link);
+    }
   }
 
   private Link link(String address, Duration timeout) throws RoostException {
-    for (Link link = takeIdle(address); link != null; link = takeIdle(address)) {
-      if (link.wake()) {
-        return link;
-      }
-      link.close();
+    Link link = wakeIdle(address);
+    if (link != null) {
+      return link;
     }
-    Link link = null;
     try {
       link = Link.connect(address, timeout);
       Handshake.asClient(link, credential, tls);
@@ -110,6 +117,16 @@ public final class Rpc implements AutoCloseable {
           ? refusal
           : new RoostException(ErrorCode.UNREACHABLE, "Cannot reach " + e.getMessage(), e);
     }
+  }
+
+  private @Nullable Link wakeIdle(String address) {
+    for (Link link = takeIdle(address); link != null; link = takeIdle(address)) {
+      if (link.wake()) {
+        return link;
+      }
+      link.close();
+    }
+    return null;
   }
 
   private synchronized @Nullable Link takeIdle(String address) {
