@@ -29,6 +29,10 @@ final class TlsRecords {
   private static final int BINDING_BYTES = 32;
   private static final BlockingQueue<ByteBuffer> SPARE_BATCHES = new ArrayBlockingQueue<>(64);
 
+  /** Without a limit, a crowd of new callers makes the old ones time out, and join the crowd. */
+  private static final Turnstile HANDSHAKES =
+      new Turnstile(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+
   /** Reads at least one byte, or writes all. */
   interface Transfer {
     void move(ByteBuffer buffer) throws IOException;
@@ -85,7 +89,11 @@ final class TlsRecords {
 
   private void runTasks() {
     for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
-      task.run();
+      if (engine.getUseClientMode()) {
+        task.run();
+      } else {
+        HANDSHAKES.pass(task);
+      }
     }
   }
 
