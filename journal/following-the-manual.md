@@ -25,12 +25,13 @@ The page was fetched with `curl`, not opened in a browser. The cohort was `night
 | After `roost meta replace`, **no task ran** while the new node led. A job waited 172 s, until another node was made to lead | A worker's link to the scheduler tried only its file's addresses. All other calls follow the leader's hint, so files worked and the workers looked ready. `OperatorTest` has no workers | The link starts a thread for each leader that it is told of. `TaskAgentTest` |
 | After that command, `status`, `can-stop`, the page and the health check called the node silent | They too asked only their file's address, and a node reads its file once. The docs said that nothing needs a restart | A member's status carries the logged moves, and the census follows them. `OperatorTest` |
 | The health check said `ok` on a restored cluster that refused every change | It knew only placement's reasons to refuse a write | The freeze is such a reason too, and `status` prints it. `BackupTest` |
+| A new worker stayed at 120 MB beside others with 600, and rebalancing gave up | One worker's disks were 80% of the capacity. Its share was more than the one copy of everything that it can hold, so the others' shares were tiny and the new worker counted as full | A share is capped at one copy, and the rest is divided again. `RebalancingTest` |
 | The replaced node's page failed the certificate check | `roost init` names only the first five hosts | Docs: each node may have its own certificate |
 | The restore's command failed as printed | It lacked `--conf` | Docs |
 | Nothing said to make the account, which keys the units read, which ports to open, or how to upgrade | | Docs |
 
 The first two fixes were then checked on the VMs: with a second replacement leading and no file changed but its own, a scan ran, and
-`status` and the health check were clean.
+`status` and the health check were clean. So was the cap on shares: the eight small workers went from between 120 and 620 MB to between 389 and 431.
 
 Restarting every worker after a replacement would also have worked. It lost because it turns one dead machine into 600 restarts, and a
 forgotten step shows only at some later election.
@@ -38,4 +39,6 @@ forgotten step shows only at some later election.
 ## Left as it is
 
 - An `import` from a folder that doesn't exist fails, but leaves its empty target folder.
+- `422ed2b` started on a local cluster's folders that the new version had served for a few seconds. Probably format 2 was still only in the log, which
+  the old code replayed. The changelog says not to go back.
 - `roost job list` shows no path for an import.
