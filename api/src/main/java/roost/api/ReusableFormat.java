@@ -9,12 +9,19 @@ package roost.api;
  * ended. A failed read is never kept.
  */
 public interface ReusableFormat<R> extends InputFormat<R> {
-  /** The name under which a format's records are kept. */
+  /**
+   * The name under which a format's records are kept. A job's loader is named for its jar's
+   * content.
+   */
   static String formOf(ReusableFormat<?> format) {
-    return format.getClass().getName() + " " + format.version();
+    Class<?> type = format.getClass();
+    return String.join(" ", type.getClassLoader().getName(), type.getName(), format.version());
   }
 
-  /** Must change whenever the records or their encoding would, by new code or by an argument. */
+  /**
+   * Must change with any argument that changes the records or their encoding. New code in a job's
+   * jar needs no new version.
+   */
   String version();
 
   /**

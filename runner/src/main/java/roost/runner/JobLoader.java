@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import java.util.zip.ZipFile;
 import roost.api.Job;
 
 /**
@@ -21,7 +24,18 @@ public final class JobLoader extends URLClassLoader {
   }
 
   public JobLoader(Path jar) throws IOException {
-    super("job", new URL[] {jar.toUri().toURL()}, getPlatformClassLoader());
+    super("job " + contentOf(jar), new URL[] {jar.toUri().toURL()}, getPlatformClassLoader());
+  }
+
+  /**
+   * The loader's name keeps two jars' reusable formats apart. A rebuild alone doesn't change it.
+   */
+  private static UUID contentOf(Path jar) throws IOException {
+    try (ZipFile zip = new ZipFile(jar.toFile())) {
+      List<String> entries =
+          zip.stream().map(e -> e.getName() + " " + e.getCrc()).sorted().toList();
+      return UUID.nameUUIDFromBytes(entries.toString().getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   @Override

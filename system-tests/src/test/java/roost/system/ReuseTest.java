@@ -143,7 +143,7 @@ class ReuseTest {
   }
 
   @Test
-  void aUsersFormatIsReusedUntilItsVersionChanges() throws Exception {
+  void aUsersFormatIsReusedUntilItsVersionOrItsCodeChanges() throws Exception {
     String classes = scratch.resolve("classes").toString();
     String jar = scratch.resolve("jobs.jar").toString();
     String path = System.getProperty("java.class.path");
@@ -155,6 +155,13 @@ class ReuseTest {
     assertThat(run(command, "1")).isEqualTo(new Answer("1\n3\n", 0));
     await(() -> run(command, "1").equals(new Answer("1\n3\n", 6)));
     assertThat(run(command, "2")).isEqualTo(new Answer("2\n6\n", 0));
+
+    String source = Files.readString(Path.of("src/test/resources/user-jobs/Lengths.java"));
+    Path changed = scratch.resolve("Lengths.java");
+    Files.writeString(changed, source.replace("line.length()", "line.length() + 1"));
+    tool("javac", "-cp", path, "-d", classes, changed.toString());
+    tool("jar", "-c", "-f", jar, "-e", "Lengths", "-C", classes, ".");
+    assertThat(run(command, "1")).isEqualTo(new Answer("2\n4\n", 0));
   }
 
   private static void tool(String name, String... args) {

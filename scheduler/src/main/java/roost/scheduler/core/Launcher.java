@@ -24,6 +24,7 @@ final class Launcher {
             .setJob(job.id)
             .setPhase(task.phase)
             .setTask(task.index)
+            .setPlan(job.plan.fingerprint())
             .setEpoch(context.epoch)
             .setNumber(nextNumber++)
             .build();

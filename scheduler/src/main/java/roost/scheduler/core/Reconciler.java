@@ -121,8 +121,10 @@ final class Reconciler {
   }
 
   private static @Nullable Task taskOf(Job job, AttemptId id) {
-    List<Task> tasks =
-        id.getPhase() == Phase.UNRECOGNIZED ? List.of() : job.stage(id.getPhase()).tasks;
+    if (id.getPlan() != job.plan.fingerprint() || id.getPhase() == Phase.UNRECOGNIZED) {
+      return null;
+    }
+    List<Task> tasks = job.stage(id.getPhase()).tasks;
     return id.getTask() >= 0 && id.getTask() < tasks.size() ? tasks.get(id.getTask()) : null;
   }
 }

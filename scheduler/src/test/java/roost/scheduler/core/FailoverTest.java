@@ -102,6 +102,17 @@ class FailoverTest {
   }
 
   @Test
+  void mapsOfAnotherPlanAreNotTakenOver() {
+    after.submit(SPEC.clone().setMaps(4));
+    after.attach(hello("a1").addHeldMaps(TaskResult.newBuilder().setAttempt(earlierMap(0))));
+    after.attach(hello("a2").addRunning(earlierMap(1)));
+    after.pass(Duration.ofSeconds(2));
+
+    assertThat(after.core.report(JOB).getMapsDone()).isZero();
+    assertThat(after.lastOrder("a2", KindCase.KILL).getKill()).isEqualTo(earlierMap(1));
+  }
+
+  @Test
   void anEarlierFinisherIsKilled() {
     AttemptId finisher = earlierMap(0).toBuilder().setPhase(FINISH).build();
     after.submit(SPEC, recordedReduces().toArray(TaskResult[]::new));
@@ -119,7 +130,10 @@ class FailoverTest {
   }
 
   private static AttemptId earlierMap(int task) {
+    Script earlier = new Script("a1");
+    earlier.submit(SPEC);
     return AttemptId.newBuilder()
+        .setPlan(earlier.only(MAP).id().getPlan())
         .setJob(JOB)
         .setPhase(MAP)
         .setTask(task)
