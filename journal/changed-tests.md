@@ -38,6 +38,8 @@ The later changes were read in the same way, tests that were new and then change
 | f850290, 9afd8d0 | `LivenessTest` expects lists of lost groups and blocks | Stricter |
 | 7c2b3e6 | The consensus tests run with `Tls.OFF` | They had no TLS before. The fault runner's members each have an address of their own, so there Raft runs over TLS |
 | 35dc92d | `ChangingAClusterTest` restarts a member and a worker together | As strict. Both refusals are now read from one answer |
+| 06a3e3d | `SecurityTest` shows a bad credential's refusal on a call, since connecting no longer presents one | As strict |
+| 5be6671 | `FailoverTest`'s earlier attempts carry their plan's fingerprint | As strict. It comes from a real launch, and a new case demands that another plan's are refused |
 | Others | `FolderClaimTest`'s four cases moved to `DiskSetTest`. New signatures. The fault runner gained four faults, and credentials | No limit, timing or seed changed |
 
 ## Read for wrong answers

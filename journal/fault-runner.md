@@ -75,3 +75,27 @@ vanished. So it is not Roost's doing, and the check is unchanged. Keep the shell
 | `two-copies` | `RECOVERY`: 12 blocks were missing after `destroy-pair`; and `PROGRESS`. This was read with `bin/faults check`. The run was stopped while it waited out its remaining limits, so `faults/plant` gave no verdict then. It did at 30fbe20: 13 blocks were missing |
 | `no-log-sync` | `ONE_ORDER`, by `faults/plant` at 30fbe20 |
 | `no-block-sync`, `no-repair-sync` | `RECOVERY`, by `faults/plant` at 30fbe20: files could not be read back; `fsck` stayed unhealthy. These take 10 to 13 minutes, waiting for a recovery that can't come |
+
+## The second check
+
+The check was repeated after several disks, draining, TLS and the new shuffle had come, again by someone who wrote none of them. Each promise in
+the requirements and the manual was set against the record or test that shows it, which gave [the table of guarantees](../docs/guarantees.md).
+
+| Gap | What was done |
+|---|---|
+| No `import` ran | A client imports all the time. An import is many steps, so it got four rules of its own. As 40 concurrent writes it would have multiplied the search's worlds |
+| A spill met only a flipped bit, with one reducer | `kill-in-spill` |
+| Second disks met only their own loss | `two-disks` |
+| A drain met only the leader's death. `drain-and-refill` was said to strike during rebalancing, but the first new write ends its wait | `drain-in-storm`, which waits for groups to move |
+| Relays need eight sources in a rack, and the rules for wide jobs 65 workers | One run on a scratch copy, with `RelayPlan.FEWEST_SOURCES` at 2 and `Homes.WIDE` at 4. Its relays served 1,453 requests. It is not automated |
+
+**One bug was found**, by the first run: [repair starved beside light jobs](io-scheduler.md#light-jobs). It had passed its own tests and its benchmark. No
+limit of the runner changed.
+
+All runs had 22 cores of a shared host, at a load of 40 to 110. Every run is listed.
+
+| Seed | Code | Faults | Minutes | Calls | Jobs that succeeded | Imports | Result |
+|---|---|---|---|---|---|---|---|
+| 9101 | 9afd8d0 | 24 of 39 | 18 | 169,527 | 457 | | **Failed** `RECOVERY` in `lose-disk`, and was stopped there. No other violation |
+| 9101 | The fix, before it became bec0080 | `jump-clocks`, `lose-disk` and the three new ones | 5 | 24,450 | 58 | 36 | Passed |
+| 9102 | The same, with lowered thresholds and nine workers | 21 | 9 | 43,012 | 107 | 57 | Passed |
