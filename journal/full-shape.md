@@ -90,17 +90,62 @@ simulation has no rack cache, so only a real run at this size could show it.
 With all three the first scan after a restart took 67.6 s and the second 40.6 s, on data that the restarts had left uneven. The last two fixes
 went in together, so their parts were not measured alone.
 
+On fresh data the scans then took 56.8, 31.7 and 25.7 s, and 46.6 and 50.2 s with a death. Two things were still wrong. A death reran 213 and 220 maps,
+of which about 25 were the dead worker's. And a scan on 1,000 workers collapsed: 783 were given up within ten seconds, a minute into the job.
+
+## The cliff at 60 seconds
+
+Small pushes fell due 60 s after a job began, between all pairs of workers. To check that this was the cause, 600 workers scanned with disks of
+0.1 MiB/s, so that nothing else was busy. For a minute a rack's VM opened almost no connections, and its workers used 0.5 cores. Then it
+opened 300 a second, and they used 5.5 of its 8 cores: **18 ms a connection**, both ends together. By arithmetic 1,000 workers needed 15 cores of the 8.
+
+| Option | Verdict |
+|---|---|
+| No small push once the sources are known | Does nothing for a long map phase. Not built |
+| Small pushes through the relays | A second relayed protocol, and a relay's death would make "safe" untrue. Not built |
+| More jitter | They were already spread evenly over a minute |
+| **Leave batches under 64 KiB to the fetch, and count an output safe once the mate has all of it** | Chosen (`45410e2`). The third copies already went there, so a worker pushes to two others |
+
+In a like run afterwards, at 0.15 MiB/s, a VM opened about 200 connections in over three minutes, and its workers stayed near 0.5 cores.
+
+## A death's reruns
+
+Another death on the old code reran 39 maps. Nearly all failed fetches named three live workers, two of them on one VM, whose other workers timed out on many live sources in turn.
+That fits the guess that a map's new source gets 600 handshakes at once, and is then reported missing. I did not trace those three to the reruns.
+Relays are now asked again whenever sources change. A home also keeps its relays after a death, where the list's shift had changed them all.
+
+The next death reran 25 maps, and the scan took 35.0 s against 34.6 s clean.
+
+## Overload fed on itself in four places
+
+Each run below was a first scan just after a restart, on 1,000 workers with 0.16 cores each. One step uncovered the next.
+
+| Added | Seconds | Given up | What was in the way next |
+|---|---|---|---|
+| The above. Many silent workers in several racks get 30 s more (`ff6e7d3`). A silent source gets more tries | 228.5, not verified | 1 | Relays missed their 3 s, and their callers then connected to every source |
+| A longer timeout in place of the tries, handshake included (`798be6d`) | 232.6 | 96 | The shuffle took about 20 s. But when the reducers wrote, the metadata's VM choked for over a minute |
+| Servers spend a quarter of their cores on handshakes, latest caller first (`bfb7eae`) | 259.7, beside a leftover job for its first 26 s | At least 92 | The four followers were nearly as busy as the leader |
+| A client picks a member by its greeting (`06a3e3d`), without the row above | **91.3** | 0 | |
+
+The followers' load was the clue. A client gives each member 100 ms before it tries the next, and that wait included the handshake. A starved, cold runner
+probably never finishes one in 100 ms, so each shook hands with all five. I had taken it for a server's problem, and limited the server first.
+I dropped that limit when the scan got no shorter, and put it back on reading the rest of the line: a bystander's `ls` had a p99 of 0.7 s with it, and 22 s without.
+Both together have not run on 1,000 workers.
+
+The patience for silent workers held for 30 s, but the overload outlasted it. It bounds the damage, and is no cure: 96 give-ups reran no map.
+
+The fourth place was a restart. A refused stream closes its connection, so until there was a leader each worker shook hands with every member five times a second.
+With a profiler on, that was 60% of the future leader's samples, and the election took 57 s. Workers now ask on a connection that they keep (`10be9e6`), and pause after a slow
+refusal. Later elections took 3 to 6 s, but so did one before `10be9e6`, with only the pause. Those had no profiler at the start, and their workers may have started later, so they are no fair comparison.
+
 ## What is left
 
-The runs on fresh data are in [the manual](../docs/performance-scale.md#the-full-shape). They leave three problems.
+**That slow run's tail.** A worker was given up at 178 s, and the last four maps were still unfinished at 266 s, while nearly all workers idled. The cause was not looked into.
+Its output was not verified either, so a mate's standing in for a dead worker of a wide job has finished a real job, but no checked one.
 
-**A death reran 213 and 220 maps, where the run before TLS reran 19.** Maps that run again are not relayed, so each of their new sources gets 600 new
-connections at once. I suspect that it then misses its readers' 3 s, and loses its own maps in turn. I did not confirm that.
-
-**1,000 workers collapsed.** Two were given up in the job's first 57 s, and 783 in the next ten. Small pushes fall due 60 s
-after a job starts, on a million routes, and each opens a connection. The workers' VM that I looked at had no idle core. The leader had three, though its tunnel was
-using nearly a whole one. Every scan that went well had ended within that minute, and both that collapsed with 600 workers had run past it, so the fixes above may
-have moved the cliff more than removed it. It fits that the first scan of 200 workers, whose pushes fall due after 8 s, took nearly as long as that of 600. The next things to try are to make no small push once the sources are known, and to send small pushes through the relays.
+**The plan.** Its walk used about 42 core-seconds in a cold leader, or 1.4 µs a file. On a VM shared with four followers and the tunnel, its readers got 2.2 cores and waited for 3 more.
+The profile is flat: a third of its Java samples parse links, and two fifths pack them into runs again. Going from stored bytes to runs with no message in between might halve it. That was not built, and
+the effect of the inlining limits on it was not measured.
 
 **The scheduler's first second.** In the simulation it is 121% busy as 20 jobs start. A third of that filed the 15,000 maps, and over a third chose the first
 tasks. Skipping choices for full workers and locating each group once an event (`fc8e51a`) made no difference that showed: 122% before with 10 million files,
