@@ -96,6 +96,8 @@ All runs had 22 cores of a shared host, at a load of 40 to 110. Every run is lis
 
 | Seed | Code | Faults | Minutes | Calls | Jobs that succeeded | Imports | Result |
 |---|---|---|---|---|---|---|---|
-| 9101 | 9afd8d0 | 24 of 39 | 18 | 169,527 | 457 | | **Failed** `RECOVERY` in `lose-disk`, and was stopped there. No other violation |
+| 9101 | 9afd8d0 | 26 of 39 | 18 | 169,527 | 457 | | **Failed** `RECOVERY` in `lose-disk`, and was stopped there. No other violation |
 | 9101 | The fix, before it became bec0080 | `jump-clocks`, `lose-disk` and the three new ones | 5 | 24,450 | 58 | 36 | Passed |
 | 9102 | The same, with lowered thresholds and nine workers | 21 | 9 | 43,012 | 107 | 57 | Passed |
+| 9201 | 18bbafe | All 42 | 25 | 186,732 | 463 | 254 | Passed |
+| 9202 | 18bbafe | All 42 | 25 | 174,713 | 429 | 248 | Passed |
