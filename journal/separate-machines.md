@@ -75,6 +75,80 @@ queueing there. I did not confirm it. The answer was right.
 
 **Not fixed:** with the first metadata address silent, every new command first waits 3 s for it. `fsck` took over 5 s throughout run 2.
 
+## Beside Spark, the first time
+
+Five workers of 2 cores, each with a metadata node; 2.4 GB in 15,000 files; disks of 10 MiB/s, and 17 Mbit/s between each pair of racks.
+The floor was 46.0 s. Roost was 4cb4b5e with the scrubber of 85ed983, and reused nothing.
+
+| Night | Roost | Spark |
+|---|---|---|
+| Clean, with an earlier build (a53ae36) whose scrubber competed with both | 59.4, 57.4 s | 97.9, 81.4 s |
+| Clean, that build, with the scrubber resting | 53.7 s | 58.7 s |
+| Clean | 54.2, 53.6 s: 1.18× the floor, of which 5 s was the reduce phase | |
+| 125 operations a second, a silent death at 35 s, and both repairing after 15 s | 102.7 s, with 32 of 96 maps run again | 182.9 s |
+
+## Beside Spark, the second time
+
+Six workers of 4 cores, driven by `bench/capped`. The recorded series is in [the manual](../docs/performance-machines.md). These are
+the runs before it and beside it, one each.
+
+### The kernel read 1.4 times the input
+
+The first clean run, at 93865ee, had not finished when its 70 s were up. Every disk had run at its cap throughout, and together they had
+read 4,004 MiB for an input of 2,857. These VMs' read-ahead is 8 MiB. A map is a range of about 30 MiB in the middle of a block, and
+Linux read on past its end, into a range that another holder was given. No local benchmark could show it, since the throttle charges
+for what Roost asks for.
+
+| Option | Verdict |
+|---|---|
+| Tell operators to lower the read-ahead | The default would stay wrong, and fast disks want it large |
+| `O_DIRECT` | Gives up the page cache, which later scans and small jobs live on |
+| `FADV_RANDOM` | It belongs to a descriptor, which Java doesn't give out, so the reads too would have to be native |
+| `FADV_WILLNEED` on a second descriptor, only once the disk has proved slow | The first sweeps would already have started a read-ahead, which then feeds itself |
+| `FADV_WILLNEED` before every sweep, and each of the scrubber's strides | Chosen, and the only one built (`Prefetch`, ec867c0). It is only advice, so it can't change an answer |
+
+The same scan then took 51.1 s, and Spark 58.8 s. On cached data the advice costs about 30 µs a MiB. Linking the first native call took
+0.2 s in a JVM without a start-up cache, so a runner does that in the background as it starts. Both figures are from a busy machine.
+No test guards the gain, since it shows only on a real device: `bench/capped` prints what each disk read.
+
+The reduce phase, which had been 5 s, was now 1 s.
+
+### Repair takes far more than a tenth of a real disk
+
+I meant to record the hard night with both systems repairing after 15 s, as before. Both suffered, so the series uses each one's own
+default, by which repair comes after the scan. I chose that after seeing these runs.
+
+| Repair after 15 s | Result |
+|---|---|
+| Roost, an earlier build, 1.6 GB | 37.3 s. It ended before repair began, so I made the cohort larger |
+| Spark | Not done after 220 s. For the last 100 s its disks were under their cap, so I suspect that repair had filled the links |
+| Roost, 18bbafe | Not done after 85 s |
+| Roost, 18bbafe, again | 70.8 s |
+
+The 85 s looked like a hang in the reduce phase, because 6 of 12 reducers were done. The timeline, read out of the Raft log, showed
+otherwise: the last map had ended at 83.5 s. Maps take about 10 s there. On two workers that repair read from, they took 21 to 35 s, with the
+disks at their cap. No healthy worker was given up, as one had been the first time.
+
+**Not fixed**, and the cause is not confirmed. There are two suspects. Reads for repair still go through the kernel's read-ahead, so
+each MiB that `RepairPace` grants can put 8 MiB in the disk's queue. And repair may have what jobs leave of 7 MiB/s, so the more it
+slows a job, the more it gets.
+
+### The reference idles the whole cluster
+
+No map starts until the sample is in, and sample tasks wait on workers that don't have the table yet. So on the hard night one rack had
+the table after 2.5 s, and all six disks stood idle until the last had it, at 9 s. Sampling only on workers that have their references
+would let the others start. Not built.
+
+### What I got wrong in the set-up
+
+- These VMs drop idle pages from their cache. Spark's first start read its jars through the capped disk, and took over 80 s. Both
+  systems' programs now lie in memory.
+- Restoring HDFS's folders between runs took nearly a minute at 125 operations a second. The copies are now made before the caps.
+- The script called the first recorded clean run late by 1.3 s, since its warm-up ended after the links were capped. It had ended before
+  the cache was dropped, and the disks read the whole input, so I kept the run and made that the test.
+- The peers' scan read its table in the driver and then broadcast it, so a large one would have crossed the slow links twice. I added
+  `--table hdfs` before timing it, and never timed the broadcast of a large table.
+
 ## Power cuts on one machine
 
 Each node had its own ext4 image, and a cut shut them all down without a flush.
