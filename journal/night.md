@@ -101,3 +101,20 @@ and only after 10 s, which spares short jobs.
 | The same, `1d8ab1d` | 49.5, 47.4, 48.6 | 1, 0, 0 |
 
 At `8e5463b` the reruns were gone and the time was not: repair took 50 to 100% of most disks in bursts. Its pacing changed between the two commits, as did much else.
+
+## The final series
+
+At `18bbafe`, each cluster had an 8-core VM to itself. [The figures](../docs/performance-night.md) replaced those of the busy machine, and three verdicts changed.
+
+| | Earlier, on 32 cores | On 8 cores |
+|---|---|---|
+| `night`, times the floor | 1.17 to 1.20 in three runs at `228bb39` | 1.20 to 1.29 in 21 |
+| Small jobs' p95, later by | 2.8 and 2.9 s, at a load of 104 and 237 | 2.1 to 4.7 s in nine |
+| A declared reference on 3 × 30 | 20.2 s and 1.00 copies into the rack, in one run at a load of 168 | 29 to 45 s and 1.7 to 2.0 copies, in six |
+
+Both the code and the cores differ between the columns. Four cores made `night` worse again, at 1.35 or more, so cores do count, though the floor gives
+them 3 s of 31. For the reference, a cluster's third delivery took 21 s, so I suspect cold, starved workers that set off the readers' hedge of 1.5 s. I did not rerun the
+old commit on 8 cores, so a regression is not ruled out. The first three runs of small jobs all passed, one by 0.04 s; only repeating them showed the miss.
+
+Two older figures left the manual. Without the rack cache, the reference added 200 s on 6 × 3 and entered a rack three times, at a load of 311; that is why there is a cache.
+And a short idle repair of 318 MB took 14.4 s against the busiest disk's 8.9, at `11bdd0f`, since the delay and `fsck` add 4 s to any repair.

@@ -183,3 +183,8 @@ benchmark of 30 s is where a third is hardest. I built none of these, whose gain
 256 MiB off its share. At this size none is, but at twice the size some seeds would be, and two minutes after the start is about when the second night runs.
 That fits the blocks that appeared in the run of 0.38, though I did not repeat that run. Rebalancing is right to act: it takes repair's share, and the two
 holders that stay still have the form. The benchmark was wrong to time it, and now lets it finish before the first night.
+
+## The final series
+At `18bbafe`, with one cluster on each VM, the second night took 0.27 to 0.29 of the first ([all runs](../docs/performance-kernel.md#later-nights)). A cohort of twice the size did
+not fit the VMs' disks, so the disks and uplinks were halved in speed to get a first night of over 60 s. That gave 0.27 to 0.30, and no approach to the quarter
+that the arithmetic above predicts. It is a weak test of that, since the table and the sample cost bytes and so took longer too. The busiest uplink alone took 0.22 to 0.24 of those first nights.
