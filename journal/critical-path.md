@@ -5,7 +5,7 @@
 
 All figures here are from a machine at a load of 95 to 170, on 2 GB in 20,000 files with 12 workers. CPU times are fairly
 steady there, and wall times are not. The changes were measured on a quiet machine only together, not one by one:
-[0.70 to 0.81 s](../docs/performance.md). The baseline's 1.18 to 1.28 s is from another sitting, with three warm-up scans rather
+0.70 to 0.81 s at `668ec89`. The baseline's 1.18 to 1.28 s is from another sitting, with three warm-up scans rather
 than six, and the kernel and the planner also changed in between.
 
 ## The timeline
@@ -63,14 +63,14 @@ of that method for entering in mid-loop before it began the real one.
 | The same, without replaying the profiles | First scan 1.96 s against 1.78 s | No |
 | Parsing a made-up file for 0.7 s when a runner starts | First scan 1.75 to 1.36 s, and 1.30 to 1.06 s | Yes |
 | `InlineSmallCode=500`, `FreqInlineSize=100` | Compilers' CPU in scans two to four 5.0 to 2.0 s. But a warm word count of 64 million words took 4.2 s against 3.1 and 3.2 s | At first |
-| `InlineSmallCode=1000`, `FreqInlineSize=200` | Compilers' CPU 6.7 to 2.3 s in another series. The word count took 3.5 and 3.3 s, and a small `night` 0.7 to 0.8 s against 0.6 to 0.8 s | Yes |
+| `InlineSmallCode=1000`, `FreqInlineSize=200` | Compilers' CPU 6.7 to 2.3 s in another series. The word count took 3.5 and 3.3 s, and a small `night` 0.7 to 0.8 s against 0.6 to 0.8 s | [For a while](#the-inlining-limits-go) |
 | Huge pages and a larger young generation | No gain; the kernel's CPU in the first scan rose from 0.9 to 1.6 s | No |
 | No compiling for entry in mid-loop | Little change, and it would strand any job with one long loop | No |
 
 The boot class path is a trick: it needs four experimental flags and four exports, and a new JDK may change them. The alternative was
 to drop the Vector API, which would cost every long scan. The effect of the inlining limits on a scan of hours was not measured.
 
-**The gains did not carry over as hoped.** With 12 workers on an idle 32-core VM, [a first scan](../docs/performance.md#a-new-clusters-scans)
+**The gains did not carry over as hoped.** With 12 workers on an idle 32-core VM, a first scan at `5c84119`
 took 2.2 to 2.9 s, against 2.6 to 3.2 s in an earlier sitting, so no gain is established there. Each runner used 3.2 to 3.6 s of CPU, against 1.5 to 2.4 s
 on the reserved cores. Why is not known. The workers added 9 to 11 s, half of it compiling.
 
@@ -84,6 +84,26 @@ on the reserved cores. Why is not known. The workers added 9 to 11 s, half of it
 
 Only a whole job warms the mapper, the sort, the shuffle and the reducer. A rehearsal inside the runner would need a stand-in for the
 cluster, and the compiler would throw its code away on meeting the real classes.
+
+## The inlining limits go
+
+Their effect on a long scan had not been measured. On the idle VM, `bench/kernel` ran 30 passes, nine JVMs at once, and the last ten were counted.
+
+| Three runs each | With the limits | Only `InlineSmallCode=1000` | Neither |
+|---|---|---|---|
+| `small`, GB/s | 2.43, 2.22, 2.35 | 2.38, 2.46, 2.35 | 2.38, 2.30, 2.45 |
+| bgzip GT:DP:GQ, times inflating | 1.93, 1.98, 1.95 | 2.01, 1.97, 1.98 | 1.91, 1.83, 1.85 |
+
+A shorter pair of runs had DP:GT at 0.54 against 0.66 GB/s, and dosages at 0.13 against 0.16. A warm word count did not differ: 1.43 against 1.48 s.
+On a busy machine the same comparison of bgzip had shown only noise. The limits did help short jobs: a cluster's sixth and seventh scans of `small` took
+0.69 and 0.64 s with them, and 0.77 s twice without, on one cluster each. They were removed, since a night pays its 4% for hours and the short scan
+meets its target either way. Forcing a few methods inline by name might give both, but would break unseen at the next rename.
+
+**Wrong guess:** that TLS, confinement, the web server and reuse had slowed `small`, which had taken up to 0.98 s after three warm-up scans. After six,
+`aa96e79` took 0.72 and 0.67 s, and warm Spark 1.84 and 2.12 s. The earlier figure was probably of colder runners.
+
+At `aa96e79` a new cluster's first one-file scan still took 1.21 s, and its first `small` 2.2 s. At `18bbafe` they took
+[0.6 to 0.7 s and 1.6 to 1.7 s](../docs/performance.md#a-new-clusters-scans), in other sittings. Which change between them did that was not isolated.
 
 ## Not done
 

@@ -30,6 +30,10 @@ nothing for one thread. Several commands in one log entry is the next step. It n
 A lone close takes 6.5 ms on the idle machine, where a bare sync takes 0.25 ms. So the 6.8 ms seen earlier under load was not just
 waiting for cores, though that figure left out the commit. How it divides between the pipeline and the log was not measured.
 
+A later look on the idle VM found the cores about three fifths busy, and one of Ratis's threads on each metadata node at 61 to 68%. Options did not help.
+With two runs each, 64 clients closed 2,092 and 2,109 files a second as it is, 1,810 and 2,333 with the parallel collector in the metadata nodes, and 2,206 and
+1,911 with four carrier threads a JVM. Neither was kept.
+
 ## Tiny files
 The thread that applies the log is the serial part: 1.3 CPU seconds for 300,000 files under load, or 230,000 a second. Nothing was
 changed, since the idle machine met the target.

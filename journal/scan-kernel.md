@@ -57,3 +57,9 @@ includes the passes before C2, which overstate the decoder.
 
 Compressing the heads out of a vector in one instruction would remove the search. It needs AVX-512 VBMI2, and elsewhere the Vector API
 falls back to objects, so it would need a second path. I did not try it.
+
+## On an idle machine
+GT:DP:GQ took 1.8 times inflating on the idle VM, against 1.4 to 1.6 on the busy machine. The first suspect was the runners' JVM options, which
+the benchmark had not used before. On the busy machine they gave 1.45 and 1.50, against 1.62 and 1.55 for the old ones, so that was wrong.
+The processors differ: the busy one has AVX-512, and the idle one only AVX2. The search for tabs takes eight fields a step, and a vector of
+32 bytes holds about four, so half of that work may be wasted there. A shorter step was not tried.
