@@ -23,7 +23,7 @@ and 6.49 s. Why the baseline loaded more slowly was not traced then.
 To measure another commit against it, build both and run `bench/scan --roost OTHER/bin/roost` in turn.
 
 Later, in turn with `30fbe20` and its defaults, the baseline took 1.240 s against 0.963, 0.817 and 0.944 s
-([the runs](../docs/performance.md#side-by-side)). In the cluster it was 0.786 against 0.74 s, so most of that gain is the client's start.
+on an idle VM. In the cluster it was 0.786 against 0.74 s, so most of that gain is the client's start.
 I ran a throttled `night` in the same command, and guessed its set-up too short: my 145 s limit ended three of four, and their tracebacks
 pushed two of the baseline's `small` times out of the output that was kept. The baseline has no time for `night`.
 
