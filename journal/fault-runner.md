@@ -101,3 +101,10 @@ All runs had 22 cores of a shared host, at a load of 40 to 110. Every run is lis
 | 9102 | The same, with lowered thresholds and nine workers | 21 | 9 | 43,012 | 107 | 57 | Passed |
 | 9201 | 18bbafe | All 42 | 25 | 186,732 | 463 | 254 | Passed |
 | 9202 | 18bbafe | All 42 | 25 | 174,713 | 429 | 248 | Passed |
+| 9203 | 5be6671 | 21 | 9 | 79,893 | 203 | 119 | Passed |
+| 9204 | 5be6671 | The other 21 | 10 | 72,779 | 180 | 110 | Passed |
+
+A third whole run, and `faults/plant`, did not fit in the time. The slowest healing after the fix took 60 s of the 120 allowed.
+
+**Simulation.** At 18bbafe, 3,000 new cluster seeds and 100,000 new admission seeds passed, and all 16 planted defects were caught. Two of the
+admission defects show in only 1 of 3,000 seeds. At 5be6671, 1,000 more cluster seeds passed.

@@ -79,6 +79,9 @@ needs no clock and is nothing on a full one. One figure of 8 MiB/s was tried fir
 test's bound, and it is too high for one worker's part of an uplink. Disks now count as 7 MiB/s, and uplinks as 3. Jobs that move about that much still hold repair
 to a ninth of it, under 1 MiB/s, unless it outruns them in its free time.
 
+It has a price. On the 50 MiB/s link, repair's share in the sort's busy seconds became 19.7, 18.9 and 16.0%, and 32 to 38% over the whole sort. A device
+near or below those speeds needs its throttle flag. On VMs with disks of 10 MiB/s and links of 2, repair took far more than its share, and this rule may be part of why.
+
 ## Reboots
 
 The counters hold the monotonic clock, which starts again at a reboot, so an old file could book a disk for weeks. Clearing it at
