@@ -108,3 +108,13 @@ A third whole run, and `faults/plant`, did not fit in the time. The slowest heal
 
 **Simulation.** At 18bbafe, 3,000 new cluster seeds and 100,000 new admission seeds passed, and all 16 planted defects were caught. Two of the
 admission defects show in only 1 of 3,000 seeds. At 5be6671, 1,000 more cluster seeds passed.
+
+### The planted defects, again
+
+`faults/plant` ran each once at 01bf768, all at the same time and beside the test suite.
+
+| Defect | Result |
+|---|---|
+| `no-block-sync`, `no-log-sync`, `no-repair-sync`, `stale-read` | Caught by the expected check |
+| `two-attempts` | **`faults/plant` says not caught.** The run did fail, but by `PROGRESS` and `RECOVERY` rather than `JOB_OUTPUT`: two jobs never ended. Workers now get only amendments while the digest stands, so the patch probably leaves reducers waiting for an output that is gone. That is not confirmed. The patch needs a form that gives a wrong output again; its pattern was left alone |
+| `two-copies` | No verdict: it was stopped after 15 minutes |
