@@ -42,3 +42,12 @@ forgotten step shows only at some later election.
 - `422ed2b` started on a local cluster's folders that the new version had served for a few seconds. Probably format 2 was still only in the log, which
   the old code replayed. The changelog says not to go back.
 - `roost job list` shows no path for an import.
+
+## Two caveats, closed later
+
+Rereading the warnings left two that could give a wrong result. 5be6671 removed both, each with a test.
+
+- Changed job code with an unchanged `version()` got the old records. The kept form's name now includes a hash of the jar's entry names
+  and CRCs. A hash of the jar's bytes would have lost all reuse at each rebuild, since entries carry times.
+- A scheduler of another version could take over map outputs that were cut differently. Each attempt's id now carries the plan's
+  fingerprint, so they run again.
