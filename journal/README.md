@@ -1,0 +1,50 @@
+# Journal
+
+One file for each design decision: the problem, the options tried, their numbers, and what failed.
+
+- [Backup and restore](backup-and-restore.md)
+- [The baseline](baseline.md)
+- [Tests that were changed](changed-tests.md)
+- [How a task reads its input](client-reads.md)
+- [How the client writes](client-writes.md)
+- [Credentials, and keeping jobs from them](credentials.md)
+- [Where an unthrottled scan's time goes](critical-path.md)
+- [Design review of the job side](design-review-jobs.md)
+- [Design review: the storage side](design-review-storage.md)
+- [Several disks in one worker](disks.md)
+- [The fault runner](fault-runner.md)
+- [Following the manual on separate machines](following-the-manual.md)
+- [Blocks as self-checking frames, lent to one writer at a time](frames-and-live-ranges.md)
+- [Reaching 600 workers](full-shape.md)
+- [Import](import.md)
+- [One I/O scheduler, in shared memory](io-scheduler.md)
+- [The code's assumptions, checked against their sources](library-assumptions.md)
+- [Loading, small files and the sort](load-and-sort.md)
+- [The namespace: pins, reaping and walks](namespace-and-pins.md)
+- [Closing in on the disks' floor](night.md)
+- [The archive](packaging.md)
+- [Placement and repair](placement-and-repair.md)
+- [Planning many files in little memory](planning.md)
+- [Power cuts on separate machines](power-cuts-on-machines.md)
+- [The rack cache](rack-cache.md)
+- [What we use of Ratis, and what we replaced](ratis-integration.md)
+- [Rebalancing, draining and rolling restarts](rebalancing.md)
+- [One loop for repair, catch-up and the return of space](reconciling.md)
+- [Supervising runners](runner-supervision.md)
+- [The scan's map kernel](scan-kernel.md)
+- [What the scan shuffles](scan-shuffle.md)
+- [The scan's statistics, and checking them](scan-statistics.md)
+- [Making all disks end together](scheduler-balance.md)
+- [What a scheduler may forget](scheduler-recovery.md)
+- [Reusing decoded input](second-night.md)
+- [Separate machines and power cuts](separate-machines.md)
+- [The shuffle: pull, then push on top](shuffle.md)
+- [The seeded simulation](simulation.md)
+- [Starting JVMs faster](start-up.md)
+- [Running users' shell commands](streaming-processes.md)
+- [One sort for both sides of the shuffle](task-sort.md)
+- [Splitting compressed text](text-splits.md)
+- [Transport: JDK sockets, one connection for each conversation](transport.md)
+- [Metadata nodes that return with an empty or old folder](untrusted-folders.md)
+- [Watching a cluster](watching.md)
+- [The write pipeline: who gets the blame, and who gets the next block](write-pipeline.md)
