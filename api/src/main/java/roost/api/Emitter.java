@@ -17,4 +17,7 @@ public interface Emitter<K, V> {
    * play no part in choosing range boundaries.
    */
   void emitTo(int partition, K key, V value) throws IOException;
+
+  /** Tells the job's {@link Gatherer} something short about the file that is being read. */
+  void post(Bytes notice) throws IOException;
 }

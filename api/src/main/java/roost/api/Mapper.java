@@ -7,6 +7,14 @@ import java.io.IOException;
 public interface Mapper<R, K, V> {
   void map(R record, Emitter<K, V> out) throws IOException;
 
+  /**
+   * Called once for each file that the input format doesn't accept. It may count and post, and may
+   * go by the path: nothing that it does is {@link Pipeline#keep kept}.
+   *
+   * @param relativePath as in {@link InputFormat#accepts}
+   */
+  default void skipped(String relativePath, Emitter<K, V> out) throws IOException {}
+
   /** Called after the task's last record. */
   default void finish(Emitter<K, V> out) throws IOException {}
 }

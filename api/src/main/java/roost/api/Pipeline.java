@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * order of the map tasks and then of their emission. Failures never change either order.
  *
  * @param reducer without one the job is map-only, and pairs are written as {@code key TAB value}
+ * @param keptVersion see {@link #keep}
  */
 public record Pipeline<R, K, V>(
     InputFormat<R> input,
@@ -19,28 +20,146 @@ public record Pipeline<R, K, V>(
     @Nullable PerTask<Combiner<K, V>> combiner,
     Partitioner<K> partitioner,
     @Nullable PerTask<Reducer<K, V>> reducer,
-    @Nullable Finisher finisher) {
+    @Nullable Finisher finisher,
+    @Nullable Check check,
+    @Nullable PerTask<Gatherer> gatherer,
+    @Nullable String keptVersion) {
 
   /** A map-only pipeline. */
   public static <R, K, V> Pipeline<R, K, V> map(
       InputFormat<R> input, Codec<K> keys, Codec<V> values, PerTask<Mapper<R, K, V>> mapper) {
     return new Pipeline<>(
-        input, keys, values, mapper, null, new Partitioner.ByHash<>(), null, null);
+        input,
+        keys,
+        values,
+        mapper,
+        null,
+        new Partitioner.ByHash<>(),
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   public Pipeline<R, K, V> combine(PerTask<Combiner<K, V>> combiner) {
-    return new Pipeline<>(input, keys, values, mapper, combiner, partitioner, reducer, finisher);
+    return new Pipeline<>(
+        input,
+        keys,
+        values,
+        mapper,
+        combiner,
+        partitioner,
+        reducer,
+        finisher,
+        check,
+        gatherer,
+        keptVersion);
   }
 
   public Pipeline<R, K, V> partition(Partitioner<K> partitioner) {
-    return new Pipeline<>(input, keys, values, mapper, combiner, partitioner, reducer, finisher);
+    return new Pipeline<>(
+        input,
+        keys,
+        values,
+        mapper,
+        combiner,
+        partitioner,
+        reducer,
+        finisher,
+        check,
+        gatherer,
+        keptVersion);
   }
 
   public Pipeline<R, K, V> reduce(PerTask<Reducer<K, V>> reducer) {
-    return new Pipeline<>(input, keys, values, mapper, combiner, partitioner, reducer, finisher);
+    return new Pipeline<>(
+        input,
+        keys,
+        values,
+        mapper,
+        combiner,
+        partitioner,
+        reducer,
+        finisher,
+        check,
+        gatherer,
+        keptVersion);
   }
 
   public Pipeline<R, K, V> finish(Finisher finisher) {
-    return new Pipeline<>(input, keys, values, mapper, combiner, partitioner, reducer, finisher);
+    return new Pipeline<>(
+        input,
+        keys,
+        values,
+        mapper,
+        combiner,
+        partitioner,
+        reducer,
+        finisher,
+        check,
+        gatherer,
+        keptVersion);
+  }
+
+  /** The check runs beside the sample, so it needs {@link Partitioner.ByRange} and a reducer. */
+  public Pipeline<R, K, V> check(Check check) {
+    return new Pipeline<>(
+        input,
+        keys,
+        values,
+        mapper,
+        combiner,
+        partitioner,
+        reducer,
+        finisher,
+        check,
+        gatherer,
+        keptVersion);
+  }
+
+  /** Needs a reducer. */
+  public Pipeline<R, K, V> gather(PerTask<Gatherer> gatherer) {
+    return new Pipeline<>(
+        input,
+        keys,
+        values,
+        mapper,
+        combiner,
+        partitioner,
+        reducer,
+        finisher,
+        check,
+        gatherer,
+        keptVersion);
+  }
+
+  /**
+   * Lets Roost keep the maps' sorted output at the reducers' machines, so that a later job reads
+   * and shuffles only the files that are new. It needs {@link Partitioner.ByRange}, a reducer and
+   * no combiner.
+   *
+   * <p>The input is then read in splits that are the same in every job. What the format and the
+   * mapper emit, post and count for a split must depend only on the file's bytes, the split's range
+   * and {@code version}: not on its path, on references, or on other splits. {@link Mapper#finish}
+   * may emit nothing, and {@link Emitter#partitionOf} and {@link Emitter#emitTo} are refused. A
+   * key's values come in the order of their {@link TaskContext#source files} and then of emission.
+   *
+   * @param version must change with any argument that changes what is emitted, posted or counted.
+   *     New code in a job's jar needs no new version.
+   */
+  public Pipeline<R, K, V> keep(String version) {
+    return new Pipeline<>(
+        input,
+        keys,
+        values,
+        mapper,
+        combiner,
+        partitioner,
+        reducer,
+        finisher,
+        check,
+        gatherer,
+        version);
   }
 }

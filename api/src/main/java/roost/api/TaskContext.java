@@ -41,6 +41,15 @@ public interface TaskContext {
   /** Opens any file in Roost. Unlike a reference, it is not pinned for the job. */
   InputStream open(String path) throws IOException;
 
+  /** One of the job's input files, whole. Each call asks the scheduler, and any thread may call. */
+  Split inputFile(FileId file) throws IOException;
+
+  /** In a reducer of a {@link Pipeline#keep kept} pipeline, the file that gave the latest value. */
+  FileId source();
+
+  /** What the job's {@link Gatherer} wrote, for reducers and the finisher. */
+  InputStream gathered() throws IOException;
+
   /** This task's {@code part-*} file, for reducers and map-only tasks. Roost closes it. */
   OutputStream output() throws IOException;
 
@@ -55,6 +64,9 @@ public interface TaskContext {
 
   /** Shows in the job's status, and counts as progress. Any thread may call it. */
   void status(String text);
+
+  /** The heap that this task may use, in bytes. Its results must not depend on it. */
+  long memory();
 
   /** Adds to the attempt's log, of which the end is kept. Any thread may call it. */
   void log(String line);
