@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.HomesChanged;
 import roost.wire.proto.JobSetup;
@@ -25,7 +26,7 @@ public final class Amendments {
   private final Map<Long, JobSetup> setups = new HashMap<>();
   private final Map<Long, MapOutputs> outputs = new HashMap<>();
 
-  /** The two may differ only in their homes. */
+  /** The two may differ only in their homes and mappers. */
   public static HomesChanged between(JobSetup old, JobSetup latest) {
     HomesChanged.Builder change = HomesChanged.newBuilder().setJob(latest.getJob().getId());
     Map<String, PartitionHome> unmatched = homesByName(old);
@@ -34,7 +35,13 @@ public final class Amendments {
         change.addHomes(home);
       }
     }
-    return change.addAllGone(unmatched.keySet()).build();
+    Map<String, WorkerInfo> goneMappers = mappersByName(old);
+    for (WorkerInfo mapper : latest.getMappersList()) {
+      if (!mapper.equals(goneMappers.remove(mapper.getName()))) {
+        change.addNewMappers(mapper);
+      }
+    }
+    return change.addAllGone(unmatched.keySet()).addAllGoneMappers(goneMappers.keySet()).build();
   }
 
   /** The two must have the same digest. */
@@ -43,8 +50,9 @@ public final class Amendments {
     Map<WorkerInfo, Integer> named = new LinkedHashMap<>();
     for (int map = 0; map < latest.getSourcesCount(); map++) {
       WorkerInfo source = at(latest.getWorkersList(), latest.getSources(map));
-      if (!Objects.equals(source, at(old.getWorkersList(), old.getSources(map)))) {
-        change.addMaps(map).addSources(indexOf(source, named));
+      if (!Objects.equals(source, at(old.getWorkersList(), old.getSources(map)))
+          || latest.getOutputs(map) != old.getOutputs(map)) {
+        change.addMaps(map).addSources(indexOf(source, named)).addOutputs(latest.getOutputs(map));
       }
     }
     return change.addAllWorkers(named.keySet()).build();
@@ -77,7 +85,11 @@ public final class Amendments {
     change.getHomesList().forEach(home -> homes.put(home.getWorker().getName(), home));
     List<PartitionHome> inOrder = new ArrayList<>(homes.values());
     inOrder.sort(Comparator.comparingInt(home -> home.getPartitions(0)));
-    return old.toBuilder().clearHomes().addAllHomes(inOrder).build();
+    Map<String, WorkerInfo> mappers = mappersByName(old);
+    change.getGoneMappersList().forEach(mappers::remove);
+    change.getNewMappersList().forEach(mapper -> mappers.put(mapper.getName(), mapper));
+    JobSetup.Builder latest = old.toBuilder().clearHomes().clearMappers();
+    return latest.addAllHomes(inOrder).addAllMappers(mappers.values()).build();
   }
 
   private MapOutputs apply(SourcesChanged change) {
@@ -85,10 +97,11 @@ public final class Amendments {
     MapOutputs.Builder latest = old.toBuilder().clearSources().clearWorkers();
     Map<WorkerInfo, Integer> named = new LinkedHashMap<>();
     for (int map = 0, next = 0; map < old.getSourcesCount(); map++) {
-      WorkerInfo source =
-          next < change.getMapsCount() && change.getMaps(next) == map
-              ? at(change.getWorkersList(), change.getSources(next++))
-              : at(old.getWorkersList(), old.getSources(map));
+      WorkerInfo source = at(old.getWorkersList(), old.getSources(map));
+      if (next < change.getMapsCount() && change.getMaps(next) == map) {
+        latest.setOutputs(map, change.getOutputs(next));
+        source = at(change.getWorkersList(), change.getSources(next++));
+      }
       latest.addSources(indexOf(source, named));
     }
     return latest.addAllWorkers(named.keySet()).build();
@@ -107,6 +120,13 @@ public final class Amendments {
     Map<String, PartitionHome> homes = new LinkedHashMap<>();
     setup.getHomesList().forEach(home -> homes.put(home.getWorker().getName(), home));
     return homes;
+  }
+
+  /** In the order of their names, as in a JobSetup. */
+  private static Map<String, WorkerInfo> mappersByName(JobSetup setup) {
+    Map<String, WorkerInfo> mappers = new TreeMap<>();
+    setup.getMappersList().forEach(mapper -> mappers.put(mapper.getName(), mapper));
+    return mappers;
   }
 
   private static @Nullable WorkerInfo at(List<WorkerInfo> workers, int index) {

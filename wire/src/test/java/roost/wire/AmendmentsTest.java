@@ -66,11 +66,15 @@ class AmendmentsTest {
       WorkerInfo home = randomWorker();
       homes
           .computeIfAbsent(home.getName(), _ -> PartitionHome.newBuilder().setWorker(home))
-          .setMate(randomWorker())
           .addPartitions(partition);
     }
     JobSetup.Builder setup = JobSetup.newBuilder().setJob(JobRecord.newBuilder().setId(JOB));
     homes.values().forEach(setup::addHomes);
+    for (int mapper = 0; mapper < 4; mapper++) {
+      if (random.nextBoolean()) {
+        setup.addMappers(randomWorker().toBuilder().setName("w" + mapper));
+      }
+    }
     return setup.build();
   }
 
@@ -82,7 +86,7 @@ class AmendmentsTest {
       if (random.nextInt(4) > 0 && !sources.contains(source)) {
         sources.add(source);
       }
-      outputs.addMapDigests(map).addSources(sources.indexOf(source));
+      outputs.addMapDigests(map).addSources(sources.indexOf(source)).addOutputs(random.nextInt(2));
     }
     return outputs.addAllWorkers(sources).build();
   }
