@@ -1,0 +1,97 @@
+package roost.scan.genotype;
+
+import roost.scan.text.ByteWriter;
+
+/**
+ * Codes one record's genotypes as a piece, which {@link Piece} reads. Pieces are kept on disk, so a
+ * change to their form needs a new version of the scan's kept pipeline. Not thread-safe.
+ *
+ * <p>A piece is the set of missing calls and the set of carriers, each after its size. Then, for
+ * calls, comes the set of those carriers who have two copies. For dosages it is each carrier's
+ * number of steps, in as few bits as the largest needs.
+ */
+public final class GenotypeEncoder {
+  private final SetCoder sets = new SetCoder();
+  private final BitString carriers = new BitString();
+  private final BitString copies = new BitString();
+  private int[] units = {};
+
+  public void encode(Genotypes genotypes, ByteWriter out) {
+    int missing = SetCoder.count(genotypes.missing(), genotypes.samples());
+    double[] dosages = genotypes.dosages();
+    out.putVarint(2L * missing + (dosages == null ? 0 : 1));
+    sets.write(genotypes.missing(), missing, genotypes.samples(), out);
+    if (dosages == null) {
+      encodeCalls(genotypes, out);
+    } else {
+      encodeDosages(genotypes, dosages, out);
+    }
+  }
+
+  private int writeSet(long[] set, int universe, ByteWriter out) {
+    int count = SetCoder.count(set, universe);
+    sets.write(set, count, universe, out.putVarint(count));
+    return count;
+  }
+
+  private void encodeCalls(Genotypes genotypes, ByteWriter out) {
+    int count = writeSet(genotypes.carriers(), genotypes.samples(), out);
+    if (count > 0) {
+      copies.clear(count);
+      for (int word = 0, at = 0; at < count; word++) {
+        long among = genotypes.carriers()[word];
+        copies.or(at, Long.compress(genotypes.homozygous()[word], among));
+        at += Long.bitCount(among);
+      }
+      writeSet(copies.words(), count, out);
+    }
+  }
+
+  private void encodeDosages(Genotypes genotypes, double[] dosages, ByteWriter out) {
+    int samples = genotypes.samples();
+    if (units.length < samples) {
+      units = new int[samples];
+    }
+    long[] missing = genotypes.missing();
+    long[] carrying = carriers.clear(samples).words();
+    for (int word = 0, count = 0; word < genotypes.words(); word++) {
+      long bits = 0;
+      for (int column = word << 6; column < Math.min(samples, (word + 1) << 6); column++) {
+        int called = (int) (missing[word] >>> column & 1) - 1;
+        int value = (int) (dosages[column] * Piece.UNITS_PER_COPY + 0.5) & called;
+        int carries = -value >>> 31;
+        units[count] = value;
+        count += carries;
+        bits |= (long) carries << column;
+      }
+      carrying[word] = bits;
+    }
+    int count = writeSet(carrying, samples, out);
+    if (count > 0) {
+      writeSteps(count, out);
+    }
+  }
+
+  /** Most files give two or three decimals, which need fewer bits than units would. */
+  private void writeSteps(int count, ByteWriter out) {
+    int pastHundredths = 0;
+    int pastThousandths = 0;
+    int largest = 0;
+    for (int i = 0; i < count; i++) {
+      pastHundredths |= units[i] % (Piece.UNITS_PER_COPY / 100);
+      pastThousandths |= units[i] % (Piece.UNITS_PER_COPY / 1000);
+      largest = Math.max(largest, units[i]);
+    }
+    int step =
+        pastHundredths == 0
+            ? Piece.UNITS_PER_COPY / 100
+            : pastThousandths == 0 ? Piece.UNITS_PER_COPY / 1000 : 1;
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(largest / step);
+    long inverse = (1L << Integer.SIZE) / step + 1;
+    copies.clear(Math.multiplyExact(count, width));
+    for (int i = 0; i < count; i++) {
+      copies.or(i * width, (units[i] * inverse) >>> Integer.SIZE);
+    }
+    BitString.write(copies.words(), count * width, out.putVarint(step).put(width));
+  }
+}

@@ -1,0 +1,90 @@
+package roost.scan.genotype;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ALT allele's calls in one record, as bit sets over the file's sample columns. A haploid call
+ * counts twice. The arrays are reused, and only their first {@link #words} words count. Bits past
+ * the last sample are 0.
+ */
+public final class Genotypes {
+  private int samples;
+  private long[] carriers = {};
+  private long[] homozygous = {};
+  private long[] missing = {};
+  private double @Nullable [] dosages;
+
+  /** Makes every sample called, with no copy of the allele. */
+  public void reset(int samples) {
+    this.samples = samples;
+    int words = words();
+    dosages = null;
+    if (carriers.length < words) {
+      carriers = new long[words];
+      homozygous = new long[words];
+      missing = new long[words];
+    } else {
+      Arrays.fill(carriers, 0, words, 0);
+      Arrays.fill(homozygous, 0, words, 0);
+      Arrays.fill(missing, 0, words, 0);
+    }
+  }
+
+  public static int wordsFor(int samples) {
+    return (samples + 63) >>> 6;
+  }
+
+  public int samples() {
+    return samples;
+  }
+
+  public int words() {
+    return wordsFor(samples);
+  }
+
+  /** The samples with at least one copy. */
+  public long[] carriers() {
+    return carriers;
+  }
+
+  /** The samples with two copies. */
+  public long[] homozygous() {
+    return homozygous;
+  }
+
+  public long[] missing() {
+    return missing;
+  }
+
+  public double @Nullable [] dosages() {
+    return dosages;
+  }
+
+  /** Gives each column that is not missing its copies, from 0 to 2, in place of its call. */
+  public void setDosages(double[] dosages) {
+    this.dosages = dosages;
+  }
+
+  /** Records the copies of a column that had none. */
+  public void setCopies(int column, int copies) {
+    carriers[column >>> 6] |= (long) ((copies + 1) >>> 1) << column;
+    homozygous[column >>> 6] |= (long) (copies >>> 1) << column;
+  }
+
+  public int copies(int column) {
+    return bit(carriers, column) + bit(homozygous, column);
+  }
+
+  public void setMissing(int column) {
+    missing[column >>> 6] |= 1L << column;
+  }
+
+  public boolean isMissing(int column) {
+    return bit(missing, column) != 0;
+  }
+
+  private static int bit(long[] set, int column) {
+    return (int) (set[column >>> 6] >>> column) & 1;
+  }
+}

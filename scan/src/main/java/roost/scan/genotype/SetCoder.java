@@ -1,0 +1,82 @@
+package roost.scan.genotype;
+
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+
+/**
+ * Codes a set of known size in close to the fewest bytes: as a bitmap if it is dense, or else as
+ * its gaps in Rice's code. First come the low bits of each gap as they are, then the rest of each
+ * in unary. Kept apart, neither waits for the other when they are read.
+ */
+final class SetCoder {
+  private final IndexList members = new IndexList();
+  private final BitString code = new BitString();
+
+  static int count(long[] set, int universe) {
+    int count = 0;
+    for (int word = 0; word < Genotypes.wordsFor(universe); word++) {
+      count += Long.bitCount(set[word]);
+    }
+    return count;
+  }
+
+  void write(long[] set, int count, int universe, ByteWriter out) {
+    if (isDense(count, universe)) {
+      BitString.write(set, universe, out);
+    } else if (count > 0) {
+      members.setTo(set, Genotypes.wordsFor(universe));
+      writeGaps(members.indexes(), count, lowBits(count, universe), out);
+    }
+  }
+
+  private void writeGaps(int[] indexes, int count, int low, ByteWriter out) {
+    long[] words = code.clear(count * (low + 1) + (indexes[count - 1] >>> low)).words();
+    int lowAt = 0;
+    int highAt = count * low;
+    for (int i = 0, next = 0; i < count; next = indexes[i++] + 1, lowAt += low) {
+      int gap = indexes[i] - next;
+      code.or(lowAt, gap & ((1 << low) - 1));
+      highAt += gap >>> low;
+      words[highAt >>> 6] |= 1L << highAt;
+      highAt++;
+    }
+    BitString.write(words, highAt, out);
+  }
+
+  void read(ByteReader in, int count, int universe, IndexList into) {
+    if (isDense(count, universe)) {
+      into.setTo(code.read(in, universe), Genotypes.wordsFor(universe));
+    } else {
+      int[] found = into.resize(count);
+      if (count > 0) {
+        readGaps(in, count, lowBits(count, universe), found);
+      }
+    }
+  }
+
+  private static void readGaps(ByteReader in, int count, int low, int[] found) {
+    int highsAt = count * low;
+    int end = 0;
+    for (int i = 0, at = highsAt; i < count; at = (at & ~7) + Long.SIZE) {
+      long bits = in.peek(at >>> 3) >>> (at & 7);
+      for (; bits != 0 && i < count; bits &= bits - 1, i++) {
+        end = at + Long.numberOfTrailingZeros(bits) + 1;
+        found[i] = ((end - 1 - highsAt - i) << low) + i;
+      }
+    }
+    for (int i = 0, at = 0, lows = 0; i < count; i++, at += low) {
+      lows += BitString.peek(in, at, low);
+      found[i] += lows;
+    }
+    in.skip(BitString.bytesFor(end));
+  }
+
+  private static boolean isDense(int count, int universe) {
+    return count > universe / 4;
+  }
+
+  /** The logarithm of the mean gap. */
+  private static int lowBits(int count, int universe) {
+    return Integer.SIZE - 1 - Integer.numberOfLeadingZeros((universe - count) / count | 1);
+  }
+}

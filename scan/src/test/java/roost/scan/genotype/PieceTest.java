@@ -1,0 +1,95 @@
+package roost.scan.genotype;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+
+class PieceTest {
+  private final GenotypeEncoder encoder = new GenotypeEncoder();
+  private final Piece piece = new Piece();
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 4, 63, 64, 65, 128, 1000, 70_001})
+  void callsComeBackAtEveryDensity(int samples) {
+    for (double frequency : new double[] {0, 0.0005, 0.01, 0.1, 0.13, 0.5, 0.99, 1}) {
+      for (double missing : new double[] {0, 0.02, 0.6, 1}) {
+        roundTrip(samples, false, _ -> call(frequency, missing));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 100, 1000, 10_000})
+  void dosagesOfUpToFourDecimalsComeBackExactly(int steps) {
+    for (int samples : new int[] {0, 1, 64, 65, 30_000}) {
+      for (double frequency : new double[] {0, 0.01, 0.9}) {
+        roundTrip(
+            samples, true, _ -> call(frequency, 0.02) * random.nextInt(steps + 1) / (double) steps);
+      }
+    }
+  }
+
+  @Test
+  void oneGapMayBeFarLongerThanTheOthers() {
+    for (int gap = 1; gap < 3000; gap += 7) {
+      int end = 1000 + gap;
+      roundTrip(5000, false, column -> column < 1000 || column == end ? 1 + column % 2 : 0);
+    }
+  }
+
+  @Test
+  void piecesAreSmall() {
+    assertThat(roundTrip(2000, false, _ -> 0)).isEqualTo(2);
+    assertThat(roundTrip(500_000, false, column -> column == 77 ? 1 : 0)).isEqualTo(6);
+    // The entropy of 2% missing calls is 0.141 bits a sample.
+    assertThat(roundTrip(100_000, false, _ -> call(0, 0.02))).isLessThan(15_000 / 8);
+  }
+
+  private double call(double frequency, double missing) {
+    return random.nextDouble() < missing
+        ? Double.NaN
+        : (random.nextDouble() < frequency ? 1 : 0) + (random.nextDouble() < frequency ? 1 : 0);
+  }
+
+  /** Returns the piece's bytes. */
+  private int roundTrip(int samples, boolean dosages, IntToDoubleFunction draw) {
+    double[] copies = IntStream.range(0, samples).mapToDouble(draw).toArray();
+    Genotypes genotypes = new Genotypes();
+    genotypes.reset(samples);
+    for (int column = 0; column < samples; column++) {
+      if (Double.isNaN(copies[column])) {
+        genotypes.setMissing(column);
+      } else if (!dosages) {
+        genotypes.setCopies(column, (int) copies[column]);
+      }
+    }
+    if (dosages) {
+      genotypes.setDosages(Arrays.stream(copies).map(g -> Double.isNaN(g) ? 1.5 : g).toArray());
+    }
+    ByteWriter out = new ByteWriter();
+    encoder.encode(genotypes, out);
+    int length = out.length();
+
+    ByteReader in = new ByteReader().open(out.putLong(-1).view());
+    piece.read(in, samples);
+    double[] found = new double[samples];
+    for (int i = 0; i < piece.missing().size(); i++) {
+      found[piece.missing().indexes()[i]] = Double.NaN;
+    }
+    for (int i = 0; i < piece.carriers().size(); i++) {
+      found[piece.carriers().indexes()[i]] = (double) piece.units()[i] / Piece.UNITS_PER_COPY;
+    }
+    assertThat(found).isEqualTo(copies);
+    assertThat(in.position()).isEqualTo(length);
+    return length;
+  }
+}
