@@ -44,7 +44,10 @@ public interface TaskContext {
   /** One of the job's input files, whole. Each call asks the scheduler, and any thread may call. */
   Split inputFile(FileId file) throws IOException;
 
-  /** In a reducer of a {@link Pipeline#keep kept} pipeline, the file that gave the latest value. */
+  /**
+   * In a mapper, the file that is being read. In a {@link Pipeline#keep kept} pipeline's reducer,
+   * the file that gave the latest value.
+   */
   FileId source();
 
   /** What the job's {@link Gatherer} wrote, for reducers and the finisher. */

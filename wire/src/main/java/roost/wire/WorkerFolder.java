@@ -39,13 +39,9 @@ public record WorkerFolder(List<Path> disks) {
     return group(disk, Frames.group(block)).resolve(Frames.blockName(block));
   }
 
-  /** What jobs have decoded from the blocks. It may be removed at any time. */
+  /** Kept shuffles, which may be removed at any time. */
   public static Path kept(Path disk) {
     return disk.resolve("kept");
-  }
-
-  public static Path kept(Path disk, int group) {
-    return kept(disk).resolve(Integer.toString(group));
   }
 
   /** Recomputable data, which is cleared at each start. */

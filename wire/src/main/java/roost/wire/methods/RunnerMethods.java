@@ -2,11 +2,13 @@ package roost.wire.methods;
 
 import roost.wire.access.Role;
 import roost.wire.proto.Empty;
-import roost.wire.proto.Piece;
+import roost.wire.proto.FindKept;
+import roost.wire.proto.FoundKept;
 import roost.wire.proto.PutMapOutput;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.RunnerAttach;
 import roost.wire.proto.RunnerOrder;
+import roost.wire.proto.SectionPiece;
 import roost.wire.rpc.Method;
 
 /** What a worker serves to its runners. Ids 70 to 79. */
@@ -20,8 +22,12 @@ public final class RunnerMethods {
       new Method<>(71, Role.RUNNER, PutMapOutput::parser, Empty::parser);
 
   /** A stream. */
-  public static final Method<ReadPartition, Piece> READ_PARTITION =
-      new Method<>(72, Role.RUNNER, ReadPartition::parser, Piece::parser);
+  public static final Method<ReadPartition, SectionPiece> READ_PARTITION =
+      new Method<>(72, Role.RUNNER, ReadPartition::parser, SectionPiece::parser);
+
+  /** The worker asks the request's sources. */
+  public static final Method<FindKept, FoundKept> FIND_KEPT =
+      new Method<>(73, Role.RUNNER, FindKept::parser, FoundKept::parser);
 
   private RunnerMethods() {}
 }

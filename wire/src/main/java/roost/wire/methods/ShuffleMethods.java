@@ -1,26 +1,31 @@
 package roost.wire.methods;
 
 import roost.wire.access.Role;
-import roost.wire.proto.PieceBatch;
-import roost.wire.proto.PushOffer;
-import roost.wire.proto.PushReply;
-import roost.wire.proto.RelayRequest;
-import roost.wire.proto.SliceSet;
+import roost.wire.proto.AskOutputs;
+import roost.wire.proto.FindKept;
+import roost.wire.proto.FoundKept;
+import roost.wire.proto.LiveOutputs;
+import roost.wire.proto.Pull;
+import roost.wire.proto.Pulled;
+import roost.wire.proto.ReadPartition;
+import roost.wire.proto.SectionPiece;
 import roost.wire.rpc.Method;
 
 /** What a worker serves to other workers about map output. Ids 80 to 99. */
 public final class ShuffleMethods {
   /** A stream. */
-  public static final Method<SliceSet, PieceBatch> FETCH =
-      new Method<>(80, Role.NODE, SliceSet::parser, PieceBatch::parser);
+  public static final Method<Pull, Pulled> PULL =
+      new Method<>(80, Role.NODE, Pull::parser, Pulled::parser);
 
   /** A stream. */
-  public static final Method<PushOffer, PushReply> PUSH =
-      new Method<>(81, Role.NODE, PushOffer::parser, PushReply::parser);
+  public static final Method<ReadPartition, SectionPiece> READ =
+      new Method<>(81, Role.NODE, ReadPartition::parser, SectionPiece::parser);
 
-  /** A stream. */
-  public static final Method<RelayRequest, PieceBatch> RELAY =
-      new Method<>(82, Role.NODE, RelayRequest::parser, PieceBatch::parser);
+  public static final Method<FindKept, FoundKept> FIND_KEPT =
+      new Method<>(82, Role.NODE, FindKept::parser, FoundKept::parser);
+
+  public static final Method<AskOutputs, LiveOutputs> ASK_OUTPUTS =
+      new Method<>(83, Role.NODE, AskOutputs::parser, LiveOutputs::parser);
 
   private ShuffleMethods() {}
 }

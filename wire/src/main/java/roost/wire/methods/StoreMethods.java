@@ -5,7 +5,6 @@ import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
 import roost.wire.proto.FramePosition;
 import roost.wire.proto.Inventory;
-import roost.wire.proto.KeptPack;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.ReplicateRequest;
@@ -48,10 +47,6 @@ public final class StoreMethods {
   /** Starts loading the chunk at the request's offset, without waiting for it. */
   public static final Method<ReadRequest, Empty> WARM_CACHE =
       new Method<>(57, Role.NODE, ReadRequest::parser, Empty::parser);
-
-  /** Answers before the pack is written. UNAVAILABLE to another worker while this one is busy. */
-  public static final Method<KeptPack, Empty> KEEP =
-      new Method<>(58, Role.RUNNER, KeptPack::parser, Empty::parser);
 
   /** The first good frame that starts near the range's start, or else the range's end. */
   public static final Method<ReadRequest, FramePosition> FIND_FRAME =
