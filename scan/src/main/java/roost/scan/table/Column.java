@@ -1,156 +1,202 @@
 package roost.scan.table;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.text.Decimals;
-import roost.scan.text.Names;
 
-/** A chosen column of the table: all numbers or all text, apart from missing cells. */
+/**
+ * A chosen column: all numbers or all levels, apart from missing cells. It keeps its first fault
+ * for {@link #check}, so that one reading finds every bad column.
+ */
 final class Column {
-  private static final Pattern MISSING = Pattern.compile("(?i)|\\.|na|nan|none");
-  private static final Pattern INFINITE = Pattern.compile("(?i)[-+]?inf(inity)?");
-  private static final Pattern WITH_COMMA = Pattern.compile("[-+]?[\\d.]*\\d,\\d[\\d.,]*");
+  enum Role {
+    PHENOTYPE,
+    COVARIATE,
+    CATEGORICAL
+  }
+
   private static final double MISSING_CODE = -9;
 
   /** Beyond this, sums of squares could overflow. */
   private static final double LARGEST = 1e100;
 
   /** The first cell of some kind, for messages. */
-  private record Example(String cell, int line) {}
+  private record Example(String cell, long line) {}
 
+  private final TableFile file;
   private final String name;
-  private final TableText table;
   private final int index;
+  private final Role role;
   private final boolean missingCodeIsNumber;
-  private final Map<String, Integer> levels = new HashMap<>();
-  private double[] values = new double[1024];
-  private int rows;
+  private final Values values;
+  private final Levels levels = new Levels();
+  private final Map<String, Double> valuesByText = new HashMap<>();
   private @Nullable Example number;
   private @Nullable Example text;
   private @Nullable Example missingCode;
   private @Nullable Example nearMissingCode;
+  private @Nullable BadInputException fault;
 
-  Column(String name, TableText table, boolean missingCodeIsNumber) throws BadInputException {
+  Column(
+      TableFile file,
+      String name,
+      int index,
+      Role role,
+      boolean missingCodeIsNumber,
+      ValueStore store) {
+    values = new Values(store);
+    this.file = file;
     this.name = name;
-    this.table = table;
-    this.index = table.column(name);
+    this.index = index;
+    this.role = role;
     this.missingCodeIsNumber = missingCodeIsNumber;
   }
 
-  void add(List<String> row) throws BadInputException {
-    if (rows == values.length) {
-      values = Arrays.copyOf(values, 2 * rows);
+  /** Adds the block's rows. The slot is this column's place among the chosen ones. */
+  void add(Block block, int slot) {
+    try {
+      for (int row = 0; row < block.rows() && fault == null; row++) {
+        double value = role == Role.CATEGORICAL ? Double.NaN : block.number(row, slot);
+        values.add(Double.isNaN(value) ? ofText(block, row) : ofNumber(value, block, row));
+      }
+    } catch (BadInputException e) {
+      fault = e;
     }
-    values[rows++] = parse(row.get(index));
   }
 
-  private double parse(String cell) throws BadInputException {
-    double value = Decimals.parse(cell.getBytes(ISO_8859_1), 0, cell.length());
-    if (Double.isNaN(value)) {
-      return parseText(cell);
-    }
+  private double ofNumber(double value, Block block, int row) throws BadInputException {
     if (Math.abs(value) > LARGEST) {
-      throw notFinite(cell);
+      throw badCell(block, row, "which is too large. Correct it, or write NA");
     }
-    if (value == MISSING_CODE && !missingCodeIsNumber) {
-      missingCode = first(missingCode, cell);
-      return Double.NaN;
+    if (Math.abs(value - MISSING_CODE) <= 1 && !missingCodeIsNumber) {
+      if (value == MISSING_CODE) {
+        missingCode = first(missingCode, block, row);
+        return Double.NaN;
+      }
+      nearMissingCode = first(nearMissingCode, block, row);
     }
-    if (Math.abs(value - MISSING_CODE) <= 1) {
-      nearMissingCode = first(nearMissingCode, cell);
-    }
-    number = first(number, cell);
+    number = first(number, block, row);
     return value;
   }
 
-  private double parseText(String cell) throws BadInputException {
-    Integer level = levels.get(cell);
-    if (level != null) {
-      return level;
+  private double ofText(Block block, int row) throws BadInputException {
+    String cell = block.text(row, index);
+    Double known = valuesByText.get(cell);
+    if (known != null) {
+      return known;
     }
-    if (MISSING.matcher(cell).matches()) {
-      return Double.NaN;
+    String trimmed = Spelling.trimmed(cell);
+    byte[] bytes = trimmed.getBytes(UTF_8);
+    double value = Decimals.parse(bytes, 0, bytes.length);
+    if (Double.isNaN(value)) {
+      value = Spelling.isMissing(trimmed) ? Double.NaN : ofWord(trimmed, block, row);
+    } else if (role == Role.CATEGORICAL) {
+      // A code such as 1E234 names a level, however large a number it would be.
+      boolean missing = Double.isNaN(ofNumber(Math.clamp(value, -LARGEST, LARGEST), block, row));
+      value = missing ? Double.NaN : ofLevel(trimmed, block, row);
+    } else {
+      return ofNumber(value, block, row);
     }
-    if (INFINITE.matcher(cell).matches()) {
-      throw notFinite(cell);
-    }
-    if (WITH_COMMA.matcher(cell).matches()) {
-      // A column of such numbers would otherwise pass for text, with a level for each value.
-      throw table.errorInLine(
-          "%s is '%s'. Write numbers without commas, like 1234.5"
-              .formatted(name, Names.shown(cell)));
-    }
-    text = first(text, cell);
-    levels.put(cell, levels.size());
-    return levels.size() - 1;
+    valuesByText.put(cell, value);
+    return value;
   }
 
-  private Example first(@Nullable Example earlier, String cell) {
-    return earlier != null ? earlier : new Example(Names.shown(cell), table.lineNumber());
+  /** Refuses what would otherwise pass for a level, though it is none. */
+  private double ofWord(String word, Block block, int row) throws BadInputException {
+    if (Spelling.isInfinite(word)) {
+      throw badCell(block, row, "which is infinite. Correct it, or write NA");
+    }
+    if (Spelling.isMarkOfNoValue(word)) {
+      throw badCell(
+          block, row, "which marks a failed formula or a missing value. Correct it, or write NA");
+    }
+    if (role != Role.CATEGORICAL && Spelling.isFormattedNumber(word)) {
+      throw badCell(
+          block,
+          row,
+          "which is not a plain number. Write numbers like -1234.5, without a decimal comma, grouping or unit"
+              + (role == Role.COVARIATE ? ", or name the column in --categorical" : ""));
+    }
+    if (role == Role.PHENOTYPE) {
+      throw file.error(
+          block.line(row),
+          "phenotype %s has the text '%s'. Use numbers like 1234.5, or 1 for a control and 2 for a case, with NA for missing"
+              .formatted(name, Spelling.shown(word)));
+    }
+    text = first(text, block, row);
+    return ofLevel(word, block, row);
   }
 
-  private BadInputException notFinite(String cell) {
-    return table.errorInLine(
-        "%s is '%s', which is infinite or too large. Correct it, or write NA"
-            .formatted(name, Names.shown(cell)));
+  private double ofLevel(String word, Block block, int row) throws BadInputException {
+    int level = levels.numberOf(word);
+    if (level > Covariates.MAX_COLUMNS) {
+      throw file.error(
+          block.line(row),
+          "%s has over %d levels, such as '%s'. Leave it out, merge levels, or write it as numbers"
+              .formatted(name, Covariates.MAX_COLUMNS, Spelling.shown(word)));
+    }
+    return level;
   }
 
-  /** Makes the checks that need the whole column. */
+  private Example first(@Nullable Example earlier, Block block, int row) {
+    return earlier != null
+        ? earlier
+        : new Example(Spelling.shown(block.text(row, index)), block.line(row));
+  }
+
+  private BadInputException badCell(Block block, int row, String cause) {
+    return file.error(
+        block.line(row),
+        "%s is '%s', %s".formatted(name, Spelling.shown(block.text(row, index)), cause));
+  }
+
   void check() throws BadInputException {
-    if (text == null && number == null) {
-      throw table.error(
-          "column %s has no value in any of the %d rows. Fill it in, or choose another"
-              .formatted(name, rows));
+    if (fault != null) {
+      throw fault;
     }
-    if (text != null && number != null) {
-      throw table.errorInLine(
+    if (text == null && number == null) {
+      throw file.error(
+          "column %s has no value in any of the %d rows. Fill it in, or choose another"
+              .formatted(name, values.size()));
+    }
+    if (text != null && number != null && role != Role.CATEGORICAL) {
+      throw file.error(
           text.line(),
-          "%s has the text '%s', but the number %s in line %d. Use numbers only (like 1234.5) or text only, with NA for missing"
+          "%s has the text '%s', but the number %s in line %d. Use numbers only (like 1234.5) with NA for missing, or name the column in --categorical"
               .formatted(name, text.cell(), number.cell(), number.line()));
     }
     if (missingCode != null && nearMissingCode != null) {
-      throw table.errorInLine(
+      throw file.error(
           missingCode.line(),
           "%s has -9, which may mean missing or be a value like the %s in line %d. Write NA for missing, or give --no-input-missing-phenotype if -9 is a value"
               .formatted(name, nearMissingCode.cell(), nearMissingCode.line()));
     }
   }
 
-  void checkIsPhenotype() throws BadInputException {
-    if (text != null) {
-      throw table.errorInLine(
-          text.line(),
-          "phenotype %s has the text '%s'. Use numbers (like 1234.5): 1 for a control and 2 for a case"
-              .formatted(name, text.cell()));
-    }
+  TableFile file() {
+    return file;
+  }
+
+  int index() {
+    return index;
   }
 
   String name() {
     return name;
   }
 
-  boolean isText() {
-    return text != null;
+  /** Empty for a column of numbers. */
+  List<String> levels() {
+    return levels.names();
   }
 
-  /** A row's number, or the number of its level of text; NaN if it is missing. */
-  double value(int row) {
-    return values[row];
-  }
-
-  /** The values of some rows. */
-  double[] values(int[] chosen) {
-    double[] result = new double[chosen.length];
-    for (int i = 0; i < chosen.length; i++) {
-      result[i] = values[chosen[i]];
-    }
-    return result;
+  /** Each row's number, or the number of its level. */
+  Values values() {
+    return values;
   }
 }

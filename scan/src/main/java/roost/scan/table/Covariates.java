@@ -2,104 +2,179 @@ package roost.scan.table;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
-import roost.scan.stats.Basis;
-import roost.scan.stats.Design;
 
-/** The chosen covariates. They are the bulk of a model, so phenotypes share them where they can. */
-final class Covariates {
-  private static final int MAX_COLUMNS = 1000;
+/**
+ * The covariates by row of the table, as columns of numbers without an intercept. A categorical one
+ * gives an indicator for each level but its first. Immutable.
+ */
+public final class Covariates {
+  static final int MAX_COLUMNS = 1000;
 
-  /** The covariates of some rows as orthogonal columns, with lines for the summary. */
-  record Coded(Basis basis, List<String> notes) {}
+  private static final int NO_LEVEL = -1;
 
-  /** Made from all rows that have every covariate, so that it depends on no phenotype. */
-  record Shared(Design design, List<String> notes) {}
-
-  private final TableText table;
-  private final int tableRows;
-  private final List<Column> columns;
-
-  Covariates(TableText table, int tableRows, List<Column> columns) {
-    this.table = table;
-    this.tableRows = tableRows;
-    this.columns = columns;
-  }
-
-  int tableRows() {
-    return tableRows;
-  }
-
-  boolean isComplete(int row) {
-    for (Column covariate : columns) {
-      if (Double.isNaN(covariate.value(row))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Empty if the covariates are at fault in these rows, as they need not be in a phenotype's. */
-  Optional<Shared> share() {
-    int[] rows = IntStream.range(0, tableRows).filter(this::isComplete).toArray();
-    try {
-      Coded coded = code(rows, "any phenotype");
-      return Optional.of(new Shared(new Design(tableRows, rows, coded.basis()), coded.notes()));
-    } catch (BadInputException e) {
-      return Optional.empty();
+  /**
+   * A covariate as the user named it.
+   *
+   * @param levels empty for a number
+   */
+  record Covariate(String name, List<String> levels, Values values, int firstColumn) {
+    int[] levelsOf(int[] rows) {
+      return Arrays.stream(rows)
+          .mapToDouble(values::get)
+          .mapToInt(level -> Double.isNaN(level) ? NO_LEVEL : (int) level)
+          .toArray();
     }
   }
 
-  Coded code(int[] rows, String phenotype) throws BadInputException {
-    Basis basis = Basis.ofIntercept(rows.length);
-    List<String> notes = new ArrayList<>();
-    for (Column covariate : columns) {
-      double[] values = covariate.values(rows);
-      if (isConstant(values)) {
-        notes.add("Warning: covariate %s is constant and was dropped".formatted(covariate.name()));
-      } else if (covariate.isText()) {
-        double[] levels = Arrays.stream(values).distinct().skip(1).toArray();
-        checkRoom(basis, levels.length, covariate);
-        notes.add(
-            "Covariate %s is text, with %d levels".formatted(covariate.name(), levels.length + 1));
-        for (double level : levels) {
-          double[] indicator = Arrays.stream(values).map(v -> v == level ? 1 : 0).toArray();
-          add(basis, indicator, covariate, phenotype);
-        }
-      } else {
-        checkRoom(basis, 1, covariate);
-        add(basis, values, covariate, phenotype);
-      }
-    }
-    return new Coded(basis, notes);
-  }
+  /** A categorical covariate. Its indicators are the levels() - 1 columns from firstColumn(). */
+  public final class Factor {
+    private final Covariate covariate;
 
-  private void checkRoom(Basis basis, int more, Column covariate) throws BadInputException {
-    if (basis.size() - 1 + more > MAX_COLUMNS) {
-      throw table.error(
-          "%s brings the covariates and their levels to over %d. Leave it out, or merge levels"
-              .formatted(covariate.name(), MAX_COLUMNS));
+    private Factor(Covariate covariate) {
+      this.covariate = covariate;
+    }
+
+    public int levels() {
+      return covariate.levels().size();
+    }
+
+    public int firstColumn() {
+      return covariate.firstColumn();
+    }
+
+    /** A new array with every row's level, -1 where it is missing. */
+    public int[] levelOfRow() {
+      return covariate.levelsOf(IntStream.range(0, rows).toArray());
     }
   }
 
-  private void add(Basis basis, double[] values, Column covariate, String phenotype)
+  private record Term(Covariate covariate, int level) {}
+
+  private final int rows;
+  private final List<Covariate> named = new ArrayList<>();
+  private final List<Term> terms = new ArrayList<>();
+  private final BitSet complete = new BitSet();
+
+  /**
+   * Takes checked columns.
+   *
+   * @param byTableRow gives a column's values in the order of the table's rows
+   */
+  Covariates(List<Column> columns, int rows, UnaryOperator<Values> byTableRow)
       throws BadInputException {
-    if (!basis.add(Basis.centred(values))) {
-      throw table.error(
-          "covariate %s is collinear with the covariates before it, in the %d rows usable for %s. Leave one of them out"
-              .formatted(covariate.name(), values.length, phenotype));
+    this.rows = rows;
+    complete.set(0, rows);
+    for (Column column : columns) {
+      Values values = byTableRow.apply(column.values());
+      for (int row = 0; row < rows; row++) {
+        if (Double.isNaN(values.get(row))) {
+          complete.clear(row);
+        }
+      }
+      add(new Covariate(column.name(), column.levels(), values, terms.size()));
+      if (terms.size() > MAX_COLUMNS) {
+        throw column
+            .file()
+            .error(
+                "%s brings the covariates and their levels to over %d. Leave it out, or merge levels"
+                    .formatted(column.name(), MAX_COLUMNS));
+      }
     }
   }
 
-  static boolean isConstant(double[] values) {
-    for (double value : values) {
-      if (value != values[0]) {
-        return false;
+  private void add(Covariate covariate) {
+    named.add(covariate);
+    if (covariate.levels().isEmpty()) {
+      terms.add(new Term(covariate, NO_LEVEL));
+    }
+    for (int level = 1; level < covariate.levels().size(); level++) {
+      terms.add(new Term(covariate, level));
+    }
+  }
+
+  public int columns() {
+    return terms.size();
+  }
+
+  /** Such as AGE, or SITE=north. */
+  public String name(int column) {
+    Term term = terms.get(column);
+    Covariate covariate = term.covariate();
+    return covariate.name()
+        + (term.level() == NO_LEVEL ? "" : "=" + covariate.levels().get(term.level()));
+  }
+
+  /** A new array with every row's value, NaN where it is missing. */
+  public double[] column(int column) {
+    return column(column, IntStream.range(0, rows).toArray());
+  }
+
+  /** A new array with the values of some rows. */
+  public double[] column(int column, int[] chosenRows) {
+    Term term = terms.get(column);
+    double[] result = new double[chosenRows.length];
+    for (int i = 0; i < result.length; i++) {
+      double value = term.covariate().values().get(chosenRows[i]);
+      boolean asItIs = term.level() == NO_LEVEL || Double.isNaN(value);
+      result[i] = asItIs ? value : value == term.level() ? 1 : 0;
+    }
+    return result;
+  }
+
+  /** The rows that have every covariate. Not to be changed. */
+  public BitSet complete() {
+    return complete;
+  }
+
+  /** The categorical covariate with the most levels, for a caller that would not expand it. */
+  public @Nullable Factor largestFactor() {
+    Covariate largest = withMostLevels();
+    return largest == null ? null : new Factor(largest);
+  }
+
+  @Nullable Covariate withMostLevels() {
+    return named.stream()
+        .filter(covariate -> !covariate.levels().isEmpty())
+        .max(Comparator.comparingInt(covariate -> covariate.levels().size()))
+        .orElse(null);
+  }
+
+  List<Covariate> named() {
+    return named;
+  }
+
+  String covariateOf(int column) {
+    return terms.get(column).covariate().name();
+  }
+
+  /** A line for each categorical covariate, and one for each of its levels. */
+  List<String> describeLevels() {
+    List<String> lines = new ArrayList<>();
+    for (Covariate covariate : named) {
+      if (covariate.levels().isEmpty()) {
+        continue;
+      }
+      int[] counts = new int[covariate.levels().size()];
+      for (int row = 0; row < rows; row++) {
+        double level = covariate.values().get(row);
+        if (!Double.isNaN(level)) {
+          counts[(int) level]++;
+        }
+      }
+      lines.add(
+          "Covariate %s has %d levels, with these rows in the table:"
+              .formatted(covariate.name(), counts.length));
+      for (int level = 0; level < counts.length; level++) {
+        lines.add("  %s: %d".formatted(covariate.levels().get(level), counts[level]));
       }
     }
-    return true;
+    return lines;
   }
 }

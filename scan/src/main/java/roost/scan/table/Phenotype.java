@@ -1,13 +1,132 @@
 package roost.scan.table;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import roost.scan.stats.Model;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import roost.api.BadInputException;
+import roost.scan.table.TableOptions.ZeroOneTwo;
 
-/**
- * A phenotype that is ready to be tested.
- *
- * @param present the rows that have a value for it, whether or not they have every covariate
- * @param notes lines for the summary
- */
-public record Phenotype(String name, Model model, BitSet present, List<String> notes) {}
+/** A phenotype that can be tested. No other phenotype plays a part in it. Immutable. */
+public final class Phenotype {
+  public enum Kind {
+    LINEAR,
+    CASE_CONTROL
+  }
+
+  private final String name;
+
+  private final Values values;
+  private final Kind kind;
+  private final double caseCode;
+  private final boolean zeroIsMissing;
+  private final BitSet usable;
+  private final List<String> notes = new ArrayList<>();
+
+  Phenotype(Column column, Covariates covariates, ZeroOneTwo zeroOneTwo) throws BadInputException {
+    column.check();
+    name = column.name();
+    values = column.values();
+    Set<Double> codes = firstDistinct(values);
+    boolean ambiguous = codes.equals(Set.of(0.0, 1.0, 2.0));
+    if (ambiguous && zeroOneTwo == ZeroOneTwo.UNKNOWN) {
+      throw error(
+          column,
+          "has exactly the values 0, 1 and 2. Give --linear if it is a score, or --binary if 1 is a control, 2 a case and 0 missing");
+    }
+    zeroIsMissing = ambiguous && zeroOneTwo == ZeroOneTwo.CASE_CONTROL;
+    boolean caseControl =
+        zeroIsMissing || codes.equals(Set.of(0.0, 1.0)) || codes.equals(Set.of(1.0, 2.0));
+    if (zeroOneTwo == (caseControl ? ZeroOneTwo.SCORE : ZeroOneTwo.CASE_CONTROL)) {
+      notes.add(
+          "Warning: --linear and --binary apply only to a phenotype with the values 0, 1 and 2");
+    }
+    kind = caseControl ? Kind.CASE_CONTROL : Kind.LINEAR;
+    caseCode = codes.contains(2.0) ? 2 : 1;
+    usable = present();
+    usable.and(covariates.complete());
+
+    int[] rows = usable.stream().toArray();
+    if (rows.length == 0) {
+      throw error(column, "has no row with a value and every covariate");
+    }
+    if (Arrays.stream(rows).allMatch(row -> values.get(row) == values.get(rows[0]))) {
+      throw error(column, "has the same value in every usable row, so there is nothing to test");
+    }
+    Adjustment adjustment = new Adjustment(covariates, rows);
+    adjustment.checkNotCollinear(column);
+
+    notes.addAll(adjustment.notes());
+  }
+
+  /** Four are enough to tell a measurement from a code. */
+  private static Set<Double> firstDistinct(Values values) {
+    Set<Double> distinct = new HashSet<>();
+    double last = Double.NaN;
+    for (int row = 0; row < values.size() && distinct.size() < 4; row++) {
+      double value = values.get(row);
+      if (value != last && !Double.isNaN(value)) {
+        distinct.add(value);
+        last = value;
+      }
+    }
+    return distinct;
+  }
+
+  private static BadInputException error(Column column, String cause) {
+    return column.file().error("phenotype " + column.name() + " " + cause);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  /** NaN if it is missing. A case is 1 and a control 0. */
+  public double value(int row) {
+    double value = values.get(row);
+    if (kind == Kind.LINEAR || Double.isNaN(value)) {
+      return value;
+    }
+    return value == caseCode ? 1 : zeroIsMissing && value == 0 ? Double.NaN : 0;
+  }
+
+  /** A new array with the values of some rows. */
+  public double[] values(int[] rows) {
+    return Arrays.stream(rows).mapToDouble(this::value).toArray();
+  }
+
+  /** The rows that have a value and every covariate. Not to be changed. */
+  public BitSet usable() {
+    return usable;
+  }
+
+  /** A new set of the rows that have a value. */
+  public BitSet present() {
+    return rowsWhere(row -> !Double.isNaN(value(row)));
+  }
+
+  /** A new set of the cases among the rows that have a value. Empty for a linear phenotype. */
+  public BitSet cases() {
+    return kind == Kind.LINEAR ? new BitSet() : rowsWhere(row -> value(row) == 1);
+  }
+
+  private BitSet rowsWhere(IntPredicate test) {
+    long[] words = new long[Math.ceilDiv(values.size(), Long.SIZE)];
+    for (int row = 0; row < values.size(); row++) {
+      words[row / Long.SIZE] |= test.test(row) ? 1L << row : 0;
+    }
+    return BitSet.valueOf(words);
+  }
+
+  /** Lines for the summary. */
+  public List<String> notes() {
+    return List.copyOf(notes);
+  }
+}

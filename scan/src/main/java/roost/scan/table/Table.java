@@ -2,89 +2,213 @@ package roost.scan.table;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import roost.scan.stats.Model;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import roost.api.BadInputException;
 import roost.scan.text.Names;
 
-/** The samples of the phenotype table, and a model for each chosen phenotype. Immutable. */
+/** The samples of the phenotype table, with the chosen phenotypes and covariates. Immutable. */
 public final class Table {
   public static final int NO_ROW = -1;
 
-  private final List<String> ids = new ArrayList<>();
-  private final Map<String, Integer> rowsById = new HashMap<>();
+  private static final int FAULTS_SHOWN = 20;
+
+  private sealed interface Outcome {}
+
+  private record Testable(Phenotype phenotype) implements Outcome {}
+
+  private record Untestable(String name, String reason) implements Outcome {}
+
+  private final SampleIds ids;
+  private final Covariates covariates;
   private final List<Phenotype> phenotypes = new ArrayList<>();
+  private final Map<String, String> skipped = new LinkedHashMap<>();
+  private final Map<String, Long> counts = new LinkedHashMap<>();
+  private final List<String> notes = new ArrayList<>();
 
-  private Table() {}
-
-  public static Table read(Path file, TableOptions options) throws IOException {
-    try (BufferedReader lines = Files.newBufferedReader(file, ISO_8859_1)) {
-      TableText text = new TableText(options.path(), lines);
-      List<Column> columns = new ArrayList<>();
-      for (List<String> names : List.of(options.phenotypes(), options.covariates())) {
-        for (String name : names) {
-          columns.add(new Column(name, text, options.minusNineIsNumber()));
-        }
-      }
-      Table table = new Table();
-      table.readRows(text, columns);
-      int phenotypes = options.phenotypes().size();
-      Covariates covariates =
-          new Covariates(text, table.rows(), columns.subList(phenotypes, columns.size()));
-      Covariates.Shared shared = covariates.share().orElse(null);
-      for (Column column : columns.subList(0, phenotypes)) {
-        table.phenotypes.add(
-            new PhenotypeBuilder(text, column, covariates, shared).build(options.zeroOneTwo()));
-      }
-      return table;
+  /**
+   * Reads and checks the tables.
+   *
+   * @param files local copies of {@link TableOptions#paths}
+   * @param scratchFolder takes the values that don't fit in heapBytes
+   */
+  public static Table read(
+      List<Path> files, TableOptions options, Path scratchFolder, long heapBytes)
+      throws IOException {
+    try (ValueStore store = new ValueStore(scratchFolder, heapBytes)) {
+      return new Table(files, options, store);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
-  private void readRows(TableText text, List<Column> columns) throws IOException {
-    int idColumn = text.idColumn();
-    for (List<String> row = text.nextRow(); row != null; row = text.nextRow()) {
-      String id = row.get(idColumn);
-      if (id.isEmpty()) {
-        throw text.errorInLine("IID is empty. Name the sample, or remove the row");
-      }
-      if (rowsById.putIfAbsent(id, ids.size()) != null) {
-        throw text.errorInLine(
-            "IID %s is repeated. Keep one row for each sample".formatted(Names.shown(id)));
-      }
-      ids.add(id);
-      for (Column column : columns) {
-        column.add(row);
+  private Table(List<Path> files, TableOptions options, ValueStore store) throws IOException {
+    Choice choice = new Choice(options, skipped, store);
+    TableFile file = new TableFile(options.path(), files.getFirst());
+    Sheet sheet;
+    UnaryOperator<Values> byTableRow;
+    if (options.paths().size() == 1) {
+      sheet =
+          Sheet.read(
+              file,
+              header ->
+                  Stream.concat(
+                          choice.chooseCovariates(file, header).stream(),
+                          choice.choosePhenotypes(file, header).stream())
+                      .toList());
+      byTableRow = UnaryOperator.identity();
+    } else {
+      TableFile second = new TableFile(options.paths().getLast(), files.getLast());
+      Sheet covariateSheet = Sheet.read(second, header -> choice.chooseCovariates(second, header));
+      sheet = Sheet.read(file, header -> choice.choosePhenotypes(file, header));
+      int[] rows = join(sheet, covariateSheet);
+      byTableRow = values -> reordered(values, rows, store);
+    }
+    ids = sheet.ids();
+    notes.addAll(sheet.notes());
+    counts.put("Rows in the table", (long) ids.size());
+
+    checkAll(choice.covariates(), options.allPhenotypes() ? List.of() : choice.phenotypes());
+    covariates = new Covariates(choice.covariates(), ids.size(), byTableRow);
+    notes.addAll(covariates.describeLevels());
+    addPhenotypes(file, choice.phenotypes(), options);
+  }
+
+  /** Gives each row's place in the second table, by IID. */
+  private int[] join(Sheet sheet, Sheet second) throws BadInputException {
+    SampleIds own = sheet.ids();
+    int[] rows =
+        IntStream.range(0, own.size()).map(row -> second.ids().rowOfIid(own.id(row))).toArray();
+    long shared = Arrays.stream(rows).filter(row -> row != NO_ROW).count();
+    if (shared == 0) {
+      throw second
+          .file()
+          .error(
+              "none of its ids, such as '%s', is in %s, whose first is '%s'. Ids must match exactly"
+                  .formatted(
+                      Spelling.shown(second.ids().id(0)),
+                      sheet.file().name(),
+                      Spelling.shown(own.id(0))));
+    }
+    own.takeFamiliesFrom(second.ids());
+    notes.addAll(second.notes());
+    counts.put("Rows in the phenotype table only, left out", own.size() - shared);
+    counts.put("Rows in the covariate table only, left out", second.ids().size() - shared);
+    return rows;
+  }
+
+  private static Values reordered(Values values, int[] rows, ValueStore store) {
+    Values result = new Values(store);
+    for (int row : rows) {
+      result.add(row == NO_ROW ? Double.NaN : values.get(row));
+    }
+    return result;
+  }
+
+  private static void checkAll(List<Column> covariates, List<Column> phenotypes)
+      throws BadInputException {
+    List<String> faults = new ArrayList<>();
+    for (Column column : Stream.concat(phenotypes.stream(), covariates.stream()).toList()) {
+      try {
+        column.check();
+      } catch (BadInputException e) {
+        faults.add(String.valueOf(e.getMessage()));
       }
     }
-    for (Column column : columns) {
-      column.check();
+    if (!faults.isEmpty()) {
+      throw new BadInputException(listed(faults));
     }
+  }
+
+  private void addPhenotypes(TableFile file, List<Column> columns, TableOptions options)
+      throws BadInputException {
+    for (Outcome outcome :
+        columns.parallelStream().map(column -> tryPhenotype(column, options)).toList()) {
+      switch (outcome) {
+        case Testable(Phenotype phenotype) -> phenotypes.add(phenotype);
+        case Untestable(String name, String reason) -> skipped.put(name, reason);
+      }
+    }
+    if (!options.allPhenotypes()) {
+      if (!skipped.isEmpty()) {
+        throw new BadInputException(listed(List.copyOf(skipped.values())));
+      }
+      return;
+    }
+    List<String> reasons = new ArrayList<>();
+    skipped.forEach((name, reason) -> reasons.add("Skipped %s: %s".formatted(name, reason)));
+    if (phenotypes.isEmpty()) {
+      throw new BadInputException(
+          "%s: no column can be tested as a phenotype.\n%s"
+              .formatted(file.name(), listed(reasons))
+              .strip());
+    }
+    counts.put("Phenotypes skipped", (long) skipped.size());
+    notes.addAll(reasons);
+  }
+
+  private Outcome tryPhenotype(Column column, TableOptions options) {
+    try {
+      return new Testable(new Phenotype(column, covariates, options.zeroOneTwo()));
+    } catch (BadInputException e) {
+      return new Untestable(column.name(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String listed(List<String> faults) {
+    int shown = Math.min(faults.size(), FAULTS_SHOWN);
+    return String.join("\n", faults.subList(0, shown))
+        + (shown == faults.size()
+            ? ""
+            : "\n%d more columns have faults.".formatted(faults.size() - shown));
   }
 
   public int rows() {
     return ids.size();
   }
 
-  /** The row of a {@link Names raw} id, or {@link #NO_ROW}. */
-  public int rowOf(String id) {
-    return rowsById.getOrDefault(id, NO_ROW);
+  /**
+   * The row whose IID, or else whose FID_IID, is a VCF's {@link Names raw} id, or {@link #NO_ROW}.
+   * So two ids may have one row.
+   */
+  public int rowOf(String rawId) throws BadInputException {
+    return ids.rowOf(Cells.decode(rawId.getBytes(ISO_8859_1), 0, rawId.length()));
   }
 
   public String shownId(int row) {
-    return Names.shown(ids.get(row));
+    return Spelling.shown(ids.id(row));
   }
 
   public List<Phenotype> phenotypes() {
-    return phenotypes;
+    return Collections.unmodifiableList(phenotypes);
   }
 
-  public Model model(int phenotype) {
-    return phenotypes.get(phenotype).model();
+  public Covariates covariates() {
+    return covariates;
+  }
+
+  /** The columns that --all-phenotypes could not test, each with the reason. */
+  public Map<String, String> skipped() {
+    return Collections.unmodifiableMap(skipped);
+  }
+
+  /** Counts for the summary, by label. */
+  public Map<String, Long> counts() {
+    return Collections.unmodifiableMap(counts);
+  }
+
+  /** Lines for the summary: warnings, each covariate's levels, and the skipped phenotypes. */
+  public List<String> notes() {
+    return Collections.unmodifiableList(notes);
   }
 }

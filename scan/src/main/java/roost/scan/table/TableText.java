@@ -1,151 +1,203 @@
 package roost.scan.table;
 
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
+import java.io.CharArrayReader;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import roost.api.BadInputException;
-import roost.scan.text.Names;
 
-/** Splits the table's lines into cells, which are {@link Names raw} strings. */
-final class TableText {
-  private static final String BYTE_ORDER_MARK = Names.raw("\uFEFF");
+/** Finds a table's header and separator, and gives the rest in blocks for FastCSV to split. */
+final class TableText implements Closeable {
+  static final int BLOCK_CHARS = 1 << 19;
 
-  /** As a separator, stands for any run of spaces and tabs. */
-  private static final char WHITE_SPACE = ' ';
+  private static final int MAX_LINE_CHARS = 1 << 24;
 
-  private final String path;
-  private final BufferedReader lines;
-  private final List<String> header;
-  private final char separator;
-  private int lineNumber;
+  /** Excel's hint, which it takes from a first line. */
+  private static final Pattern SEPARATOR_HINT = Pattern.compile("(?i)\"?sep=([^\"\r\n])\"?");
 
-  TableText(String path, BufferedReader lines) throws IOException {
-    this.path = path;
-    this.lines = lines;
-    String first = nextLine();
-    if (first == null) {
-      throw error("it is empty. It needs a header that starts with IID, and a row for each sample");
-    }
-    separator = first.indexOf('\t') >= 0 ? '\t' : first.indexOf(',') >= 0 ? ',' : WHITE_SPACE;
-    header = split(first.startsWith("#") ? first.substring(1) : first, separator);
-    if (!header.isEmpty() && header.getFirst().startsWith("#")) {
-      header.set(0, header.getFirst().substring(1));
-    }
+  /** An empty row, or one of the lines that PLINK allows above a header. */
+  private static final Pattern NO_HEADER = Pattern.compile("(?s)[ \t,;\"]*|##.*");
+
+  /** Quotes count only around a whole cell. */
+  private static final Pattern QUOTED =
+      Pattern.compile("(?<![^ \t,;])(?:\"[^\"]*+\")++(?![^ \t,;])");
+
+  /** A row of its own, unless a quote is open: FastCSV takes that for an error only before text. */
+  private static final String END_MARK = "\n\"\0\"";
+
+  private final TableFile file;
+  private final BufferedReader in;
+  private final boolean decoded;
+  private final Deque<char[]> unread = new ArrayDeque<>();
+  private char[] partLine = {};
+  private char separator;
+  private long linesRead;
+
+  TableText(TableFile file) throws IOException {
+    this.file = file;
+    TableFile.Text text = file.open();
+    in = text.reader();
+    decoded = text.decoded();
   }
 
-  int idColumn() throws BadInputException {
-    int column = header.indexOf("IID");
-    if (column == 0 || (column == 1 && header.getFirst().equals("FID"))) {
-      return column;
-    }
-    throw errorInLine(
-        "the header must start with IID or FID IID, in UTF-8 and separated by tabs, commas or spaces, but it is '%s'"
-            .formatted(Names.shown(String.join(" ", header))));
-  }
-
-  int column(String name) throws BadInputException {
-    int firstValue = idColumn() + 1;
-    List<String> names = header.subList(firstValue, header.size());
-    int column = names.indexOf(Names.raw(name));
-    if (column < 0) {
-      List<String> shown = names.stream().limit(50).map(Names::shown).toList();
-      throw error("it has no column %s. Choose from: %s".formatted(name, String.join(", ", shown)));
-    }
-    if (column != names.lastIndexOf(Names.raw(name))) {
-      throw error("two columns are named %s. Rename one".formatted(name));
-    }
-    return firstValue + column;
-  }
-
-  /** The next row that is not blank, or null. */
-  @Nullable List<String> nextRow() throws IOException {
-    String line = nextLine();
-    if (line == null) {
-      return null;
-    }
-    List<String> cells = split(line, separator);
-    if (cells.size() == header.size()) {
-      return cells;
-    }
-    List<String> words = split(line, WHITE_SPACE);
-    if (words.size() != header.size()) {
-      throw errorInLine(
-          "it has %d cells, but the header has %d. Write NA for a missing value"
-              .formatted(cells.size(), header.size()));
-    }
-    return words;
-  }
-
-  private @Nullable String nextLine() throws IOException {
-    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-      boolean marked = ++lineNumber == 1 && line.startsWith(BYTE_ORDER_MARK);
-      String text = marked ? line.substring(BYTE_ORDER_MARK.length()) : line;
-      if (hasContent(text)) {
-        return text;
+  /** Comes first. */
+  Header readHeader() throws IOException {
+    for (String line = readLine(); line != null; line = readLine()) {
+      long firstLine = linesRead + 1;
+      linesRead += Math.max(1, line.lines().count());
+      Matcher hint = SEPARATOR_HINT.matcher(line);
+      if (hint.matches()) {
+        separator = hint.group(1).charAt(0);
+      } else if (line.indexOf('\0') >= 0) {
+        throw file.error(
+            "it is binary, or UTF-16 without a byte-order mark. Save it as UTF-8 text");
+      } else if (!NO_HEADER.matcher(line).matches()) {
+        separator = separator != 0 ? separator : separatorOf(line);
+        Cells cells = newCells();
+        parser(cells, new StringReader(line), false).next();
+        return new Header(file, firstLine, cells);
       }
+    }
+    throw file.error("it is empty. It needs a header, and a row for each sample");
+  }
+
+  /** A header goes on past a line break inside quotes, as a spreadsheet's wrapped title does. */
+  private @Nullable String readLine() throws IOException {
+    StringBuilder text = new StringBuilder();
+    boolean inQuotes = false;
+    for (String line = in.readLine(); line != null; line = in.readLine()) {
+      boolean mayOpen = !line.startsWith("##");
+      for (int at = line.indexOf('"'); at >= 0; at = line.indexOf('"', at + 1)) {
+        inQuotes = !inQuotes && mayOpen && (at == 0 || " \t,;\"".indexOf(line.charAt(at - 1)) >= 0);
+      }
+      text.append(line);
+      if (!inQuotes) {
+        return text.toString();
+      }
+      if (text.append('\n').length() > MAX_LINE_CHARS) {
+        break;
+      }
+    }
+    if (inQuotes) {
+      throw file.error(linesRead + 1, "a quote in the header is not closed");
     }
     return null;
   }
 
-  /** Spreadsheets save an empty row as its separators. */
-  private static boolean hasContent(String line) {
-    for (int at = 0; at < line.length(); at++) {
-      if (" \t,\"".indexOf(line.charAt(at)) < 0) {
-        return true;
-      }
+  private static char separatorOf(String header) {
+    String unquoted = QUOTED.matcher(header).replaceAll("");
+    return (char) "\t;,".chars().filter(c -> unquoted.indexOf(c) >= 0).findFirst().orElse(' ');
+  }
+
+  /** Up to the header's end. */
+  long linesRead() {
+    return linesRead;
+  }
+
+  /** Whole lines, or null at the end. The cut may fall inside quotes. */
+  char @Nullable [] nextBlock() throws IOException {
+    if (!unread.isEmpty()) {
+      return unread.removeFirst();
     }
-    return false;
-  }
-
-  private static List<String> split(String text, char separator) {
-    String line = separator == WHITE_SPACE ? text.replace('\t', ' ').trim() : text;
-    List<String> cells = new ArrayList<>();
-    int at = 0;
-    while (at <= line.length()) {
-      while (at < line.length() && line.charAt(at) == ' ') {
-        at++;
+    char[] block = partLine;
+    int length = block.length;
+    int end = 0;
+    while (end == 0) {
+      block = Arrays.copyOf(block, length + BLOCK_CHARS);
+      for (int count = 0; count >= 0 && length < block.length; length += Math.max(count, 0)) {
+        count = in.read(block, length, block.length - length);
       }
-      int end = line.indexOf(separator, afterQuotes(line, at));
-      end = end < 0 ? line.length() : end;
-      cells.add(unquoted(line.substring(at, end).trim()));
-      at = end + 1;
-    }
-    return cells;
-  }
-
-  /** Skips the quoted text that starts here, if any, since it may hold separators. */
-  private static int afterQuotes(String line, int start) {
-    int at = start;
-    while (line.startsWith("\"", at)) {
-      int close = line.indexOf('"', at + 1);
-      if (close < 0) {
-        break;
+      if (length == 0) {
+        return null;
       }
-      at = close + 1;
+      end = length < block.length ? length : afterLastLine(block);
     }
-    return at;
+    partLine = Arrays.copyOfRange(block, end, length);
+    for (int at = 0; separator == ' ' && at < end; at++) {
+      block[at] = block[at] == '\t' ? ' ' : block[at];
+    }
+    return Arrays.copyOf(block, end);
   }
 
-  private static String unquoted(String cell) {
-    boolean quoted = cell.length() >= 2 && cell.startsWith("\"") && cell.endsWith("\"");
-    return quoted ? cell.substring(1, cell.length() - 1).replace("\"\"", "\"") : cell;
+  private static int afterLastLine(char[] text) {
+    int end = text[text.length - 1] == '\r' ? text.length - 1 : text.length; // An LF may follow.
+    while (end > 0 && text[end - 1] != '\n' && text[end - 1] != '\r') {
+      end--;
+    }
+    return end;
   }
 
-  int lineNumber() {
-    return lineNumber;
+  void unread(List<char[]> blocks) {
+    blocks.reversed().forEach(unread::addFirst);
   }
 
-  BadInputException error(String cause) {
-    return new BadInputException("%s: %s.".formatted(path, cause));
+  Cells newCells() {
+    return new Cells(decoded, separator == ' ');
   }
 
-  BadInputException errorInLine(String cause) {
-    return errorInLine(lineNumber, cause);
+  /** Adds a row to the cells at each step. Text after a closing quote, as in "Big" Jim, is kept. */
+  Iterator<Cells> rowsOf(char[] block, Cells cells) {
+    return parser(cells, new CharArrayReader(block), false);
   }
 
-  BadInputException errorInLine(int line, String cause) {
-    return new BadInputException("%s, line %d: %s.".formatted(path, line, cause));
+  /**
+   * The same for all that is left. Once cells span lines, loose quotes may swallow rows, so here
+   * they raise {@link CsvParseException}. A failure to read raises {@link UncheckedIOException}.
+   */
+  Iterator<Cells> remainingRows(Cells cells) {
+    return parser(cells, new Remainder(), true);
+  }
+
+  static boolean isEndMark(Cells cells) {
+    return cells.count() == 1 && cells.text(cells.firstOfRow()).equals("\0");
+  }
+
+  private Iterator<Cells> parser(Cells cells, Reader text, boolean strict) {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowExtraCharsAfterClosingQuote(!strict)
+        .maxBufferSize(MAX_LINE_CHARS)
+        .build(cells, text)
+        .iterator();
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
+  }
+
+  private final class Remainder extends Reader {
+    private Reader block = Reader.nullReader();
+    private boolean ended;
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int count = block.read(buffer, offset, length);
+      if (count >= 0 || ended) {
+        return count;
+      }
+      char[] next = nextBlock();
+      ended = next == null;
+      block = next == null ? new StringReader(END_MARK) : new CharArrayReader(next);
+      return block.read(buffer, offset, length);
+    }
+
+    @Override
+    public void close() {}
   }
 }

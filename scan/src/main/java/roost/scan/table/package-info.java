@@ -1,4 +1,4 @@
-/** Turns the phenotype and covariate table into a model for each phenotype. */
+/** Reads and checks the phenotype and covariate tables. */
 @NullMarked
 package roost.scan.table;
 

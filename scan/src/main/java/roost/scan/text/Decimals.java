@@ -1,14 +1,9 @@
 package roost.scan.text;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.util.regex.Pattern;
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 
 /** Parses decimal numbers. Unlike {@link Double#parseDouble}, it refuses 1d, 0x1p3 and Infinity. */
 public final class Decimals {
-  private static final Pattern NUMBER =
-      Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?");
-
   /** Up to here the digits and the power of ten are exact, so their quotient is rounded right. */
   private static final int EXACT_DIGITS = 15;
 
@@ -32,8 +27,9 @@ public final class Decimals {
       } else if (text[at] == '.' && point < 0) {
         point = digits;
       } else {
-        String unusual = new String(text, from, to - from, ISO_8859_1);
-        return NUMBER.matcher(unusual).matches() ? Double.parseDouble(unusual) : Double.NaN;
+        return isNumber(text, from, to)
+            ? JavaDoubleParser.parseDouble(text, from, to - from)
+            : Double.NaN;
       }
     }
     if (digits == 0) {
@@ -41,5 +37,33 @@ public final class Decimals {
     }
     double value = point < 0 ? mantissa : mantissa / POWERS_OF_TEN[digits - point];
     return negative ? -value : value;
+  }
+
+  /** A sign, digits with a point, and an exponent, of which only a digit is required. */
+  private static boolean isNumber(byte[] text, int from, int to) {
+    int start = afterSign(text, from, to);
+    int at = afterDigits(text, start, to);
+    boolean point = at < to && text[at] == '.';
+    at = point ? afterDigits(text, at + 1, to) : at;
+    if (at - start == (point ? 1 : 0)) {
+      return false;
+    }
+    if (at < to && (text[at] == 'e' || text[at] == 'E')) {
+      int exponent = afterSign(text, at + 1, to);
+      return exponent < to && afterDigits(text, exponent, to) == to;
+    }
+    return at == to;
+  }
+
+  private static int afterSign(byte[] text, int at, int to) {
+    return at < to && (text[at] == '-' || text[at] == '+') ? at + 1 : at;
+  }
+
+  private static int afterDigits(byte[] text, int from, int to) {
+    int at = from;
+    while (at < to && text[at] >= '0' && text[at] <= '9') {
+      at++;
+    }
+    return at;
   }
 }

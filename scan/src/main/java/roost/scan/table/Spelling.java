@@ -1,0 +1,63 @@
+package roost.scan.table;
+
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** What the text of a cell means, where it is not a plain number. */
+final class Spelling {
+  private static final int SHOWN_CHARS = 80;
+  private static final Pattern OUTER_SPACES =
+      Pattern.compile("\\A[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+\\z");
+  private static final Pattern MISSING = Pattern.compile("|\\.|NONE|(?i:na|nan|#?n/a|null)");
+  private static final Pattern INFINITE = Pattern.compile("(?i)[-+]?(inf|infinity|∞)");
+
+  /** A spreadsheet's failed formulas, its #N/A in other languages, and other programs' marks. */
+  private static final Pattern NO_VALUE =
+      Pattern.compile("#[¡¿]?[\\p{L}/0]+[!?]|#NV|#N/[BD]|#{3,}|Err:\\d+|<NA>|\\\\N");
+
+  /** Such as 1,5 or 1 234 or 45% or $12 or (3.5). */
+  private static final Pattern FORMATTED_NUMBER =
+      Pattern.compile(
+          "[-+−–('=\"\\p{Sc}\\p{Z}]*[.,]?\\p{Nd}[\\p{Nd}.,'’\\p{Z}]*([eE][-+]?\\d+)?[%)\"\\p{Sc}]?");
+
+  private static final Pattern WHOLE_NUMBER_WITH_ZEROS = Pattern.compile("^(-?\\d+)\\.0+$");
+
+  private Spelling() {}
+
+  /** Also without no-break and zero-width spaces. */
+  static String trimmed(String text) {
+    return OUTER_SPACES.matcher(text).replaceAll("");
+  }
+
+  static boolean isMissing(String text) {
+    return MISSING.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC)).matches();
+  }
+
+  static boolean isInfinite(String text) {
+    return INFINITE.matcher(text).matches();
+  }
+
+  static boolean isMarkOfNoValue(String text) {
+    return NO_VALUE.matcher(text).matches();
+  }
+
+  static boolean isFormattedNumber(String text) {
+    return FORMATTED_NUMBER.matcher(text).matches();
+  }
+
+  /** Equal for spellings of one level. pandas writes 7 as 7.0 once its column has a gap. */
+  static String levelKey(String text) {
+    String normal = Normalizer.normalize(text, Normalizer.Form.NFKC);
+    String folded = normal.toLowerCase(Locale.ROOT).toUpperCase(Locale.ROOT);
+    return WHOLE_NUMBER_WITH_ZEROS
+        .matcher(Normalizer.normalize(folded, Normalizer.Form.NFKC))
+        .replaceFirst("$1");
+  }
+
+  /** For a message: on one line, and shortened if long. */
+  static String shown(String text) {
+    String start = text.length() <= SHOWN_CHARS ? text : text.substring(0, SHOWN_CHARS) + "...";
+    return start.replaceAll("\\p{Cntrl}", " ");
+  }
+}

@@ -1,0 +1,89 @@
+package roost.scan.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import roost.api.BadInputException;
+
+/**
+ * A table's file: its text, and its name in errors.
+ *
+ * @param name its path in Roost
+ */
+record TableFile(String name, Path local) {
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int SIGNATURE_BYTES = 8;
+
+  /** What is given for a table by mistake, by its first bytes. */
+  private static final Map<String, String> NOT_TEXT =
+      Map.of(
+          "504b0304", "a spreadsheet (.xlsx, .ods) or a zip archive",
+          "d0cf11e0", "an Excel workbook (.xls)",
+          "5041523115", "a Parquet file",
+          "4152524f5731", "a Feather file",
+          "580a0000", "an R object (.rds)",
+          "524458330a", "an R workspace (.RData)",
+          "28b52ffd", "compressed with zstd",
+          "425a6839", "compressed with bzip2",
+          "fd377a58", "compressed with xz",
+          "fffe0000", "UTF-32 text");
+
+  /**
+   * A file's characters.
+   *
+   * @param decoded if false, each char is a byte, since only the chosen cells need be valid text
+   */
+  record Text(BufferedReader reader, boolean decoded) {}
+
+  Text open() throws IOException {
+    InputStream stored = Files.newInputStream(local);
+    try {
+      InputStream in = new BufferedInputStream(stored, BUFFER_BYTES);
+      if (signature(in).startsWith("1f8b")) {
+        in = new BufferedInputStream(new GZIPInputStream(in, BUFFER_BYTES), BUFFER_BYTES);
+      }
+      String signature = signature(in);
+      for (Map.Entry<String, String> format : NOT_TEXT.entrySet()) {
+        if (signature.startsWith(format.getKey())) {
+          throw error(
+              "it is %s. Save it as CSV or tab-separated text, plain or gzip"
+                  .formatted(format.getValue()));
+        }
+      }
+      if (signature.startsWith("efbbbf")) {
+        in.skipNBytes(3);
+      }
+      boolean utf16 = signature.startsWith("fffe") || signature.startsWith("feff");
+      return new Text(
+          new BufferedReader(new InputStreamReader(in, utf16 ? UTF_16 : ISO_8859_1)), utf16);
+    } catch (IOException e) {
+      stored.close();
+      throw e;
+    }
+  }
+
+  private static String signature(InputStream in) throws IOException {
+    in.mark(SIGNATURE_BYTES);
+    byte[] start = in.readNBytes(SIGNATURE_BYTES);
+    in.reset();
+    return HexFormat.of().formatHex(start);
+  }
+
+  BadInputException error(String cause) {
+    return new BadInputException("%s: %s.".formatted(name, cause));
+  }
+
+  BadInputException error(long line, String cause) {
+    return new BadInputException("%s, line %d: %s.".formatted(name, line, cause));
+  }
+}
