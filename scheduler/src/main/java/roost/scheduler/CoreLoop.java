@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
+import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.wire.proto.Attach;
 import roost.wire.proto.JobRecord;
@@ -97,6 +98,11 @@ final class CoreLoop {
     CompletableFuture<@Nullable JobReport> report = new CompletableFuture<>();
     queue.add(() -> report.complete(core.report(job)));
     return report;
+  }
+
+  /** For any thread. Null unless the job is planned here. */
+  @Nullable Plan planOf(long job) {
+    return effects.planOf(job);
   }
 
   /** Holds a worker's session until it breaks or the loop stops. */

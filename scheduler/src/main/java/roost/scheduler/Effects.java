@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,15 +19,11 @@ import roost.scheduler.core.Event;
 import roost.scheduler.plan.FileSink;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
-import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Extent;
 import roost.wire.proto.Failure;
-import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
-import roost.wire.proto.Launch;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
@@ -49,7 +44,7 @@ final class Effects implements AutoCloseable {
   private final Consumer<Event> events;
   private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
   private final Set<Long> wantedPlans = ConcurrentHashMap.newKeySet();
-  private final Set<Plan> openPlans = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Plan> openPlans = new ConcurrentHashMap<>();
   private final ExecutorService planning =
       Executors.newFixedThreadPool(
           PLANNING_THREADS, Thread.ofPlatform().daemon().name("planner-", 0).factory());
@@ -108,31 +103,23 @@ final class Effects implements AutoCloseable {
   }
 
   private @Nullable SchedulerOrder launch(Action.Start start) {
-    Launch.Builder launch = start.launch().toBuilder();
     try {
-      List<InputSplit> splits = start.input() == null ? List.of() : start.input().splits();
-      splits.stream()
-          .flatMap(Effects::blocksOf)
-          .map(Frames::group)
-          .distinct()
-          .forEach(group -> launch.addLocations(ledger.locate(group)));
       return SchedulerOrder.newBuilder()
           .setEpoch(epoch)
-          .setLaunch(launch.addAllSplits(splits))
+          .setLaunch(start.whole(ledger::locate))
           .build();
     } catch (IOException e) {
       // Expected if the job has just ended, and then ignored.
       events.accept(
           new Event.PlanFailed(
-              launch.getAttempt().getJob(), failure("The job's plan can't be read", e)));
+              start.launch().getAttempt().getJob(), failure("The job's plan can't be read", e)));
       return null;
     }
   }
 
-  private static Stream<Long> blocksOf(InputSplit split) {
-    return split.hasRun()
-        ? Stream.of(split.getRun().getBlock())
-        : split.getFile().getData().getExtentsList().stream().map(Extent::getBlock);
+  /** Null unless the job is planned here, and has not ended. */
+  @Nullable Plan planOf(long job) {
+    return openPlans.get(job);
   }
 
   private void plan(JobRecord job) {
@@ -156,7 +143,7 @@ final class Effects implements AutoCloseable {
     try {
       List<TaskResult> recorded = ledger.results(job.getId());
       Plan plan = planner.plan(job, files -> walkWhileWanted(job, files));
-      openPlans.add(plan);
+      openPlans.put(job.getId(), plan);
       events.accept(new Event.Planned(job.getId(), plan, recorded));
       return true;
     } catch (RoostException e) {
@@ -198,7 +185,7 @@ final class Effects implements AutoCloseable {
   }
 
   private void release(Plan plan) {
-    openPlans.remove(plan);
+    openPlans.values().remove(plan);
     try {
       plan.close();
     } catch (IOException e) {
@@ -213,6 +200,6 @@ final class Effects implements AutoCloseable {
     wantedPlans.clear();
     planning.close();
     proposing.close();
-    openPlans.forEach(this::release);
+    openPlans.values().forEach(this::release);
   }
 }

@@ -7,13 +7,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.plan.Plan;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FindInputFile;
+import roost.wire.proto.FoundInputFile;
+import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 import roost.wire.proto.JobStatusRequest;
 
-/** Answers users' questions about jobs, from the log's records and the core's live reports. */
+/**
+ * Answers users' and tasks' questions about jobs, from the log's records and the core's live
+ * reports.
+ */
 final class JobQueries {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
   private static final Duration REPORT_PATIENCE = Duration.ofSeconds(1);
@@ -52,6 +62,29 @@ final class JobQueries {
       list.addJobs(brief.clearProgress().setReport(brief.getReport().toBuilder().clearLogs()));
     }
     return list.build();
+  }
+
+  FoundInputFile findInputFile(FindInputFile request, CoreLoop loop) throws IOException {
+    Plan plan = loop.planOf(request.getJob());
+    if (plan == null && ledger.job(request.getJob()).getState() == JobState.RUNNING) {
+      // The caller tries again, as it did during the failover.
+      throw new RoostException(ErrorCode.NOT_LEADER, "A new scheduler is still planning the job");
+    }
+    InputSplit split = plan == null ? null : plan.findFile(request.getBlock(), request.getOffset());
+    if (split == null) {
+      throw new RoostException(
+          ErrorCode.NOT_FOUND,
+          "Job %d has ended, or has no input file at byte %d of block %s"
+              .formatted(
+                  request.getJob(), request.getOffset(), Frames.blockName(request.getBlock())));
+    }
+    FoundInputFile.Builder found =
+        FoundInputFile.newBuilder().setFile(split.getFile()).setFileIndex(split.getFileIndex());
+    split.getFile().getData().getExtentsList().stream()
+        .map(extent -> Frames.group(extent.getBlock()))
+        .distinct()
+        .forEach(group -> found.addLocations(ledger.locate(group)));
+    return found.build();
   }
 
   private JobRecord withReport(JobRecord job, CoreLoop loop) throws IOException {

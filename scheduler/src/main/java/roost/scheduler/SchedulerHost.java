@@ -42,6 +42,9 @@ public final class SchedulerHost implements AutoCloseable {
         });
     server.handle(
         SchedulerMethods.JOB_STATUS, request -> queries.status(request, leading().loop()));
+    server.handle(
+        SchedulerMethods.FIND_INPUT_FILE,
+        request -> queries.findInputFile(request, leading().loop()));
     server.handle(SchedulerMethods.LIST_JOBS, _ -> queries.list(leading().loop()));
   }
 

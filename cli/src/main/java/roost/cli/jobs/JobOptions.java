@@ -10,7 +10,6 @@ import picocli.CommandLine.Option;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
-import roost.api.ReusableFormat;
 import roost.cli.Connection;
 import roost.client.RoostClient;
 import roost.wire.proto.JobSpec;
@@ -54,6 +53,13 @@ public final class JobOptions {
 
   @Mixin Submission submission = new Submission();
 
+  private double reduceCost;
+
+  /** How many times as long as simple ones the job's reduces take, so that it gets more. */
+  public void setReduceCost(double reduceCost) {
+    this.reduceCost = reduceCost;
+  }
+
   /** The job's output path. */
   public String output() {
     return output;
@@ -78,8 +84,10 @@ public final class JobOptions {
       List<Path> attachments,
       @Nullable Path jar)
       throws IOException {
+    Pipeline<?, ?, ?> pipeline = job.define(args);
     JobSpec.Builder spec =
-        shape(job.define(args))
+        shape(pipeline)
+            .setKeptForm(Pipelines.keptForm(job, pipeline))
             .setName(name)
             .setJobClass(job.getClass().getName())
             .addAllArgs(args)
@@ -109,10 +117,9 @@ public final class JobOptions {
             .setSplittable(pipeline.input().splittable())
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
             .setHasFinisher(pipeline.finisher() != null)
+            .setHasGatherer(pipeline.gatherer() != null)
+            .setReduceCost(reduceCost)
             .setTaskTimeoutSeconds(atLeast(0, taskTimeoutSeconds, "--task-timeout"));
-    if (!noReuse && pipeline.input() instanceof ReusableFormat<?> reusable) {
-      spec.setKeptForm(ReusableFormat.formOf(reusable));
-    }
     if (maps != null) {
       spec.setMaps(atLeast(1, maps, "--maps"));
     }
@@ -124,6 +131,7 @@ public final class JobOptions {
     } else if (reduces != null) {
       spec.setReduces(atLeast(0, reduces, "--reduces"));
     }
+    Pipelines.requireSound(pipeline, !spec.hasReduces() || spec.getReduces() > 0);
     return spec;
   }
 

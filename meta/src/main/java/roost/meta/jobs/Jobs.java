@@ -125,8 +125,8 @@ public final class Jobs {
     if (request.hasProgress()) {
       recordProgress(request, timeMillis);
     } else {
-      new Results(store, index, records.requireRunning(request.getJob()))
-          .record(request.getResultsList(), blocks);
+      new Results(store, index, records.requireRunning(request.getJob()), blocks)
+          .record(request.getResultsList());
     }
   }
 
@@ -164,9 +164,11 @@ public final class Jobs {
             .setEndedMillis(Math.max(timeMillis, job.getSubmittedMillis()))
             .clearBoundaries()
             .clearStaged();
+    Results results = new Results(store, index, running, blocks);
     if (request.getState() == JobState.SUCCEEDED) {
-      new Results(store, index, running).requireWhole(job.getSpec(), request.getReport());
+      results.requireWhole(job.getSpec(), request.getReport());
     }
+    results.freeGathered();
     boolean wanted = !job.getSpec().getOutput().isEmpty();
     if (wanted && ended.getState() == JobState.SUCCEEDED) {
       publish(running, ended);

@@ -24,7 +24,10 @@ import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
 
-/** One running job's task results. Its hidden folder holds their files, and nothing else. */
+/**
+ * One running job's task results. Its hidden folder holds their files, and nothing else. The
+ * gatherer's file has no name: the job owns it until it ends.
+ */
 final class Results {
   static final Fifo<Leftovers> LEFTOVERS = new Fifo<>(Table.LEFTOVERS, Leftovers.parser());
 
@@ -35,22 +38,31 @@ final class Results {
   }
 
   private static final Task FINISHER = new Task(Phase.FINISH_VALUE, 0);
+  private static final Task GATHERER = new Task(Phase.GATHER_VALUE, 0);
 
   private final Transaction store;
+  private final Blocks blocks;
   private final long job;
   private final Namespace output;
 
-  Results(Transaction store, long index, RunningJob job) {
+  Results(Transaction store, long index, RunningJob job, Blocks blocks) {
+    this.blocks = blocks;
     this.store = store;
     this.job = job.getId();
     this.output = new Namespace(store, index, job.getFolder());
   }
 
-  void record(List<TaskResult> results, Blocks blocks) throws RoostException {
+  void record(List<TaskResult> results) throws RoostException {
     Map<Task, TaskResult> fresh = new LinkedHashMap<>();
     results.forEach(result -> fresh.put(Task.of(result), result));
     // A worker reports an attempt again to each new scheduler.
     fresh.values().removeIf(this::isRecorded);
+    if (fresh.containsKey(GATHERER) && find(GATHERER) != null) {
+      // Every other task read what was gathered before.
+      for (TaskResult reader : new JobRecords(store).results(job)) {
+        withdraw(Task.of(reader));
+      }
+    }
     for (TaskResult result : fresh.values()) {
       TaskResult earlier = withdraw(Task.of(result));
       if (earlier != null && earlier.getDigest() != result.getDigest()) {
@@ -61,7 +73,9 @@ final class Results {
     List<NamedFile> files = new ArrayList<>();
     for (TaskResult result : fresh.values()) {
       for (NamedFile file : result.getFilesList()) {
-        output.createFile(FilePath.parseRelative(file.getPath()), file.getData());
+        if (!Task.of(result).equals(GATHERER)) {
+          output.createFile(FilePath.parseRelative(file.getPath()), file.getData());
+        }
         files.add(file);
       }
       store.put(key(Task.of(result)), result.toByteArray());
@@ -89,9 +103,19 @@ final class Results {
     if (last == Phase.REDUCE && parts.stream().map(TaskResult::getDigest).distinct().count() > 1) {
       throw notWhole("its reduces read different map outputs");
     }
+    if (last == Phase.REDUCE && spec.getHasGatherer()) {
+      TaskResult gathered = find(GATHERER);
+      if (gathered == null || gathered.getDigest() != parts.getFirst().getDigest()) {
+        throw notWhole("its gatherer has not read the map outputs that its reduces did");
+      }
+    }
     if (spec.getHasFinisher() && find(FINISHER) == null) {
       throw notWhole("its finisher has no result");
     }
+  }
+
+  void freeGathered() throws RoostException {
+    withdraw(GATHERER);
   }
 
   /** Deletes up to {@code budget} results of ended jobs. */
@@ -122,7 +146,11 @@ final class Results {
     TaskResult earlier = find(task);
     if (earlier != null) {
       for (NamedFile file : earlier.getFilesList()) {
-        output.removeAndPrune(FilePath.parseRelative(file.getPath()));
+        if (task.equals(GATHERER)) {
+          blocks.free(file.getData());
+        } else {
+          output.removeAndPrune(FilePath.parseRelative(file.getPath()));
+        }
       }
       store.delete(key(task));
     }

@@ -1,9 +1,18 @@
 package roost.scheduler.core;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
+import roost.wire.Frames;
 import roost.wire.proto.Command;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
 import roost.wire.proto.RecordResults;
@@ -13,8 +22,34 @@ import roost.wire.proto.SchedulerOrder;
 public sealed interface Action {
   record Send(long session, SchedulerOrder order) implements Action {}
 
-  /** Sends a launch, after adding the splits of {@code input} and their locations. */
-  record Start(long session, Launch launch, @Nullable PlannedTask input) implements Action {}
+  /** Sends a launch, once it is made {@link #whole}. */
+  record Start(long session, Launch launch, @Nullable PlannedTask input, KeptSources kept)
+      implements Action {
+    /** Adds the splits of the input, and where all that it reads lies. This may read a disk. */
+    public Launch whole(IntFunction<GroupLocation> locator) throws IOException {
+      List<InputSplit> splits = input == null ? List.of() : input.splits();
+      List<Integer> groups =
+          Stream.concat(splits.stream().flatMap(Start::blocksOf), blocksOf(launch.getGathered()))
+              .map(Frames::group)
+              .distinct()
+              .toList();
+      return launch.toBuilder()
+          .addAllSplits(splits)
+          .addAllLocations(groups.stream().map(locator::apply).toList())
+          .addAllKeptSources(kept.of(groups))
+          .build();
+    }
+
+    private static Stream<Long> blocksOf(InputSplit split) {
+      return split.hasRun()
+          ? Stream.of(split.getRun().getBlock())
+          : blocksOf(split.getFile().getData());
+    }
+
+    private static Stream<Long> blocksOf(FileData file) {
+      return file.getExtentsList().stream().map(Extent::getBlock);
+    }
+  }
 
   /** Breaks a session off. */
   record Drop(long session) implements Action {}

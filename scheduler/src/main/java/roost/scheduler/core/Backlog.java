@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stage's waiting tasks. Each is earmarked for the least busy of its holders, which tells how
  * much every worker has ahead of it. Another holder takes it if that evens the two out, so load
- * flows away from slow workers from the start. A holder that lacks a map's kept form counts as
- * busier by the time to decode it. A choice looks only at the chooser's own sites.
+ * flows away from slow workers from the start. A choice looks only at the chooser's own sites.
  */
 final class Backlog {
   private static final List<String> ANYWHERE = List.of();
@@ -49,6 +48,10 @@ final class Backlog {
     return filings.isEmpty();
   }
 
+  boolean contains(Task task) {
+    return filings.containsKey(task);
+  }
+
   /** Those that have tasks. */
   Collection<Site> sites() {
     return sites.values();
@@ -67,7 +70,7 @@ final class Backlog {
     String holder =
         live.stream()
             .filter(task::suits)
-            .min(Comparator.comparingDouble(each -> ahead(each) + task.detour(each.name())))
+            .min(Comparator.comparingDouble(this::ahead))
             .map(Worker::name)
             .orElse(site.holders.isEmpty() ? NO_ONE : site.holders.getFirst());
     if (site.tasks.isEmpty()) {
@@ -118,8 +121,7 @@ final class Backlog {
           mostUrgent = Math.max(mostUrgent, site.urgencyOf(task));
         } else if (task != null) {
           Worker other = roster.find(holder);
-          double cost = task.cost + task.detour(worker.name()) - task.detour(holder);
-          double gap = other == null ? Double.MAX_VALUE : ahead(other) - ahead - cost;
+          double gap = other == null ? Double.MAX_VALUE : ahead(other) - ahead - task.cost;
           if (gap >= widestGap) {
             relief = task;
             widestGap = gap;
@@ -180,14 +182,6 @@ final class Backlog {
       if (site.holders.isEmpty() || site.holders.contains(worker.name())) {
         refile(site);
       }
-    }
-  }
-
-  /** Earmarks a task anew, if it is waiting. */
-  void refile(Task task) {
-    if (filings.containsKey(task)) {
-      remove(task);
-      add(task);
     }
   }
 

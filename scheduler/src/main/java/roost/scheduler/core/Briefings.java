@@ -1,33 +1,30 @@
 package roost.scheduler.core;
 
-import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Amendments;
 import roost.wire.Frames;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.SchedulerOrder;
 
 /**
- * Keeps the workers that take part in a job up to date on its setup and its map outputs. Each gets
- * the whole lists once in a session, and then {@link Amendments}.
+ * Keeps the workers that take part in a job up to date on its setup, and its homes on the map
+ * outputs. Each gets the whole lists once in a session, and then {@link Amendments}.
  */
 final class Briefings {
-  /** Every reducing worker makes new plans from each change, so small ones are gathered. */
-  private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-
   private final Context context;
-  private final Job job;
+  private final long job;
   private final Set<Worker> involved = new LinkedHashSet<>();
-  private final Set<Worker> reducing = new LinkedHashSet<>();
+  private final Set<Worker> homes = new LinkedHashSet<>();
   private @Nullable JobSetup setup;
   private @Nullable MapOutputs outputs;
-  private long outputsSentAt;
-  private boolean lossToTell;
 
-  Briefings(Context context, Job job) {
+  Briefings(Context context, long job) {
     this.context = context;
     this.job = job;
   }
@@ -39,85 +36,64 @@ final class Briefings {
     }
   }
 
-  /** From now on the worker hears where the map outputs are. */
-  void involveInReducing(Worker worker) {
-    involve(worker);
-    if (reducing.add(worker)) {
-      sendOutputs(worker);
-    }
-  }
-
   /** A new session starts from nothing. */
   void repeatTo(Worker worker) {
     if (involved.contains(worker)) {
       sendSetup(worker);
     }
-    if (reducing.contains(worker)) {
+    if (homes.contains(worker)) {
       sendOutputs(worker);
     }
   }
 
-  void announceSetup() {
+  /** Tells of the job's record, its homes and its mappers. */
+  void announce(JobRecord record, int maps, int reduces, Homes latest, Collection<Worker> mappers) {
+    JobSetup old = setup;
+    boolean whole = old == null || !old.getJob().equals(record);
     JobSetup.Builder next =
-        JobSetup.newBuilder()
-            .setJob(job.record())
-            .setMaps(job.plan.maps().size())
-            .setReduces(job.plan.reduces())
-            .addAllHomes(job.homes.toList());
-    job.record().getStagedList().stream()
+        old == null || whole
+            ? setupOf(record).setMaps(maps).setReduces(reduces)
+            : old.toBuilder().clearHomes().clearMappers();
+    mappers.forEach(mapper -> next.addMappers(mapper.info()));
+    setup = next.addAllHomes(latest.toList()).build();
+    if (old == null || whole) {
+      involved.forEach(this::sendSetup);
+    } else if (!setup.equals(old)) {
+      tell(involved, SchedulerOrder.newBuilder().setHomesChanged(Amendments.between(old, setup)));
+    }
+    mappers.forEach(this::involve);
+    List<Worker> collecting = latest.workers();
+    homes.retainAll(Set.copyOf(collecting));
+    for (Worker home : collecting) {
+      involve(home);
+      if (homes.add(home)) {
+        sendOutputs(home);
+      }
+    }
+  }
+
+  private JobSetup.Builder setupOf(JobRecord record) {
+    JobSetup.Builder fresh = JobSetup.newBuilder().setJob(record);
+    record.getStagedList().stream()
         .flatMap(file -> file.getData().getExtentsList().stream())
         .map(extent -> Frames.group(extent.getBlock()))
         .distinct()
-        .forEach(group -> next.addLocations(context.locate(group)));
-    setup = next.build();
-    involved.addAll(job.homes.workers());
-    involved.forEach(this::sendSetup);
+        .forEach(group -> fresh.addLocations(context.locate(group)));
+    return fresh;
   }
 
-  void announceHomes() {
-    if (setup == null) {
-      return;
-    }
-    JobSetup old = setup;
-    setup = old.toBuilder().clearHomes().addAllHomes(job.homes.toList()).build();
-    if (!setup.equals(old)) {
-      tell(involved, SchedulerOrder.newBuilder().setHomesChanged(Amendments.between(old, setup)));
-      job.homes.workers().forEach(this::involve);
-    }
-  }
-
-  void announceOutputs() {
-    if (!job.sources.hasNews()) {
-      return;
-    }
+  void announce(MapOutputs latest) {
     MapOutputs old = outputs;
-    outputs = job.sources.publish().toBuilder().setBytes(job.tally.shuffleBytes()).build();
-    outputsSentAt = context.now();
-    SchedulerOrder.Builder order = SchedulerOrder.newBuilder();
-    tell(
-        reducing,
-        old != null && old.getDigest() == outputs.getDigest()
-            ? order.setSourcesChanged(Amendments.between(old, outputs))
-            : order.setMapOutputs(outputs));
-  }
-
-  /** The workers lost in one tick are told of together, at its end. */
-  void noteLoss() {
-    lossToTell = true;
-  }
-
-  void announceWhatIsDue() {
-    if (lossToTell) {
-      announceHomes();
+    outputs = latest;
+    if (old == null || old.getDigest() != latest.getDigest()) {
+      tell(homes, SchedulerOrder.newBuilder().setMapOutputs(latest));
+    } else if (!old.equals(latest)) {
+      tell(homes, SchedulerOrder.newBuilder().setSourcesChanged(Amendments.between(old, latest)));
     }
-    if (lossToTell || context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS) {
-      announceOutputs();
-    }
-    lossToTell = false;
   }
 
   void dismissAll() {
-    tell(involved, SchedulerOrder.newBuilder().setForgetJob(job.id));
+    tell(involved, SchedulerOrder.newBuilder().setForgetJob(job));
   }
 
   private void tell(Set<Worker> workers, SchedulerOrder.Builder order) {

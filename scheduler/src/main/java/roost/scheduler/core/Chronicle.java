@@ -3,7 +3,9 @@ package roost.scheduler.core;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import roost.wire.proto.JobProgress;
+import roost.wire.proto.JobReport;
 import roost.wire.proto.Mark;
 import roost.wire.proto.RecordResults;
 
@@ -25,14 +27,14 @@ final class Chronicle {
   private static final int GAPS_PER_AGE = 200;
 
   private final Context context;
-  private final Job job;
+  private final long job;
   private final long begun;
   private final List<Mark.Builder> unlogged = new ArrayList<>();
   private JobProgress logged = JobProgress.getDefaultInstance();
   private long loggedAt;
   private int marks;
 
-  Chronicle(Context context, Job job, int earlierMarks) {
+  Chronicle(Context context, long job, int earlierMarks) {
     this.context = context;
     this.job = job;
     begun = context.now();
@@ -76,17 +78,17 @@ final class Chronicle {
     return unlogged.getLast();
   }
 
-  void logIfDue() {
+  void logIfDue(Supplier<JobProgress.Builder> figures) {
     long gap =
         Math.clamp((context.now() - begun) / GAPS_PER_AGE, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
     if (context.now() - loggedAt >= gap || unlogged.size() >= MOST_MARKS_PER_ENTRY) {
-      log(job.tally.progress(Reports.of(job)));
+      log(figures.get());
     }
   }
 
   /** The job has ended. If it was cancelled, this gives it its report. */
-  void close() {
-    log(JobProgress.newBuilder().setReport(Reports.of(job)).setLast(true));
+  void close(JobReport.Builder report) {
+    log(JobProgress.newBuilder().setReport(report).setLast(true));
   }
 
   private void log(JobProgress.Builder figures) {
@@ -97,7 +99,7 @@ final class Chronicle {
     }
     logged = progress;
     RecordResults.Builder entry =
-        RecordResults.newBuilder().setJob(job.id).setEpoch(context.epoch).setProgress(progress);
+        RecordResults.newBuilder().setJob(job).setEpoch(context.epoch).setProgress(progress);
     unlogged.forEach(mark -> entry.addMarks(mark.setMillis(mark.getMillis() - nowMillis())));
     unlogged.clear();
     context.act(new Action.Chronicled(entry.build()));

@@ -37,7 +37,7 @@ final class Dispatcher {
       return;
     }
     List<Job> waiting = new ArrayList<>(jobs.planned());
-    waiting.removeIf(job -> job.stages.stream().allMatch(stage -> stage.backlog.isEmpty()));
+    waiting.removeIf(job -> job.tasks.stages.stream().allMatch(stage -> stage.backlog.isEmpty()));
     Queue<Worker> hungry = new PriorityQueue<>(LEAST_LOADED_FIRST);
     woken.stream().filter(Worker::attached).forEach(hungry::add);
     while (!hungry.isEmpty()) {
@@ -50,9 +50,11 @@ final class Dispatcher {
 
   /** Launches one task, if it can. */
   private boolean feed(Worker worker, List<Job> waiting) {
-    waiting.sort(Comparator.comparingInt(Job::attemptsRunning).thenComparingLong(job -> job.id));
+    waiting.sort(
+        Comparator.comparingInt((Job job) -> job.tasks.attemptsRunning())
+            .thenComparingLong(job -> job.id));
     for (Job job : waiting) {
-      for (Stage stage : job.stages) {
+      for (Stage stage : job.tasks.stages) {
         boolean worthAsking = !stage.backlog.isEmpty() && mayHaveRoom(job, stage, worker);
         Task task = worthAsking ? stage.backlog.choose(worker) : null;
         Lane lane = task == null ? null : laneFor(job, task, worker);
@@ -68,7 +70,7 @@ final class Dispatcher {
   /** False only if no task would get a lane. Choosing one is most of the scheduler's work. */
   private boolean mayHaveRoom(Job job, Stage stage, Worker worker) {
     return worker.hasRoom(Lane.SLOT)
-        || job.reducersWait()
+        || job.isUrgent(stage)
         || (stage.nanosPerCost() > 0 && worker.hasRoomInQueue())
         || crowdedOut(job, worker);
   }
@@ -77,16 +79,21 @@ final class Dispatcher {
     if (roster.isDraining(worker.name()) && !job.placeOf(task).contains(worker.name())) {
       return null;
     }
-    Lane lane = job.laneOf(task);
-    if (worker.hasRoom(lane) || (lane == Lane.SLOT && worthQueueing(job, task, worker))) {
-      return lane;
+    if (worker.hasRoom(Lane.SLOT)) {
+      return Lane.SLOT;
+    }
+    if (job.isUrgent(job.tasks.of(task)) && worker.hasRoom(Lane.EXPRESS)) {
+      return Lane.EXPRESS;
+    }
+    if (worthQueueing(job, task, worker)) {
+      return Lane.SLOT;
     }
     return task.cost <= MOST_EXPRESS_COST && crowdedOut(job, worker) ? Lane.EXPRESS : null;
   }
 
   /** Not at the tail, where the task is better left for whichever holder is free first. */
   private static boolean worthQueueing(Job job, Task task, Worker worker) {
-    Stage stage = job.stage(task.phase);
+    Stage stage = job.tasks.of(task);
     double nanos = stage.nanosPerCost() * task.cost;
     return nanos > 0
         && nanos < SHORT_TASK_NANOS
@@ -103,6 +110,6 @@ final class Dispatcher {
         && worker.runsAny(
             attempt ->
                 attempt.lane == Lane.SLOT
-                    && jobs.of(attempt).attemptsRunning() > 2 * job.attemptsRunning());
+                    && jobs.of(attempt).tasks.attemptsRunning() > 2 * job.tasks.attemptsRunning());
   }
 }

@@ -1,126 +1,161 @@
 package roost.scheduler.core;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.PartitionHome;
+import roost.wire.proto.PartitionsReady;
 
-/** Where each partition's reducer is meant to run. A partition moves only if its home is lost. */
+/** Who collects each partition of a job, and for which map outputs it has all of it. */
 final class Homes {
-  private final long job;
-  private final Roster roster;
-  private final @Nullable Worker[] homes;
-  private final Map<Worker, Worker> mates = new LinkedHashMap<>();
+  /** A partition that moves is read again from every mapper's log, on the night's critical path. */
+  private static final int PARTITIONS_PER_MOVE = 32;
 
-  Homes(long job, int partitions, Roster roster) {
+  private final long job;
+  private final Crew crew;
+  private final int notices;
+  private final @Nullable Worker[] homes;
+  private final Map<Worker, SortedSet<Integer>> byHome = new HashMap<>();
+  private final Map<Integer, Long> readyDigests = new HashMap<>();
+
+  /** The partitions from {@code notices} on are tiny, and count for nothing in the balance. */
+  Homes(long job, Crew crew, int notices, int partitions) {
     this.job = job;
-    this.roster = roster;
+    this.crew = crew;
+    this.notices = notices;
     this.homes = new Worker[partitions];
   }
 
-  List<String> holdersOf(int partition) {
-    Worker home = homes[partition];
-    return home == null ? List.of() : List.of(home.name());
+  int notices() {
+    return notices;
   }
 
-  /** Leaves a partition where an earlier scheduler put it, unless it has a home by now. */
+  boolean isEmpty() {
+    return byHome.isEmpty();
+  }
+
+  @Nullable Worker of(int partition) {
+    return homes[partition];
+  }
+
+  List<Integer> partitionsOn(Worker worker) {
+    return List.copyOf(byHome.getOrDefault(worker, Collections.emptySortedSet()));
+  }
+
+  boolean isReady(int partition, long digest) {
+    return Objects.equals(readyDigests.get(partition), digest);
+  }
+
+  /** Replaces what the home last said. */
+  void setReady(Worker home, PartitionsReady ready) {
+    Set<Integer> whole = Set.copyOf(ready.getPartitionsList());
+    for (int partition : partitionsOn(home)) {
+      readyDigests.compute(partition, (p, _) -> whole.contains(p) ? ready.getDigest() : null);
+    }
+  }
+
+  /** Leaves a partition where it already is, unless it has a home by now. */
   void keep(int partition, Worker worker) {
-    if (partition >= 0 && partition < homes.length && homes[partition] == null) {
-      homes[partition] = worker;
+    if (partition >= 0
+        && partition < homes.length
+        && homes[partition] == null
+        && crew.has(worker)) {
+      move(partition, worker);
     }
   }
 
-  /** Finds homes and mates for what has no live one. Returns whether anything changed. */
-  boolean repair() {
-    if (roster.inService().isEmpty()) {
-      return false;
-    }
-    boolean moved = houseHomeless();
-    return pairMates() || moved;
+  void vacate(Worker worker) {
+    partitionsOn(worker).forEach(partition -> move(partition, null));
   }
 
-  /** Deals contiguous ranges to the workers that have the fewest partitions. */
-  private boolean houseHomeless() {
-    Map<Worker, List<Integer>> housed = partitionsByHome();
-    int[] homeless = IntStream.range(0, homes.length).filter(p -> !isLive(homes[p])).toArray();
-    List<Worker> workers = new ArrayList<>(roster.inService());
+  private void move(int partition, @Nullable Worker to) {
+    byHome.computeIfPresent(
+        homes[partition], (_, held) -> held.remove(partition) && held.isEmpty() ? null : held);
+    readyDigests.remove(partition);
+    homes[partition] = to;
+    if (to != null) {
+      byHome.computeIfAbsent(to, _ -> new TreeSet<>()).add(partition);
+    }
+  }
+
+  List<Integer> homeless(IntPredicate needed) {
+    return IntStream.range(0, homes.length)
+        .filter(partition -> homes[partition] == null && needed.test(partition))
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Spreads partitions over as many of these workers and their racks as it can, so that all their
+   * disks and uplinks fill them. Each gets a contiguous run, and neighbouring runs share a rack.
+   */
+  void house(List<Integer> partitions, List<Worker> workers) {
+    List<Integer> large = partitions.stream().filter(partition -> partition < notices).toList();
+    List<Worker> turns = emptiestFirst(workers);
+    List<Worker> takers = new ArrayList<>();
+    IntStream.range(0, large.size()).forEach(i -> takers.add(turns.get(i % turns.size())));
+    takers.sort(Comparator.comparing(Worker::rack).thenComparing(Worker::name));
+    IntStream.range(0, large.size()).forEach(i -> move(large.get(i), takers.get(i)));
+    if (partitions.contains(notices)) {
+      move(notices, turns.getLast());
+    }
+  }
+
+  /** Gives a few partitions of the fullest homes to workers with far less than their share. */
+  void evenOut(List<Worker> workers) {
+    for (int moves = Math.ceilDiv(notices, PARTITIONS_PER_MOVE); moves > 0; moves--) {
+      List<Worker> turns = emptiestFirst(workers);
+      int fewest = count(turns.getFirst());
+      if (2L * fewest * workers.size() >= notices || count(turns.getLast()) < fewest + 2) {
+        return;
+      }
+      move(partitionsOn(turns.getLast()).getFirst(), turns.getFirst());
+    }
+  }
+
+  /** Equals take turns by rack. */
+  private List<Worker> emptiestFirst(List<Worker> workers) {
+    List<Worker> turns = new ArrayList<>(workers);
     // Small jobs would otherwise all reduce on the first worker.
-    Collections.rotate(workers, Math.floorMod(job, workers.size()));
-    workers.sort(Comparator.comparingInt(worker -> housed.getOrDefault(worker, List.of()).size()));
-    int spread = housed.isEmpty() ? workers.size() : Math.min(workers.size(), homeless.length);
-    for (int i = 0; i < homeless.length; i++) {
-      homes[homeless[i]] = workers.get((int) ((long) i * spread / homeless.length));
-    }
-    return homeless.length > 0;
+    Collections.rotate(turns, Math.floorMod(job, turns.size()));
+    Map<String, Integer> seenByRack = new HashMap<>();
+    Map<Worker, Integer> rankInRack = new HashMap<>();
+    turns.forEach(each -> rankInRack.put(each, seenByRack.merge(each.rack(), 1, Integer::sum)));
+    turns.sort(
+        Comparator.comparingInt(this::count)
+            .thenComparingInt(each -> rankInRack.getOrDefault(each, 0)));
+    return turns;
   }
 
-  private boolean pairMates() {
-    boolean changed = mates.entrySet().removeIf(e -> !e.getKey().live || !e.getValue().live);
-    List<Worker> everyone = new ArrayList<>(roster.inService());
-    Map<String, List<Worker>> byRack = new HashMap<>();
-    everyone.forEach(each -> byRack.computeIfAbsent(each.rack(), _ -> new ArrayList<>()).add(each));
-    for (Worker home : partitionsByHome().keySet()) {
-      if (!mates.containsKey(home)) {
-        Worker inRack = nextMachine(home, byRack.getOrDefault(home.rack(), List.of()));
-        Worker mate = inRack != null ? inRack : nextMachine(home, everyone);
-        if (mate != null) {
-          mates.put(home, mate);
-          changed = true;
-        }
-      }
-    }
-    return changed;
+  private int count(Worker worker) {
+    SortedSet<Integer> held = byHome.get(worker);
+    return held == null ? 0 : held.size() - (held.contains(notices) ? 1 : 0);
   }
 
-  private static @Nullable Worker nextMachine(Worker home, List<Worker> ring) {
-    int at = ring.indexOf(home);
-    for (int step = 1; step < ring.size(); step++) {
-      Worker next = ring.get((at + step) % ring.size());
-      if (!next.info().getMachine().equals(home.info().getMachine())) {
-        return next;
-      }
-    }
-    return null;
-  }
-
-  /** The homes and their mates. */
+  /** In the order of their first partitions. */
   List<Worker> workers() {
-    List<Worker> all = new ArrayList<>(partitionsByHome().keySet());
-    all.addAll(mates.values());
-    return all;
+    return Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
   }
 
   List<PartitionHome> toList() {
-    List<PartitionHome> list = new ArrayList<>();
-    partitionsByHome()
-        .forEach(
-            (worker, partitions) -> {
-              PartitionHome.Builder home =
-                  PartitionHome.newBuilder().setWorker(worker.info()).addAllPartitions(partitions);
-              Worker mate = mates.get(worker);
-              list.add((mate == null ? home : home.setMate(mate.info())).build());
-            });
-    return list;
-  }
-
-  private Map<Worker, List<Integer>> partitionsByHome() {
-    Map<Worker, List<Integer>> byHome = new LinkedHashMap<>();
-    for (int partition = 0; partition < homes.length; partition++) {
-      Worker home = homes[partition];
-      if (home != null && home.live) {
-        byHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(partition);
-      }
-    }
-    return byHome;
-  }
-
-  private static boolean isLive(@Nullable Worker worker) {
-    return worker != null && worker.live;
+    return workers().stream()
+        .map(
+            home ->
+                PartitionHome.newBuilder()
+                    .setWorker(home.info())
+                    .addAllPartitions(partitionsOn(home))
+                    .build())
+        .toList();
   }
 }

@@ -29,26 +29,29 @@ final class IdleWorkers {
   }
 
   /** One of the holders; any worker if there are none. */
-  @Nullable Worker among(List<String> holders, Task task, Lane lane) {
-    return holders.isEmpty()
-        ? anywhere(task, lane)
-        : leastLoaded(roster.findAll(holders).stream(), task, lane);
+  @Nullable Worker among(List<String> holders, Task task) {
+    return holders.isEmpty() ? anywhere(task) : leastLoaded(roster.findAll(holders).stream(), task);
   }
 
-  @Nullable Worker inRacksOf(List<Worker> holders, Task task, Lane lane) {
+  /** One in the holders' racks, or else any. */
+  @Nullable Worker near(List<String> holders, Task task) {
+    Worker inRack = inRacksOf(roster.findAll(holders), task);
+    return inRack != null ? inRack : anywhere(task);
+  }
+
+  @Nullable Worker inRacksOf(List<Worker> holders, Task task) {
     Stream<String> racks = holders.stream().map(Worker::rack).distinct();
-    return leastLoaded(
-        racks.flatMap(rack -> byRack.getOrDefault(rack, List.of()).stream()), task, lane);
+    return leastLoaded(racks.flatMap(rack -> byRack.getOrDefault(rack, List.of()).stream()), task);
   }
 
-  @Nullable Worker anywhere(Task task, Lane lane) {
+  @Nullable Worker anywhere(Task task) {
     all.removeIf(worker -> !worker.hasRoom(Lane.SLOT));
-    return leastLoaded(all.stream(), task, lane);
+    return leastLoaded(all.stream(), task);
   }
 
-  private static @Nullable Worker leastLoaded(Stream<Worker> workers, Task task, Lane lane) {
+  private static @Nullable Worker leastLoaded(Stream<Worker> workers, Task task) {
     return workers
-        .filter(worker -> worker.hasRoom(lane) && task.suits(worker))
+        .filter(worker -> worker.hasRoom(Lane.SLOT) && task.suits(worker))
         .min(Comparator.comparingLong(Worker::load))
         .orElse(null);
   }

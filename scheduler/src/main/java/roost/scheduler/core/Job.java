@@ -2,7 +2,7 @@ package roost.scheduler.core;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
@@ -13,36 +13,24 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
-import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerInfo;
 
 /**
  * A planned job, and the rule for which of its stages are open.
  *
- * <p>It succeeds only when every reduce has read the same map outputs, the finisher has seen
- * exactly those reduces, and the log holds all their results.
+ * <p>It succeeds only when the gatherer and every reduce have read the same map outputs, the
+ * finisher has seen exactly those reduces, and the log holds all their results.
  */
 final class Job {
-  private static final long SMALL_COST = 1 << 20;
-
   final long id;
   final Plan plan;
-  final Stage samples;
-  final Stage maps;
-  final Stage reduces;
-  final Stage finisher;
-
-  /** In the order of their phases, which is also their priority: lost maps go before reduces. */
-  final List<Stage> stages;
-
-  final MapSources sources;
-  final Homes homes;
-  final Briefings briefings;
+  final Crew crew;
+  final TaskTable tasks;
+  final ShuffleTracker shuffle;
   final Recorder recorder;
   final Tally tally;
   final Chronicle chronicle;
-  final Losses losses;
   private final Context context;
   private final Roster roster;
   private JobRecord record;
@@ -56,61 +44,38 @@ final class Job {
 
   Job(Context context, Roster roster, JobRecord record, Plan plan, Tally tally) {
     this.context = context;
+    this.roster = roster;
     this.record = record.toBuilder().clearProgress().build();
     this.plan = plan;
     this.tally = tally;
     id = record.getId();
-    sources = new MapSources(id, plan.maps().size());
-    this.roster = roster;
-    homes = new Homes(id, plan.reduces(), roster);
-    briefings = new Briefings(context, this);
+    crew = new Crew(context, roster);
+    Chronicle timeline = new Chronicle(context, id, record.getProgress().getMarks());
+    chronicle = timeline;
+    tasks =
+        new TaskTable(
+            plan,
+            record.getSpec(),
+            crew,
+            each -> new Stage(context, roster, timeline, each, this::placeOf, this::canStart));
+    shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record);
     recorder = new Recorder(context, this);
-    chronicle = new Chronicle(context, this, record.getProgress().getMarks());
-    losses = new Losses(roster, this);
-
-    long inputCost = plan.maps().stream().mapToLong(PlannedTask::cost).sum();
-    long reduceCost = Math.max(SMALL_COST, inputCost / Math.max(1, plan.reduces()));
-    int finishers = record.getSpec().getHasFinisher() ? 1 : 0;
-    samples =
-        new Stage(
-            context,
-            roster,
-            chronicle,
-            reading(Phase.SAMPLE, plan.sample().tasks()),
-            this::placeOf);
-    maps = new Stage(context, roster, chronicle, reading(Phase.MAP, plan.maps()), this::placeOf);
-    reduces =
-        new Stage(
-            context,
-            roster,
-            chronicle,
-            alike(Phase.REDUCE, plan.reduces(), reduceCost),
-            this::placeOf);
-    finisher =
-        new Stage(
-            context, roster, chronicle, alike(Phase.FINISH, finishers, SMALL_COST), this::placeOf);
-    stages = List.of(samples, maps, reduces, finisher);
-  }
-
-  private static List<Task> reading(Phase phase, List<PlannedTask> inputs) {
-    return IntStream.range(0, inputs.size())
-        .mapToObj(i -> new Task(phase, i, inputs.get(i).cost(), inputs.get(i)))
-        .toList();
-  }
-
-  private static List<Task> alike(Phase phase, int count, long cost) {
-    return IntStream.range(0, count).mapToObj(i -> new Task(phase, i, cost, null)).toList();
   }
 
   /** The workers that have what a task reads; none if it is the same from everywhere. */
   List<String> placeOf(Task task) {
-    if (task.phase == Phase.REDUCE) {
-      return homes.holdersOf(task.index);
+    if (task.readsShuffle()) {
+      return shuffle.homeOf(task);
     }
     if (task.group() == PlannedTask.NO_GROUP) {
       return List.of();
     }
-    return context.holdersOf(task.group(), this::usableHolders);
+    List<String> holders = context.holdersOf(task.group(), this::usableHolders);
+    if (holders.stream().noneMatch(crew::excludes)) {
+      return holders;
+    }
+    // Holders that the job does without may still be read from some of its workers.
+    return holders.stream().filter(holder -> crew.find(holder) != null).toList();
   }
 
   private List<String> usableHolders(GroupLocation location) {
@@ -126,30 +91,17 @@ final class Job {
     return List.copyOf(complete.isEmpty() ? all : complete);
   }
 
+  private boolean canStart(Task task) {
+    return !task.readsShuffle() || shuffle.isReady(task);
+  }
+
   JobRecord record() {
     return record;
   }
 
-  Stage stage(Phase phase) {
-    return stages.get(phase.getNumber());
-  }
-
-  /** The stage whose tasks write the parts of the output. */
-  Stage lastStage() {
-    return plan.reduces() == 0 ? maps : reduces;
-  }
-
-  /** Whether this stage's results go into the log. Other results are soft state. */
-  boolean records(Stage stage) {
-    return stage.equals(lastStage()) || stage.equals(finisher);
-  }
-
-  int attemptsRunning() {
-    int running = 0;
-    for (Stage stage : stages) {
-      running += stage.running().size();
-    }
-    return running;
+  /** Of the map outputs that reducers must read, while that is known. */
+  OptionalLong digest() {
+    return shuffle.sources.digest();
   }
 
   boolean started() {
@@ -162,17 +114,18 @@ final class Job {
 
   /** Whether the parts of the output are all made, and agree. */
   boolean partsDone() {
-    return lastStage().complete()
-        && (plan.reduces() == 0 || reducedEarlier || sources.digest().isPresent());
+    return tasks.parts().complete()
+        && (plan.reduces() == 0 || reducedEarlier || digest().isPresent());
   }
 
-  /** Whether reducers may be waiting for the maps that are not done. */
-  boolean reducersWait() {
-    return sources.digest().isPresent() || !reduces.running().isEmpty();
+  /** Whether its maps adopt kept output, so that their costs say little of their lengths. */
+  boolean adopts(Stage stage) {
+    return stage.equals(tasks.maps) && !shuffle.kept.sourcesByGroup().isEmpty();
   }
 
-  Lane laneOf(Task task) {
-    return task.phase == Phase.MAP && reducersWait() ? Lane.RESCUE : Lane.SLOT;
+  /** Whether this stage's waiting tasks are lost maps, which hold up reduces. */
+  boolean isUrgent(Stage stage) {
+    return stage.equals(tasks.maps) && !tasks.reduces.running().isEmpty();
   }
 
   @Nullable List<Counter> mapTotals() {
@@ -182,9 +135,10 @@ final class Job {
   /** Counts each task once. */
   List<Counter> counters() {
     Counters all = new Counters();
-    all.add(mapTotals != null ? mapTotals : maps.counters.toList());
-    all.add(reduces.counters.toList());
-    all.add(finisher.counters.toList());
+    all.add(mapTotals != null ? mapTotals : tasks.maps.counters.toList());
+    all.add(tasks.gatherer.counters.toList());
+    all.add(tasks.reduces.counters.toList());
+    all.add(tasks.finisher.counters.toList());
     return all.toList();
   }
 
@@ -197,42 +151,76 @@ final class Job {
           "The job began under a version of Roost that cut its input differently. It wrote no output; submit it again.");
       return;
     }
-    Stage stage = lastStage();
     for (TaskResult result : recorded) {
       tally.inherit(result.getHandover());
-      if (stage(result.getAttempt().getPhase()).equals(stage)) {
+      Stage stage = tasks.of(result.getAttempt().getPhase());
+      if (!stage.equals(tasks.finisher)) {
         stage.accept(stage.tasks.get(result.getAttempt().getTask()), result);
       }
     }
-    if (reduces.complete()
-        && reduces.results().stream().map(TaskResult::getDigest).distinct().count() == 1) {
-      reduces.results().stream()
-          .map(TaskResult::getHandover)
-          .filter(handover -> handover.getMapsCounted())
-          .findFirst()
-          .ifPresent(handover -> mapTotals = handover.getMapCountersList());
-      reducedEarlier = mapTotals != null;
+    if (tasks.reduces.complete() && tasks.gatherer.complete()) {
+      List<TaskResult> readers = new ArrayList<>(tasks.reduces.results());
+      readers.addAll(tasks.gatherer.results());
+      if (readers.stream().map(TaskResult::getDigest).distinct().count() == 1) {
+        readers.stream()
+            .map(TaskResult::getHandover)
+            .filter(handover -> handover.getMapsCounted())
+            .findFirst()
+            .ifPresent(handover -> mapTotals = handover.getMapCountersList());
+        reducedEarlier = mapTotals != null;
+      }
     }
   }
 
   void start() {
     started = true;
     context.note(
-        "Job " + id + " starts, with " + maps.done() + " of " + maps.tasks.size() + " maps done");
-    homes.repair();
-    briefings.announceSetup();
+        "Job %d starts, with %d of %d maps done"
+            .formatted(id, tasks.maps.done(), tasks.maps.tasks.size()));
+    shuffle.start();
   }
 
   void boundariesLogged(JobRecord withBoundaries) {
     record = withBoundaries;
-    briefings.announceSetup();
+    shuffle.setRecord(withBoundaries);
+  }
+
+  /** Writes off all that the job has on these workers, in one round of reruns. */
+  void doWithout(List<Worker> workers) {
+    for (Worker worker : workers) {
+      for (Attempt attempt : worker.attempts()) {
+        if (attempt.id.getJob() == id && worker.live) {
+          attempt.stage.kill(attempt);
+        } else if (attempt.id.getJob() == id) {
+          attempt.stage.abandon(attempt);
+        }
+      }
+      shuffle.lost(worker);
+      tasks.stages.forEach(stage -> stage.backlog.refileWithout(worker));
+    }
+  }
+
+  /** Does what can wait for a tick, or is better done for many changes at once. */
+  void tick() {
+    List<Worker> cutOff = crew.excludeCutOff();
+    if (!cutOff.isEmpty()) {
+      context.note(
+          "Job %d goes on without workers that are cut off from others: %s"
+              .formatted(id, cutOff.stream().map(Worker::name).toList()));
+      doWithout(cutOff);
+    }
+    tasks.stages.forEach(Stage::endBackOffs);
+    shuffle.houseHomeless();
+    advance();
+    shuffle.announceSetup();
+    chronicle.logIfDue(() -> tally.progress(Reports.of(this)));
   }
 
   /** Opens and shuts stages to fit the results so far, and logs what there is to log. */
   void advance() {
     if (started && !recorder.ending()) {
-      samples.setOpen(needsBoundaries());
-      if (!needsBoundaries()) {
+      tasks.samples.setOpen(needsBoundaries());
+      if (!needsBoundaries() && (partsDone() || shuffle.kept.settled())) {
         advancePastSample();
       }
     }
@@ -240,47 +228,49 @@ final class Job {
   }
 
   private void advancePastSample() {
-    if (plan.reduces() > 0 && !reducedEarlier && maps.complete() && sources.digest().isEmpty()) {
+    shuffle.startCollecting();
+    if (plan.reduces() > 0 && !reducedEarlier && tasks.maps.complete() && digest().isEmpty()) {
       sealMaps();
     }
-    if (sources.digest().isEmpty() && !reducedEarlier) {
+    if (digest().isEmpty() && !reducedEarlier) {
       mapTotals = null;
     }
+    if (!tasks.gatherer.complete()) {
+      // They read what an earlier attempt gathered. The log drops them with it.
+      tasks.reduces.tasks.forEach(tasks.reduces::undo);
+    }
     boolean partsDone = partsDone();
-    maps.setOpen(!partsDone);
-    reduces.setOpen(sources.digest().isPresent());
-    finisher.setOpen(partsDone);
+    boolean gathered = tasks.gatherer.tasks.stream().allMatch(recorder::hasLogged);
+    tasks.maps.setOpen(!partsDone);
+    tasks.gatherer.setOpen(digest().isPresent());
+    tasks.reduces.setOpen(digest().isPresent() && gathered);
+    tasks.finisher.setOpen(partsDone);
     if (!partsDone) {
-      finisher.tasks.forEach(finisher::undo);
-    } else if (finisher.complete() && recorder.idle()) {
+      tasks.finisher.tasks.forEach(tasks.finisher::undo);
+      shuffle.announceOutputs();
+    } else if (tasks.finisher.complete() && recorder.idle()) {
       recorder.end(JobState.SUCCEEDED, Reports.of(this).build());
     }
   }
 
   private void sealMaps() {
-    // Reducers that run on the old digest go first: shutting their stage kills them.
-    reduces.setOpen(false);
-    long digest = sources.seal();
-    mapTotals = maps.counters.toList();
-    for (Task task : reduces.tasks) {
-      if (task.result != null && task.result.getDigest() != digest) {
-        reduces.undo(task);
+    long digest = shuffle.sources.seal();
+    mapTotals = tasks.maps.counters.toList();
+    for (Stage stage : List.of(tasks.gatherer, tasks.reduces)) {
+      // Attempts that run on the old digest go first: shutting their stage kills them.
+      stage.setOpen(false);
+      for (Task task : stage.tasks) {
+        if (task.result != null && task.result.getDigest() != digest) {
+          stage.undo(task);
+        }
       }
     }
-    briefings.announceOutputs();
+    shuffle.houseHomeless();
   }
 
   void fail(ErrorCode code, String error) {
-    stop();
+    tasks.stop();
     JobReport report = Reports.of(this).setError(error).setErrorCode(code).build();
     recorder.end(JobState.FAILED, report);
-  }
-
-  /** Kills all attempts, and empties the backlogs. */
-  void stop() {
-    for (Stage stage : stages) {
-      stage.setOpen(false);
-      stage.killAll();
-    }
   }
 }

@@ -67,9 +67,9 @@ final class Jobs {
     }
     Job job = planned.remove(id);
     if (job != null) {
-      job.stop();
-      job.chronicle.close();
-      job.briefings.dismissAll();
+      job.tasks.stop();
+      job.chronicle.close(Reports.of(job));
+      job.shuffle.briefings.dismissAll();
       context.act(new Action.Release(job.plan));
     }
   }
@@ -113,13 +113,12 @@ final class Jobs {
     }
     if (roster.gathered() || job.partsDone() || holdersAttached(job)) {
       job.start();
-      KeptInput.ask(context, roster, job);
     }
   }
 
   private boolean holdersAttached(Job job) {
     return !roster.live().isEmpty()
-        && job.maps.tasks.stream()
+        && job.tasks.maps.tasks.stream()
             .map(job::placeOf)
             .allMatch(holders -> roster.findAll(holders).size() == holders.size());
   }

@@ -4,8 +4,8 @@ package roost.scheduler.core;
 enum Lane {
   /** One of the worker's slots, or the queue for them. */
   SLOT,
-  /** For lost maps, which the reducers in the slots may be waiting for. */
-  RESCUE,
-  /** For short tasks of jobs that would otherwise wait for another job's long ones. */
+  /**
+   * Beside the slots: for lost maps, and short tasks that another job's long ones would hold up.
+   */
   EXPRESS
 }

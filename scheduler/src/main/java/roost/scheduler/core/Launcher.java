@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import java.util.Set;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
@@ -29,16 +30,24 @@ final class Launcher {
             .setNumber(nextNumber++)
             .build();
     Launch.Builder launch = Launch.newBuilder().setAttempt(id).setAtOnce(lane != Lane.SLOT);
-    job.briefings.involve(worker);
-    if (task.phase == Phase.REDUCE) {
-      job.briefings.involveInReducing(worker);
-      launch.setDigest(job.sources.digest().orElseThrow());
+    KeptSources kept = KeptSources.NONE;
+    if (task.phase == Phase.MAP) {
+      job.shuffle.addMapper(worker);
+      kept = new KeptSources(job.shuffle.kept.sourcesByGroup(), Set.copyOf(task.barredSources));
+    } else if (task.readsShuffle()) {
+      launch.setDigest(job.digest().orElseThrow());
     } else if (task.phase == Phase.FINISH) {
       launch.addAllCounters(job.counters());
-      job.lastStage().results().forEach(result -> launch.addNotes(result.getNote()));
+      job.tasks.parts().results().forEach(result -> launch.addNotes(result.getNote()));
     }
-    job.stage(task.phase).start(id, task, worker, lane);
+    if (task.phase == Phase.REDUCE || task.phase == Phase.FINISH) {
+      job.tasks.gatherer.results().stream()
+          .flatMap(result -> result.getFilesList().stream())
+          .forEach(file -> launch.setGathered(file.getData()));
+    }
+    job.shuffle.briefings.involve(worker);
+    job.tasks.of(task).start(id, task, worker, lane);
     job.tally.expect(id);
-    context.act(new Action.Start(worker.session(), launch.build(), task.input));
+    context.act(new Action.Start(worker.session(), launch.build(), task.input, kept));
   }
 }

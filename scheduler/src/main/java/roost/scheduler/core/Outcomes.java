@@ -5,6 +5,7 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
+import roost.wire.proto.Usage;
 
 /** Decides what the end of an attempt means for its task and its job. */
 final class Outcomes {
@@ -23,29 +24,29 @@ final class Outcomes {
       job.tally.log(ended, worker);
       if (ended.hasResult()) {
         TaskResult.Builder result = ended.getResult().toBuilder().setAttempt(attempt.id);
-        boolean noteIsRead = attempt.stage.equals(job.lastStage()) && !job.finisher.tasks.isEmpty();
-        succeeded(job, attempt, (noteIsRead ? result : result.clearNote()).build());
+        boolean noteIsRead =
+            attempt.stage.equals(job.tasks.parts()) && !job.tasks.finisher.tasks.isEmpty();
+        succeeded(
+            job, attempt, (noteIsRead ? result : result.clearNote()).build(), ended.getUsage());
       } else {
         failed(job, attempt, ended);
       }
     }
   }
 
-  private static void succeeded(Job job, Attempt attempt, TaskResult result) {
+  private static void succeeded(Job job, Attempt attempt, TaskResult result, Usage usage) {
     Stage stage = attempt.stage;
     Task task = attempt.task;
-    OptionalLong digest = job.sources.digest();
-    if (task.phase == Phase.REDUCE
-        && digest.isPresent()
-        && digest.getAsLong() != result.getDigest()) {
+    OptionalLong digest = job.digest();
+    if (task.readsShuffle() && digest.isPresent() && digest.getAsLong() != result.getDigest()) {
       stage.abandon(attempt);
       return;
     }
-    stage.finish(attempt);
+    stage.finish(attempt, usage);
     if (task.phase == Phase.MAP && task.wasDone) {
       job.tally.mapRerun();
     }
-    if (job.records(stage)) {
+    if (job.tasks.isLogged(stage)) {
       stage.accept(task, result);
       job.recorder.record(task);
       if (stage.noteBytes() > MOST_NOTE_MIB << 20) {
@@ -56,19 +57,9 @@ final class Outcomes {
                 + " MiB of notes for the finisher. Leave shorter notes.");
       }
     } else if (task.phase == Phase.MAP) {
-      acceptMap(job, task, attempt.worker, result);
+      job.shuffle.acceptMap(task, attempt.worker, result);
     } else {
       stage.accept(task, result);
-    }
-  }
-
-  /** Takes a map's output as the one that reducers read. */
-  static void acceptMap(Job job, Task task, Worker holder, TaskResult result) {
-    job.maps.accept(task, result);
-    job.sources.set(task.index, result.getDigest(), holder);
-    if (job.maps.complete()) {
-      job.briefings.announceOutputs();
-      job.reduces.restartClocks();
     }
   }
 
@@ -78,7 +69,7 @@ final class Outcomes {
     task.avoided.add(attempt.worker.name());
     switch (ended.getFailure().getBlame()) {
       case INPUT -> job.fail(ErrorCode.INTERNAL, Reports.messageOf(ended));
-      case CLUSTER -> attempt.stage.backOff(attempt, Reports.messageOf(ended));
+      case CLUSTER, SPACE -> attempt.stage.backOff(attempt, Reports.messageOf(ended));
       case TASK, UNRECOGNIZED -> {
         if (++task.ownFailures < MOST_TRIES) {
           attempt.stage.abandon(attempt);

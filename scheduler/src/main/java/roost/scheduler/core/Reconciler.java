@@ -1,13 +1,12 @@
 package roost.scheduler.core;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptId;
-import roost.wire.proto.HomePartitions;
 import roost.wire.proto.Mark;
 import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder;
@@ -25,21 +24,19 @@ final class Reconciler {
   }
 
   void reconcile(Job job, Worker worker, Attach attach) {
-    job.briefings.repeatTo(worker);
+    job.shuffle.briefings.repeatTo(worker);
     if (attach.getJobsList().contains(job.id)) {
-      job.briefings.involve(worker);
-    }
-    for (HomePartitions home : attach.getHomesList()) {
-      if (home.getJob() == job.id) {
-        home.getPartitionsList().forEach(partition -> job.homes.keep(partition, worker));
-      }
-    }
-    if (job.started() && job.homes.repair()) {
-      job.briefings.announceHomes();
+      job.shuffle.briefings.involve(worker);
     }
     reconcileAttempts(job, worker, attach.getRunningList());
     if (job.plan.reduces() > 0) {
       reconcileOutputs(job, worker, attach.getHeldMapsList());
+      job.shuffle.attached(
+          worker,
+          attach.getHomesList().stream()
+              .filter(home -> home.getJob() == job.id)
+              .flatMap(home -> home.getPartitionsList().stream())
+              .collect(Collectors.toCollection(TreeSet::new)));
     }
   }
 
@@ -53,7 +50,7 @@ final class Reconciler {
     for (AttemptId id : running) {
       if (id.getJob() == job.id && worker.find(id) == null) {
         Task task = taskOf(job, id);
-        if (task != null && worthAdopting(job, task, id)) {
+        if (task != null && job.crew.has(worker) && worthAdopting(job, task, id)) {
           adopt(job, task, id, worker);
         } else {
           context.send(worker, SchedulerOrder.newBuilder().setKill(id));
@@ -68,55 +65,43 @@ final class Reconciler {
     }
     // A result that may have been in the log, and was replaced since, has lost its bytes. And
     // nothing tells which results a finisher was given.
-    return job.records(job.stage(task.phase))
+    return job.tasks.isLogged(job.tasks.of(task))
         ? task.phase != Phase.FINISH && !task.wasDone && id.getEpoch() < context.epoch
         : task.phase == Phase.MAP || job.needsBoundaries();
   }
 
   private static void adopt(Job job, Task task, AttemptId id, Worker worker) {
-    job.stage(task.phase).start(id, task, worker, Lane.SLOT);
+    job.tasks.of(task).start(id, task, worker, Lane.SLOT);
     job.tally.expect(id);
-    if (task.phase == Phase.REDUCE) {
-      job.briefings.involveInReducing(worker);
-    } else {
-      job.briefings.involve(worker);
+    job.shuffle.briefings.involve(worker);
+    if (task.phase == Phase.MAP) {
+      job.shuffle.addMapper(worker);
     }
   }
 
   private static void reconcileOutputs(Job job, Worker worker, List<TaskResult> heldMaps) {
-    Map<Integer, TaskResult> current = new HashMap<>();
+    MapSources sources = job.shuffle.sources;
+    sources.mapsOn(worker).forEach(sources::orphan);
     for (TaskResult held : heldMaps) {
       Task task = held.getAttempt().getJob() == job.id ? taskOf(job, held.getAttempt()) : null;
-      if (task != null && task.phase == Phase.MAP) {
-        offer(job, task, worker, held);
-        if (job.sources.digestOf(task.index) == held.getDigest()) {
-          current.put(task.index, held);
-        }
-      }
-    }
-    for (int map : job.sources.mapsOn(worker)) {
-      // Its address may be new.
-      job.sources.touch();
-      if (!current.containsKey(map) && !job.sources.isInherited(map)) {
-        job.losses.outputGone(map);
+      if (task != null && task.phase == Phase.MAP && job.shuffle.couldUse(task, worker, held)) {
+        take(job, task, worker, held);
       }
     }
   }
 
-  private static void offer(Job job, Task task, Worker worker, TaskResult held) {
+  private static void take(Job job, Task task, Worker worker, TaskResult held) {
     if (task.done()) {
-      if (job.sources.isInherited(task.index)
-          && job.sources.digestOf(task.index) == held.getDigest()) {
-        job.sources.set(task.index, held.getDigest(), worker);
-      }
-    } else if (!job.partsDone() && job.sources.agreesWith(task.index, held.getDigest())) {
+      job.shuffle.sources.set(task.index, held, worker);
+      job.shuffle.addMapper(worker);
+    } else if (!job.partsDone()) {
       Attempt endStillToCome = worker.find(held.getAttempt());
       if (endStillToCome != null) {
         job.chronicle.ended(endStillToCome, Mark.Kind.SUCCEEDED);
       } else if (!task.wasDone) {
         job.tally.addEarlierMap(task.index, held.getUsage());
       }
-      Outcomes.acceptMap(job, task, worker, held);
+      job.shuffle.acceptMap(task, worker, held);
     }
   }
 
@@ -124,7 +109,7 @@ final class Reconciler {
     if (id.getPlan() != job.plan.fingerprint() || id.getPhase() == Phase.UNRECOGNIZED) {
       return null;
     }
-    List<Task> tasks = job.stage(id.getPhase()).tasks;
+    List<Task> tasks = job.tasks.of(id.getPhase()).tasks;
     return id.getTask() >= 0 && id.getTask() < tasks.size() ? tasks.get(id.getTask()) : null;
   }
 }

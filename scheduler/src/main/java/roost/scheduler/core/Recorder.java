@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import roost.wire.proto.Boundaries;
 import roost.wire.proto.Command;
 import roost.wire.proto.Counter;
 import roost.wire.proto.EndJob;
@@ -52,6 +54,10 @@ final class Recorder {
     return inFlight == null && waiting.isEmpty();
   }
 
+  boolean hasLogged(Task task) {
+    return task.done() && !waiting.contains(task) && !batch.containsKey(task);
+  }
+
   boolean ending() {
     return end != null;
   }
@@ -76,7 +82,10 @@ final class Recorder {
     }
     if (end != null) {
       propose(Command.newBuilder().setEndJob(end));
-    } else if (job.started() && job.needsBoundaries() && job.samples.complete()) {
+    } else if (job.started()
+        && job.needsBoundaries()
+        && job.tasks.samples.complete()
+        && job.shuffle.kept.settled()) {
       proposeBoundaries();
     } else if (!waiting.isEmpty()) {
       proposeResults();
@@ -84,7 +93,8 @@ final class Recorder {
   }
 
   private void proposeBoundaries() {
-    List<TaskResult> samples = job.samples.results();
+    List<TaskResult> samples = job.tasks.samples.results();
+    UnaryOperator<Boundaries> withKept = job.shuffle.kept.choice(job.plan);
     SetBoundaries.Builder command =
         SetBoundaries.newBuilder().setJob(job.id).setEpoch(context.epoch);
     propose(
@@ -93,7 +103,8 @@ final class Recorder {
             Command.newBuilder()
                 .setSetBoundaries(
                     command.setBoundaries(
-                        job.plan.sample().boundaries(samples, job.plan.reduces()))));
+                        withKept.apply(
+                            job.plan.sample().boundaries(samples, job.plan.reduces())))));
   }
 
   private void proposeResults() {
@@ -117,7 +128,7 @@ final class Recorder {
   private TaskResult withHandover(TaskResult result) {
     Handover.Builder handover = job.tally.handover().setPlan(job.plan.fingerprint());
     List<Counter> mapTotals = job.mapTotals();
-    if (mapTotals != null && job.sources.digest().stream().anyMatch(d -> d == result.getDigest())) {
+    if (mapTotals != null && job.digest().stream().anyMatch(d -> d == result.getDigest())) {
       handover.setMapsCounted(true).addAllMapCounters(mapTotals);
     }
     return result.toBuilder().setHandover(handover).build();
@@ -171,7 +182,7 @@ final class Recorder {
                   .flatMap(file -> file.getData().getExtentsList().stream())
                   .anyMatch(extent -> sealed.contains(extent.getBlock()));
           if (hit && result.equals(task.result)) {
-            job.stage(task.phase).undo(task);
+            job.tasks.of(task).undo(task);
           } else {
             waiting.add(task);
           }

@@ -3,6 +3,8 @@ package roost.scheduler.core;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.TaskResult;
@@ -20,21 +22,21 @@ final class Reports {
     JobReport.Builder report =
         job.tally
             .report()
-            .setMaps(job.maps.tasks.size())
-            .setReduces(job.reduces.tasks.size())
-            .setMapsDone(job.partsDone() ? job.maps.tasks.size() : job.maps.done())
-            .setReducesDone(job.reduces.done())
-            .setAttemptsRunning(job.attemptsRunning())
+            .setMaps(job.tasks.maps.tasks.size())
+            .setReduces(job.tasks.reduces.tasks.size())
+            .setMapsDone(job.partsDone() ? job.tasks.maps.tasks.size() : job.tasks.maps.done())
+            .setReducesDone(job.tasks.reduces.done())
+            .setAttemptsRunning(job.tasks.attemptsRunning())
             .addAllCounters(job.counters());
-    if (job.finisher.complete()) {
-      job.finisher.results().stream().map(TaskResult::getSummary).forEach(report::setSummary);
+    if (job.tasks.finisher.complete()) {
+      job.tasks.finisher.results().stream().map(TaskResult::getSummary).forEach(report::setSummary);
     }
     return report;
   }
 
   static JobReport ofRunning(Job job, Roster roster) {
     List<String> statuses =
-        job.stages.stream()
+        job.tasks.stages.stream()
             .flatMap(stage -> stage.running().stream())
             .filter(attempt -> !attempt.status().isEmpty())
             .limit(MOST_LINES)
@@ -51,7 +53,7 @@ final class Reports {
       return List.of("Workers are attaching to a new scheduler");
     }
     List<String> reasons = new ArrayList<>();
-    for (Stage stage : job.stages) {
+    for (Stage stage : job.tasks.stages) {
       int forSlots = 0;
       for (Site site : stage.backlog.sites()) {
         if (site.holders.isEmpty() || !roster.findAll(site.holders).isEmpty()) {
@@ -71,11 +73,25 @@ final class Reports {
         reasons.add("Waiting for a free slot: %d of the %s tasks".formatted(forSlots, phase));
       }
     }
-    if (job.reducersWait() && !job.maps.complete() && !job.partsDone()) {
+    if (job.digest().isPresent() && !job.tasks.maps.complete() && !job.partsDone()) {
       reasons.add(
-          "Maps to run again for the reducers: " + (job.maps.tasks.size() - job.maps.done()));
+          "Maps to run again for the reducers: "
+              + (job.tasks.maps.tasks.size() - job.tasks.maps.done()));
+    }
+    List<Worker> awaited = job.digest().isPresent() ? job.shuffle.awaitedHomes() : List.of();
+    if (!awaited.isEmpty()) {
+      reasons.add(
+          line("Map output is still arriving on " + names(awaited.stream().map(Worker::name))));
+    }
+    if (!job.crew.excluded().isEmpty()) {
+      reasons.add(
+          line("Cut off from other workers, and not used: " + names(job.crew.excluded().stream())));
     }
     return reasons;
+  }
+
+  private static String names(Stream<String> workers) {
+    return workers.collect(Collectors.joining(", "));
   }
 
   /** The job's error, when a task has failed for the last time. */

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Attach;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobReport;
-import roost.wire.proto.OutputsPushed;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerEvent;
 
@@ -44,7 +43,7 @@ public final class SchedulerCore {
     reconciler = new Reconciler(context);
     launcher = new Launcher(context, firstAttempt);
     dispatcher = new Dispatcher(roster, jobs, launcher);
-    spillover = new Spillover(roster, launcher);
+    spillover = new Spillover(context, roster, launcher);
     stragglers = new Stragglers(context, roster, launcher);
   }
 
@@ -113,15 +112,16 @@ public final class SchedulerCore {
       case OUTPUTS_MISSING ->
           jobs.update(
               event.getOutputsMissing().getJob(),
-              job -> job.losses.outputsMissing(worker, event.getOutputsMissing()));
-      case OUTPUTS_PUSHED -> {
-        OutputsPushed pushed = event.getOutputsPushed();
-        jobs.updateOncePlanned(
-            pushed.getJob(), worker, job -> job.sources.notePushed(worker, pushed));
-      }
+              job -> job.shuffle.missing(worker, event.getOutputsMissing()));
+      case READY ->
+          jobs.updateOncePlanned(
+              event.getReady().getJob(),
+              worker,
+              job -> job.shuffle.ready(worker, event.getReady()));
+      case OUT_OF_SPACE -> {}
       case KEPT ->
           jobs.update(
-              event.getKept().getJob(), job -> KeptInput.answered(job, worker, event.getKept()));
+              event.getKept().getJob(), job -> job.shuffle.keptAnswered(worker, event.getKept()));
       case KIND_NOT_SET -> {}
     }
   }
@@ -130,17 +130,12 @@ public final class SchedulerCore {
     ticks++;
     List<Worker> lost = roster.expire();
     for (Job job : jobs.planned()) {
-      lost.forEach(job.losses::workerLost);
+      job.doWithout(lost);
       jobs.startIfGathered(job);
-      for (Stage stage : job.stages) {
-        stage.endBackOffs();
-        if ((ticks + job.id) % TICKS_PER_REFILING == 0) {
-          stage.backlog.refile();
-        }
+      if ((ticks + job.id) % TICKS_PER_REFILING == 0) {
+        job.tasks.stages.forEach(stage -> stage.backlog.refile());
       }
-      job.advance();
-      job.briefings.announceWhatIsDue();
-      job.chronicle.logIfDue();
+      job.tick();
     }
     // What these passed up before may be theirs by now, as attempts have progressed.
     roster.live().stream().filter(worker -> worker.hasRoom(Lane.SLOT)).forEach(roster::wake);
@@ -151,7 +146,7 @@ public final class SchedulerCore {
   private void useIdleSlots() {
     IdleWorkers idle = new IdleWorkers(roster);
     for (Job job : jobs.planned()) {
-      for (Stage stage : job.stages) {
+      for (Stage stage : job.tasks.stages) {
         if (!idle.isEmpty()) {
           spillover.spill(job, stage, idle);
           stragglers.backUp(job, stage, idle);

@@ -7,22 +7,30 @@ import roost.wire.proto.Phase;
 
 /**
  * Sends a task away from its data when waiting for a holder would take longer than reading from
- * one. Waits and reads are compared in cost, so no fixed delay has to suit all sizes of task.
+ * one. A map's wait and read are compared in cost, so no fixed delay has to suit all sizes of task.
  */
 final class Spillover {
   /** A wait shorter than this is never worth a read over the network. */
   private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(300).toNanos();
 
-  // How many times its own length a task waits before it moves. The read still takes a holder's
+  // How many times its own length a map waits before it moves. The read still takes a holder's
   // disk, and from another rack an uplink too.
   private static final double WAIT_FOR_RACK = 2;
   private static final double WAIT_FOR_REMOTE = 6;
-  private static final double WAIT_FOR_REDUCE = 1;
 
+  /** Most maps ahead of one that adopts kept output are far shorter than their costs. */
+  private static final double PATIENCE_WHILE_ADOPTING = 5;
+
+  // What a reduce can count on when it streams its partitions, if many do so at once.
+  private static final double NANOS_PER_BYTE_IN_RACK = 1e9 / (50 << 20);
+  private static final double NANOS_PER_BYTE_REMOTE = 1e9 / (2 << 20);
+
+  private final Context context;
   private final Roster roster;
   private final Launcher launcher;
 
-  Spillover(Roster roster, Launcher launcher) {
+  Spillover(Context context, Roster roster, Launcher launcher) {
+    this.context = context;
     this.roster = roster;
     this.launcher = launcher;
   }
@@ -35,39 +43,64 @@ final class Spillover {
       while (!site.tasks.isEmpty()) {
         // The shortest task is the one that would wait the longest, and the cheapest to move.
         Task task = site.tasks.last();
-        Worker worker = workerFor(job, task, roster.findAll(site.holders), idle);
+        List<Worker> holders = roster.findAll(site.holders);
+        Worker worker =
+            task.readsShuffle()
+                ? workerForReduce(job, task, holders, idle)
+                : workerForMap(job, task, holders, idle);
         if (worker == null) {
           break;
         }
-        launcher.launch(job, task, worker, job.laneOf(task));
+        launcher.launch(job, task, worker, Lane.SLOT);
       }
     }
   }
 
-  private static @Nullable Worker workerFor(
+  private static @Nullable Worker workerForMap(
       Job job, Task task, List<Worker> holders, IdleWorkers idle) {
-    Stage stage = job.stage(task.phase);
-    // On average, a holder's running attempts are half done.
-    double wait =
-        holders.stream()
-            .mapToDouble(each -> (stage.backlog.shareOf(each) + each.load() / 2.0) / each.slots())
-            .min()
-            .orElse(0);
+    Stage stage = job.tasks.of(task);
+    double wait = costAhead(stage, holders);
     double pace = stage.nanosPerCost();
     if (pace > 0 && wait * pace < SHORTEST_WAIT_NANOS) {
       return null;
     }
-    double lengths = wait / task.cost / (1 + task.kept.longestDetour());
-    boolean reduce = task.phase == Phase.REDUCE;
-    Lane lane = job.laneOf(task);
-    Worker inRack =
-        lengths > (reduce ? WAIT_FOR_REDUCE : WAIT_FOR_RACK)
-            ? idle.inRacksOf(holders, task, lane)
-            : null;
+    double lengths = wait / task.cost / (job.adopts(stage) ? PATIENCE_WHILE_ADOPTING : 1);
+    Worker inRack = lengths > WAIT_FOR_RACK ? idle.inRacksOf(holders, task) : null;
     // After a death the uplinks are full of repair, and of slices on their way to new homes.
-    boolean mayCross = reduce || !task.wasDone || holders.isEmpty();
-    return inRack == null && mayCross && lengths > (reduce ? WAIT_FOR_REDUCE : WAIT_FOR_REMOTE)
-        ? idle.anywhere(task, lane)
-        : inRack;
+    boolean mayCross = !task.wasDone || holders.isEmpty();
+    return inRack == null && mayCross && lengths > WAIT_FOR_REMOTE ? idle.anywhere(task) : inRack;
+  }
+
+  /** A reduce's length has little to do with its bytes, so both are reckoned in time. */
+  private @Nullable Worker workerForReduce(
+      Job job, Task task, List<Worker> homes, IdleWorkers idle) {
+    if (task.clusterFailures > 0) {
+      // It may have failed for want of a link to its home.
+      return null;
+    }
+    Stage stage = job.tasks.of(task);
+    double pace = stage.nanosPerCost();
+    // Attempts that have outlasted their expected length are likely to go on as long again.
+    double overdue =
+        homes.stream()
+            .flatMap(home -> home.attempts().stream())
+            .mapToDouble(attempt -> attempt.elapsed(context.now()) - pace * task.cost)
+            .min()
+            .orElse(0);
+    double wait = Math.max(overdue, pace * costAhead(stage, homes));
+    if (wait < SHORTEST_WAIT_NANOS) {
+      return null;
+    }
+    double bytes = task.phase == Phase.GATHER ? 0 : job.tally.bytesAtHomes() / stage.tasks.size();
+    Worker inRack = wait > bytes * NANOS_PER_BYTE_IN_RACK ? idle.inRacksOf(homes, task) : null;
+    return inRack == null && wait > bytes * NANOS_PER_BYTE_REMOTE ? idle.anywhere(task) : inRack;
+  }
+
+  /** For each slot of the least busy holder. On average, running attempts are half done. */
+  private static double costAhead(Stage stage, List<Worker> holders) {
+    return holders.stream()
+        .mapToDouble(each -> (stage.backlog.shareOf(each) + each.load() / 2.0) / each.slots())
+        .min()
+        .orElse(0);
   }
 }

@@ -10,14 +10,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.Locality;
 import roost.wire.proto.Mark;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
+import roost.wire.proto.Usage;
 
 /**
  * The tasks of one phase of a job, and their attempts. Once it is open, each task is in exactly one
- * state: in the backlog, backing off, running, or done.
+ * state: waiting for its input, in the backlog, backing off, running, or done.
  */
 final class Stage {
   private static final long FIRST_BACK_OFF_NANOS = Duration.ofMillis(100).toNanos();
@@ -26,12 +29,27 @@ final class Stage {
   /** A task that waits out a failure of the cluster. */
   record BackOff(long until, String reason) {}
 
+  private static final class Pace {
+    double nanos;
+    double cost;
+
+    void add(long moreNanos, double moreCost) {
+      nanos += (double) moreNanos;
+      cost += moreCost;
+    }
+
+    double nanosPerCost() {
+      return cost == 0 ? 0 : nanos / cost;
+    }
+  }
+
   final List<Task> tasks;
   final Backlog backlog;
   final Counters counters = new Counters();
   private final Context context;
   private final Roster roster;
   private final Chronicle chronicle;
+  private final Predicate<Task> canStart;
   private final Set<Attempt> running = new LinkedHashSet<>();
   private final Map<Task, BackOff> backingOff = new LinkedHashMap<>();
 
@@ -42,15 +60,17 @@ final class Stage {
   private long openedAt;
   private int done;
   private long noteBytes;
-  private double timedNanos;
-  private double timedCost;
+  private final Pace pace = new Pace();
+  private final Pace readingPace = new Pace();
 
   Stage(
       Context context,
       Roster roster,
       Chronicle chronicle,
       List<Task> tasks,
-      Function<Task, List<String>> holdersOf) {
+      Function<Task, List<String>> holdersOf,
+      Predicate<Task> canStart) {
+    this.canStart = canStart;
     this.context = context;
     this.roster = roster;
     this.chronicle = chronicle;
@@ -108,7 +128,12 @@ final class Stage {
 
   /** What a unit of cost has taken the finished attempts; 0 if there are none. */
   double nanosPerCost() {
-    return timedCost == 0 ? 0 : timedNanos / timedCost;
+    return pace.nanosPerCost();
+  }
+
+  /** The same for input that is read, not adopted. Only attempts that read most of theirs tell. */
+  double nanosPerCostRead() {
+    return readingPace.nanosPerCost();
   }
 
   Attempt start(AttemptId id, Task task, Worker worker, Lane lane) {
@@ -123,12 +148,18 @@ final class Stage {
   }
 
   /** Takes a finished attempt off its worker. Its result is then accepted, or its task requeued. */
-  void finish(Attempt attempt) {
+  void finish(Attempt attempt, Usage usage) {
     chronicle.ended(attempt, Mark.Kind.SUCCEEDED);
     // One that began under an earlier scheduler has run for longer than its clock says.
     if (attempt.id.getEpoch() == context.epoch) {
-      timedNanos += (double) attempt.elapsed(context.now());
-      timedCost += attempt.task.cost * attempt.timedShare();
+      long nanos = attempt.elapsed(context.now());
+      double cost = attempt.task.cost * attempt.timedShare();
+      pace.add(nanos, cost);
+      Locality read = usage.getInput();
+      long bytes = read.getLocal() + read.getRack() + read.getRemote();
+      if (bytes > usage.getReusedInput()) {
+        readingPace.add(nanos, cost * bytes / (bytes + usage.getReusedInput()));
+      }
     }
     remove(attempt);
   }
@@ -143,11 +174,6 @@ final class Stage {
     chronicle.ended(attempt, Mark.Kind.STOPPED);
     context.send(attempt.worker, SchedulerOrder.newBuilder().setKill(attempt.id));
     abandon(attempt);
-  }
-
-  /** Excuses the time so far, in which its attempts may have been waiting for others. */
-  void restartClocks() {
-    running.forEach(attempt -> attempt.restartClock(context.now()));
   }
 
   void killAll() {
@@ -201,8 +227,15 @@ final class Stage {
     }
   }
 
-  void requeue(Task task) {
-    if (open && !task.done() && task.attempts.isEmpty() && !backingOff.containsKey(task)) {
+  /** Whether the task can start may have changed. */
+  void reconsider(Task task) {
+    backlog.remove(task);
+    requeue(task);
+  }
+
+  private void requeue(Task task) {
+    boolean idle = !task.done() && task.attempts.isEmpty() && !backingOff.containsKey(task);
+    if (open && idle && !backlog.contains(task) && canStart.test(task)) {
       backlog.add(task);
     }
   }

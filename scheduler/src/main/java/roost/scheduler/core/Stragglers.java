@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import roost.wire.proto.Phase;
 
-/** Uses idle slots to back up the attempts that a fresh one would clearly beat. */
+/**
+ * Uses idle slots to back up the attempts that a fresh one would clearly beat. A backup is more
+ * load, so none starts where load is the likelier cause of the delay.
+ */
 final class Stragglers {
   /** Before this, a cold JVM or a busy core explains any delay. */
   private static final long YOUNGEST_NANOS = Duration.ofSeconds(1).toNanos();
@@ -29,20 +31,11 @@ final class Stragglers {
   }
 
   void backUp(Job job, Stage stage, IdleWorkers idle) {
-    boolean waitingForMaps = stage.equals(job.reduces) && !job.maps.complete();
-    if (stage.running().isEmpty() || waitingForMaps || !stage.isOpen() || roster.isStrained()) {
+    if (stage.running().isEmpty() || !stage.isOpen() || roster.isStrained()) {
       return;
     }
     long now = context.now();
-    // A reducer's backup fetches its whole partition again, which takes better evidence than
-    // progress.
-    boolean byProgress = stage.nanosPerCost() == 0 && !stage.equals(job.reduces);
-    double pace = byProgress ? medianPace(stage, now) : stage.nanosPerCost();
-    // Tasks that fetch or write may be waiting for a quiet worker, as their backups would.
-    boolean heldUp = job.records(stage) && roster.live().stream().anyMatch(roster::isQuiet);
-    if (stage.equals(job.reduces) && manyAreReceiving(stage)) {
-      stage.backUpsPausedUntil = now + (long) (pace * stage.tasks.getFirst().cost);
-    }
+    double pace = paceOf(job, stage, now);
     List<Attempt> slow = new ArrayList<>();
     int doubled = 0;
     for (Attempt attempt : List.copyOf(stage.running())) {
@@ -53,43 +46,61 @@ final class Stragglers {
           stage.kill(attempt);
         }
       } else if (pace > 0
-          && ((!heldUp && now >= stage.backUpsPausedUntil) || roster.isQuiet(attempt.worker))
           && attempt.elapsed(now) > YOUNGEST_NANOS
           && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS) {
         slow.add(attempt);
       }
+    }
+    if (job.tasks.isLogged(stage)) {
+      dropThoseHeldUp(job, stage, slow, pace);
     }
     slow.sort(Comparator.comparingDouble(attempt -> -attempt.remaining(now)));
     int room = Math.max(FEWEST_BACKUPS, stage.tasks.size() / TASKS_PER_BACKUP) - doubled / 2;
     for (Attempt attempt : slow) {
       Worker worker = room > 0 ? freeWorker(job, attempt.task, idle) : null;
       if (worker != null) {
-        launcher.launch(job, attempt.task, worker, job.laneOf(attempt.task));
+        launcher.launch(job, attempt.task, worker, Lane.SLOT);
         room--;
       }
     }
   }
 
   /**
-   * A reducer's first half is receiving. If many workers are at it, they wait for the senders or
-   * the network, and a backup would only add to what those must carry.
+   * Tasks that write output share the uplinks and other workers' disks. If some worker is quiet, or
+   * they are slow on many workers, their backups would wait as they do.
    */
-  private boolean manyAreReceiving(Stage reduces) {
-    long receivers =
-        reduces.running().stream()
-            .filter(attempt -> 2 * attempt.costLeft() > attempt.task.cost)
-            .map(attempt -> attempt.worker)
-            .distinct()
-            .count();
-    return receivers > Math.max(1, roster.live().size() / WORKERS_PER_STRAGGLER);
+  private void dropThoseHeldUp(Job job, Stage stage, List<Attempt> slow, double pace) {
+    long now = context.now();
+    long workers = slow.stream().map(attempt -> attempt.worker).distinct().count();
+    if (workers > Math.max(1, roster.live().size() / WORKERS_PER_STRAGGLER)) {
+      stage.backUpsPausedUntil = now + (long) (pace * slow.getFirst().task.cost);
+    }
+    if (now < stage.backUpsPausedUntil || roster.live().stream().anyMatch(roster::isQuiet)) {
+      // A reduce's backup reads from the same home, so it can't help if that is the quiet one.
+      slow.removeIf(
+          attempt ->
+              !roster.isQuiet(attempt.worker)
+                  || (attempt.task.readsShuffle()
+                      && job.placeOf(attempt.task).contains(attempt.worker.name())));
+    }
+  }
+
+  /** Nanoseconds that a fresh attempt would take for a unit of cost; 0 if nothing tells. */
+  private static double paceOf(Job job, Stage stage, long now) {
+    if (job.adopts(stage)) {
+      return stage.nanosPerCostRead();
+    }
+    // Partitions differ in size, so it takes better evidence than progress to stream one again.
+    return stage.nanosPerCost() > 0 || stage.equals(job.tasks.reduces)
+        ? stage.nanosPerCost()
+        : medianPace(stage, now);
   }
 
   private static @Nullable Worker freeWorker(Job job, Task task, IdleWorkers idle) {
-    List<String> place = task.phase == Phase.REDUCE ? List.of() : job.placeOf(task);
-    return idle.among(place, task, job.laneOf(task));
+    List<String> place = job.placeOf(task);
+    return task.readsShuffle() ? idle.near(place, task) : idle.among(place, task);
   }
 
-  /** Nanoseconds per cost while nothing has finished; 0 if nothing has progressed either. */
   private static double medianPace(Stage stage, long now) {
     double[] paces =
         stage.running().stream()

@@ -20,11 +20,15 @@ final class Task {
   final int index;
   final long cost;
   final @Nullable PlannedTask input;
-  final KeptInput kept = new KeptInput();
   final List<Attempt> attempts = new ArrayList<>();
 
   /** Names of workers on which it failed, and which it keeps off while it has a choice. */
   final Set<String> avoided = new TreeSet<>();
+
+  /** Names of workers whose kept output it adopted, and who could not deliver it. */
+  final Set<String> barredSources = new TreeSet<>();
+
+  private final Crew crew;
 
   /** The one result that counts. */
   @Nullable TaskResult result;
@@ -33,7 +37,8 @@ final class Task {
   int ownFailures;
   int clusterFailures;
 
-  Task(Phase phase, int index, long cost, @Nullable PlannedTask input) {
+  Task(Phase phase, int index, long cost, @Nullable PlannedTask input, Crew crew) {
+    this.crew = crew;
     this.phase = phase;
     this.index = index;
     this.cost = cost;
@@ -48,19 +53,23 @@ final class Task {
     return input == null ? PlannedTask.NO_GROUP : input.group();
   }
 
-  /** What it costs on a worker beyond its cost, for lack of what another holder has kept. */
-  double detour(String worker) {
-    return (double) cost * kept.detour(worker);
+  boolean readsShuffle() {
+    return phase == Phase.GATHER || phase == Phase.REDUCE;
   }
 
   /** Whether a new attempt belongs on this worker. */
   boolean suits(Worker worker) {
-    return !avoided.contains(worker.name())
+    return crew.has(worker)
+        && !avoided.contains(worker.name())
         && (attempts.isEmpty() || attempts.stream().noneMatch(each -> each.isOn(worker)));
   }
 
   @Override
   public String toString() {
-    return phase == Phase.FINISH ? "finisher" : phase.name().toLowerCase(Locale.ROOT) + " " + index;
+    return switch (phase) {
+      case FINISH -> "finisher";
+      case GATHER -> "gatherer";
+      default -> phase.name().toLowerCase(Locale.ROOT) + " " + index;
+    };
   }
 }

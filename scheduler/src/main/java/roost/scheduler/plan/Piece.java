@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.wire.FileRuns;
 import roost.wire.Frames;
-import roost.wire.KeptSurvey;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileRun;
 import roost.wire.proto.InputSplit;
@@ -81,19 +81,37 @@ record Piece(
     return bytes() + files * FILE_COST;
   }
 
-  /** About where one of its bytes lies in its group's blocks. */
-  long placeOf(long position) throws IOException {
-    if (files > 1) {
-      return KeptSurvey.place(block, offset + position);
+  /** Where its first file starts, in the terms of {@link FileStarts}. It must have that start. */
+  Extent address(boolean splittable) throws IOException {
+    Extent.Builder address = Extent.newBuilder();
+    if (end == 0) {
+      return address.setBlock(FileStarts.EMPTY_FILES).setOffset(fileIndex).build();
     }
-    long within = position;
-    for (Extent extent : NamedFile.parseFrom(packed).getData().getExtentsList()) {
-      if (within < extent.getLength() && Frames.group(extent.getBlock()) == Frames.group(block)) {
-        return KeptSurvey.place(extent.getBlock(), Frames.frameOffset(extent, Math.max(0, within)));
+    // Only a file that can't be cut may be placed by a later extent.
+    return files > 1 || splittable
+        ? address.setBlock(block).setOffset(offset).build()
+        : NamedFile.parseFrom(packed).getData().getExtents(0);
+  }
+
+  /** The piece with the start of the file at this address, if this one is or includes it. */
+  @Nullable Piece findFile(long firstBlock, long firstOffset) throws IOException {
+    if (files == 1) {
+      Extent address = start == 0 ? address(false) : null;
+      return address != null
+              && address.getBlock() == firstBlock
+              && address.getOffset() == firstOffset
+          ? this
+          : null;
+    }
+    FileRuns.Cursor run = cursor();
+    long at = offset;
+    for (int place = 0; block == firstBlock && at <= firstOffset && run.next(); place++) {
+      if (at == firstOffset) {
+        return single(run, place);
       }
-      within -= extent.getLength();
+      at += Frames.storedLength(run.length());
     }
-    return KeptSurvey.place(block, offset);
+    return null;
   }
 
   Piece range(long from, long to) {

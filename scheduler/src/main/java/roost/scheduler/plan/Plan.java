@@ -2,7 +2,13 @@ package roost.scheduler.plan;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import roost.wire.Frames;
+import roost.wire.proto.InputSplit;
 
 /** A job's tasks. Closing it frees its scratch file, after which splits can't be read. */
 public final class Plan implements AutoCloseable {
@@ -11,6 +17,7 @@ public final class Plan implements AutoCloseable {
   private final Sample sample;
   private final Spool spool;
   private final long fingerprint;
+  private final Map<Integer, List<PlannedTask>> mapsByFileStarts = new HashMap<>();
 
   Plan(List<PlannedTask> maps, int reduces, Sample sample, Spool spool) {
     this.maps = List.copyOf(maps);
@@ -20,6 +27,9 @@ public final class Plan implements AutoCloseable {
     long hash = reduces;
     for (PlannedTask map : maps) {
       hash = (hash * 31 + map.cost()) * 0x9e3779b97f4a7c15L + map.label().hashCode();
+      for (int group : map.starts().groups()) {
+        mapsByFileStarts.computeIfAbsent(group, _ -> new ArrayList<>()).add(map);
+      }
     }
     this.fingerprint = hash;
   }
@@ -45,6 +55,20 @@ public final class Plan implements AutoCloseable {
   /** Has no tasks unless the job still needs range boundaries. */
   public Sample sample() {
     return sample;
+  }
+
+  /**
+   * A split of the input file that starts at this address, or null if there is none. An empty file
+   * has block -1, and its rank as the offset. This may read the scratch folder.
+   */
+  public @Nullable InputSplit findFile(long block, long offset) throws IOException {
+    for (PlannedTask map : mapsByFileStarts.getOrDefault(Frames.group(block), List.of())) {
+      InputSplit split = map.findFile(block, offset);
+      if (split != null) {
+        return split;
+      }
+    }
+    return null;
   }
 
   @Override

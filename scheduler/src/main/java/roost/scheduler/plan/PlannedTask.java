@@ -4,38 +4,50 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.wire.proto.InputSplit;
-import roost.wire.proto.MapStretch;
 
 /** A map or sample task: splits of one group, in block order. Immutable. */
 public final class PlannedTask {
   /** The group of a task that has no stored bytes to be near. */
   public static final int NO_GROUP = 0;
 
-  private final MapStretch stretch;
+  private final int group;
+  private final FileStarts starts;
   private final long cost;
   private final String label;
   private final Spool.Stored pieces;
 
-  PlannedTask(MapStretch stretch, long cost, String label, Spool.Stored pieces) {
+  PlannedTask(int group, FileStarts starts, long cost, String label, Spool.Stored pieces) {
     this.label = label;
-    this.stretch = stretch;
+    this.group = group;
+    this.starts = starts;
     this.cost = cost;
     this.pieces = pieces;
   }
 
   static PlannedTask withoutInput(long cost) {
-    return new PlannedTask(
-        MapStretch.newBuilder().setGroup(NO_GROUP).build(), cost, "", () -> ByteString.EMPTY);
+    return new PlannedTask(NO_GROUP, new FileStarts(), cost, "", () -> ByteString.EMPTY);
   }
 
   public int group() {
-    return stretch.getGroup();
+    return group;
   }
 
-  /** From its first byte to its last. Other files may lie in between. */
-  public MapStretch stretch() {
-    return stretch;
+  FileStarts starts() {
+    return starts;
+  }
+
+  /** The split with the start of the file at this address, if this task has it. */
+  @Nullable InputSplit findFile(long block, long offset) throws IOException {
+    for (Piece piece :
+        starts.mayInclude(block, offset) ? Piece.unpack(pieces.read()) : List.<Piece>of()) {
+      Piece file = piece.findFile(block, offset);
+      if (file != null) {
+        return file.toSplit();
+      }
+    }
+    return null;
   }
 
   /** Its bytes, and an allowance for each file. */

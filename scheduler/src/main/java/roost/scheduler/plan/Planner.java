@@ -27,7 +27,15 @@ public final class Planner {
 
   private static final int MAPS_PER_GROUP = 3;
   private static final long SMALLEST_MAP = 4 << 20;
-  private static final int GROUPS_PER_REDUCE = 4;
+
+  /** A worker has about eight groups, and so four reduces: the units in which work is moved. */
+  private static final int GROUPS_PER_REDUCE = 2;
+
+  /**
+   * Costly reduces are bound by cores, so each slot needs a few. See journal/default-reduces.md.
+   */
+  private static final double MOST_REDUCES_FOR_COST = 4;
+
   private static final long SMALLEST_REDUCE = 32 << 20;
 
   // A large input in a few groups still needs enough tasks to keep its holders' slots busy.
@@ -92,7 +100,10 @@ public final class Planner {
     long bytes = bytesBefore[buckets.size()];
     int[] counts =
         apportion(buckets, spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost));
-    int reduces = spec.hasReduces() ? spec.getReduces() : defaultReduces(input.groups(), bytes);
+    int reduces =
+        spec.hasReduces()
+            ? spec.getReduces()
+            : defaultReduces(input.groups(), bytes, spec.getReduceCost());
     Sampler sampler =
         needsBoundaries(job, reduces) ? new Sampler(spec.getSplittable(), bytes, reduces) : null;
 
@@ -102,7 +113,7 @@ public final class Planner {
             int group = buckets.get(i).group;
             List<Piece> pieces = buckets.get(i).drainSorted();
             return new Cut(
-                new TaskCutter(group, spool).cutEvenly(pieces, counts[i], spec.getSplittable()),
+                new TaskCutter(group, spec.getSplittable(), spool).cutEvenly(pieces, counts[i]),
                 sampler == null
                     ? Sample.NONE
                     : sampler.sample(group, pieces, bytesBefore[i], spool));
@@ -126,9 +137,12 @@ public final class Planner {
     return Math.clamp(cost / SMALLEST_MAP, 1, wanted);
   }
 
-  private static int defaultReduces(int groups, long bytes) {
-    int wanted = Math.clamp(groups / GROUPS_PER_REDUCE, FEWEST_REDUCES, MOST_REDUCES);
-    return Math.clamp(bytes / SMALLEST_REDUCE, 1, wanted);
+  private static int defaultReduces(int groups, long bytes, double reduceCost) {
+    double cost = reduceCost > 1 ? reduceCost : 1;
+    double wanted =
+        Math.max(groups / GROUPS_PER_REDUCE, FEWEST_REDUCES)
+            * Math.min(Math.sqrt(cost), MOST_REDUCES_FOR_COST);
+    return (int) Math.clamp(bytes * cost / SMALLEST_REDUCE, 1, Math.min(wanted, MOST_REDUCES));
   }
 
   /** Gives each further task to the bucket whose tasks are the longest so far. */

@@ -25,7 +25,7 @@ final class Sampler {
 
   /** Gathers the windows that fall in a group's pieces, which follow {@code bytesBefore} others. */
   Sample sample(int group, List<Piece> pieces, long bytesBefore, Spool spool) throws IOException {
-    Draw draw = new Draw(new TaskCutter(group, spool), bytesBefore);
+    Draw draw = new Draw(new TaskCutter(group, splittable, spool), bytesBefore);
     for (Piece piece : pieces) {
       if (piece.files() == 1) {
         draw.fromFile(piece);

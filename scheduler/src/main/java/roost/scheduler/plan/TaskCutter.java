@@ -3,8 +3,7 @@ package roost.scheduler.plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import roost.wire.proto.MapStretch;
+import roost.wire.proto.Extent;
 
 /** Packs a run of one group's pieces into tasks, each small enough for one launch message. */
 final class TaskCutter {
@@ -16,6 +15,7 @@ final class TaskCutter {
   private static final int SLIVERS_PER_TASK = 16;
 
   private final int group;
+  private final boolean splittable;
   private final Spool spool;
   private final List<PlannedTask> tasks = new ArrayList<>();
   private long totalCost;
@@ -24,29 +24,28 @@ final class TaskCutter {
   // The open task.
   private final PackedPieces packed = new PackedPieces();
   private final List<String> firstPaths = new ArrayList<>();
-  private long from;
-  private @Nullable Piece last;
+  private FileStarts starts = new FileStarts();
   private int files;
   private long weight;
   private long cost;
 
-  TaskCutter(int group, Spool spool) {
+  TaskCutter(int group, boolean splittable, Spool spool) {
+    this.splittable = splittable;
     this.group = group;
     this.spool = spool;
   }
 
   /** Makes about {@code count} tasks of even cost. */
-  List<PlannedTask> cutEvenly(List<Piece> pieces, int count, boolean splittable)
-      throws IOException {
+  List<PlannedTask> cutEvenly(List<Piece> pieces, int count) throws IOException {
     totalCost = pieces.stream().mapToLong(Piece::cost).sum();
     for (Piece piece : pieces) {
       if (piece.files() == 1) {
-        addOrCut(piece, count, splittable);
+        addOrCut(piece, count);
       } else if (takesWhole(piece, count)) {
         add(piece);
       } else {
         for (Piece single : piece.singles()) {
-          addOrCut(single, count, splittable);
+          addOrCut(single, count);
         }
       }
     }
@@ -63,7 +62,7 @@ final class TaskCutter {
     return (totalCost - endedCost) / (count - tasks.size());
   }
 
-  private void addOrCut(Piece whole, int count, boolean splittable) throws IOException {
+  private void addOrCut(Piece whole, int count) throws IOException {
     Piece piece = whole;
     while (tasks.size() < count - 1) {
       long share = share(count);
@@ -91,10 +90,10 @@ final class TaskCutter {
     if (files < NAMED_FILES) {
       piece.firstFiles(NAMED_FILES - files).forEach(file -> firstPaths.add(file.getPath()));
     }
-    if (files == 0) {
-      from = piece.placeOf(piece.start());
+    if (piece.start() == 0) {
+      Extent address = piece.address(splittable);
+      starts.add(address.getBlock(), address.getOffset());
     }
-    last = piece;
     packed.add(piece);
     files += piece.files();
     weight += piece.weight();
@@ -107,19 +106,13 @@ final class TaskCutter {
   }
 
   private void endTask() throws IOException {
-    if (last != null) {
-      MapStretch stretch =
-          MapStretch.newBuilder()
-              .setGroup(group)
-              .setFrom(from)
-              .setTo(last.placeOf(last.end() - 1) + 1)
-              .build();
+    if (files > 0) {
       String others = files > NAMED_FILES ? " and " + (files - NAMED_FILES) + " more" : "";
       String label = String.join(", ", firstPaths) + others;
-      tasks.add(new PlannedTask(stretch, cost, label, spool.add(packed.drain())));
+      tasks.add(new PlannedTask(group, starts, cost, label, spool.add(packed.drain())));
       endedCost += cost;
       firstPaths.clear();
-      last = null;
+      starts = new FileStarts();
       files = 0;
       weight = 0;
       cost = 0;

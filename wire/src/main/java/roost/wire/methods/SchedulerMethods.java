@@ -3,6 +3,8 @@ package roost.wire.methods;
 import roost.wire.access.Role;
 import roost.wire.proto.Attach;
 import roost.wire.proto.Empty;
+import roost.wire.proto.FindInputFile;
+import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobStatusRequest;
@@ -24,6 +26,9 @@ public final class SchedulerMethods {
   /** Fails unless this member runs the scheduler. */
   public static final Method<Empty, Empty> LEADS =
       new Method<>(43, Role.NODE, Empty::parser, Empty::parser);
+
+  public static final Method<FindInputFile, FoundInputFile> FIND_INPUT_FILE =
+      new Method<>(44, Role.TASK, FindInputFile::parser, FoundInputFile::parser);
 
   private SchedulerMethods() {}
 }

@@ -1,0 +1,123 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers that one job may use: the live ones, less those that are cut off from the others.
+ *
+ * <p>Homes report the sources that they can't reach. Once a report has lasted, the job does without
+ * the fewest workers that leave no broken link among the rest. The set only grows while the cut
+ * lasts, so the job gathers on one side and can't swing between two. See journal/lasting-cuts.md.
+ */
+final class Crew {
+  /** A link is broken once it is reported again after this long. A death shows sooner. */
+  private static final long LASTING_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long FORGOTTEN_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * Nothing tells of a cut's end, so a worker gets another chance, after twice as long each time.
+   */
+  private static final long FIRST_EXCLUSION_NANOS = Duration.ofMinutes(2).toNanos();
+
+  private record Link(Worker reader, Worker source) {}
+
+  private record Reported(long first, long last) {}
+
+  private final Context context;
+  private final Roster roster;
+  private final Map<Link, Reported> links = new LinkedHashMap<>();
+  private final SortedMap<String, Long> excludedUntil = new TreeMap<>();
+  private final Map<String, Integer> exclusions = new HashMap<>();
+
+  Crew(Context context, Roster roster) {
+    this.context = context;
+    this.roster = roster;
+  }
+
+  boolean has(Worker worker) {
+    return worker.live && !excludes(worker.name());
+  }
+
+  boolean excludes(String worker) {
+    return excludedUntil.containsKey(worker);
+  }
+
+  Set<String> excluded() {
+    return excludedUntil.keySet();
+  }
+
+  @Nullable Worker find(String name) {
+    return excludes(name) ? null : roster.find(name);
+  }
+
+  /** Those that take new work, in name order. */
+  List<Worker> inService() {
+    return roster.inService().stream().filter(this::has).toList();
+  }
+
+  void unreachable(Worker reader, Worker source) {
+    Reported now = new Reported(context.now(), context.now());
+    links.merge(new Link(reader, source), now, (old, _) -> new Reported(old.first, now.last));
+  }
+
+  /** Weighs the reports, and returns the workers that the job does without from now on. */
+  List<Worker> excludeCutOff() {
+    long now = context.now();
+    if (!excludedUntil.isEmpty()) {
+      boolean nobodyLeft = inService().isEmpty();
+      excludedUntil.values().removeIf(until -> nobodyLeft || until <= now);
+    }
+    links.values().removeIf(reported -> now - reported.last > FORGOTTEN_NANOS);
+    links.keySet().removeIf(link -> !has(link.reader) || !has(link.source));
+    // A quiet source may be dead, which the roster will tell.
+    List<Link> broken = links.keySet().stream().filter(l -> !roster.isQuiet(l.source)).toList();
+    if (roster.isStrained() || broken.stream().noneMatch(this::hasLasted)) {
+      return List.of();
+    }
+    List<Worker> cutOff = cover(broken);
+    for (Worker worker : cutOff) {
+      int earlier = exclusions.merge(worker.name(), 1, Integer::sum) - 1;
+      excludedUntil.put(worker.name(), now + (FIRST_EXCLUSION_NANOS << Math.min(earlier, 10)));
+    }
+    return cutOff;
+  }
+
+  private boolean hasLasted(Link link) {
+    Reported reported = Objects.requireNonNull(links.get(link));
+    return reported.last - reported.first >= LASTING_NANOS;
+  }
+
+  /** Takes the worker with the most broken links, until none is left. */
+  private static List<Worker> cover(List<Link> broken) {
+    Map<Worker, Set<Worker>> lostPeers = new TreeMap<>(Comparator.comparing(Worker::name));
+    for (Link link : broken) {
+      lostPeers.computeIfAbsent(link.reader, _ -> new HashSet<>()).add(link.source);
+      lostPeers.computeIfAbsent(link.source, _ -> new HashSet<>()).add(link.reader);
+    }
+    List<Worker> cover = new ArrayList<>();
+    while (!lostPeers.isEmpty()) {
+      Worker worst =
+          Collections.max(lostPeers.entrySet(), Comparator.comparingInt(e -> e.getValue().size()))
+              .getKey();
+      cover.add(worst);
+      lostPeers.remove(worst);
+      lostPeers.values().forEach(peers -> peers.remove(worst));
+      lostPeers.values().removeIf(Set::isEmpty);
+    }
+    return cover;
+  }
+}

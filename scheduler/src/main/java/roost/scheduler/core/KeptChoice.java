@@ -1,0 +1,63 @@
+package roost.scheduler.core;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import roost.wire.Layout;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.KeptLayout;
+
+/**
+ * Picks the kept shuffle that a job reads and adds to. The job's parts never depend on it.
+ * Immutable, as it waits for the sample's keys on another thread. See journal/kept-choice.md.
+ *
+ * @param workers how many could be homes
+ * @param newId for a shuffle that the job begins
+ */
+record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long newId) {
+  /** A home reads its runs whole. Beyond this many times the input, mapping again is quicker. */
+  private static final int MOST_COVERED_PER_INPUT = 10;
+
+  /** How many times a worker's share of the job may lie in one partition. */
+  private static final int MOST_CROWDING = 4;
+
+  /**
+   * A shuffle that some workers have.
+   *
+   * @param coveredBytes all the input that it has map output for
+   * @param sharedBytes how much of that may be this job's, to judge by placement groups
+   */
+  record Candidate(KeptLayout layout, long coveredBytes, long sharedBytes) {}
+
+  Boundaries addTo(Boundaries parts) {
+    KeptLayout kept =
+        candidates.stream()
+            .filter(each -> each.sharedBytes > 0)
+            .filter(each -> each.coveredBytes / MOST_COVERED_PER_INPUT <= inputBytes)
+            .filter(each -> spreads(each.layout, parts))
+            .max(
+                Comparator.comparingLong(Candidate::sharedBytes)
+                    .thenComparingLong(each -> -each.coveredBytes))
+            .map(Candidate::layout)
+            .orElse(KeptLayout.newBuilder().setId(newId).addAllKeys(parts.getKeysList()).build());
+    return parts.toBuilder().setKept(kept).build();
+  }
+
+  /** Whether its homes' disks would share the job's reading. */
+  private boolean spreads(KeptLayout kept, Boundaries parts) {
+    int reduces = parts.getKeysCount() + 1;
+    long busy = Math.min(reduces, workers);
+    JobRecord job = JobRecord.newBuilder().setBoundaries(parts.toBuilder().setKept(kept)).build();
+    Layout layout = new Layout(job, reduces);
+    int[] partsWithin = new int[layout.notices()];
+    for (int reduce = 0; reduce < reduces; reduce++) {
+      List<Integer> partitions = layout.partitionsOf(reduce);
+      if (partitions.size() == 1) {
+        partsWithin[partitions.getFirst()]++;
+      }
+    }
+    int most = Arrays.stream(partsWithin).max().orElseThrow();
+    return 2L * layout.notices() >= busy && most * busy <= (long) MOST_CROWDING * reduces;
+  }
+}

@@ -1,0 +1,181 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import roost.scheduler.plan.Plan;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.KeptHolding;
+import roost.wire.proto.KeptLayout;
+import roost.wire.proto.KeptQuestion;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.WorkerInfo;
+
+/** What the workers say that they have kept of one job's form. It is empty for most jobs. */
+final class KeptSurvey {
+  /** Only a worker that is alive and yet doesn't answer is waited for this long. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Context context;
+  private final Roster roster;
+  private final Crew crew;
+  private final JobRecord job;
+  private final Set<Worker> awaited = new LinkedHashSet<>();
+  private final Map<Worker, KeptAnswer> answers = new TreeMap<>(Comparator.comparing(Worker::name));
+  private long chosen;
+  private long patientUntil;
+  private boolean settled;
+  private @Nullable Map<Integer, List<WorkerInfo>> sourcesByGroup;
+
+  KeptSurvey(Context context, Roster roster, Crew crew, JobRecord job, int reduces) {
+    this.context = context;
+    this.roster = roster;
+    this.crew = crew;
+    boolean keeps = reduces > 0 && job.getSpec().getRangePartitioned();
+    this.job = keeps && !job.getSpec().getNoReuse() ? job : JobRecord.getDefaultInstance();
+  }
+
+  private boolean wanted() {
+    return !job.getSpec().getKeptForm().isEmpty();
+  }
+
+  void askAll() {
+    patientUntil = context.now() + PATIENCE_NANOS;
+    roster.live().forEach(this::ask);
+  }
+
+  void ask(Worker worker) {
+    if (wanted()) {
+      awaited.add(worker);
+      KeptQuestion.Builder question =
+          KeptQuestion.newBuilder().setJob(job.getId()).setForm(job.getSpec().getKeptForm());
+      context.send(worker, SchedulerOrder.newBuilder().setKept(question));
+    }
+  }
+
+  void answered(Worker worker, KeptAnswer answer) {
+    awaited.remove(worker);
+    if (crew.has(worker)) {
+      answers.put(worker, answer);
+      sourcesByGroup = null;
+    }
+  }
+
+  void forget(Worker worker) {
+    answers.remove(worker);
+    sourcesByGroup = null;
+  }
+
+  /** Whether the answers after {@link #askAll} are in. Later ones still count where they can. */
+  boolean settled() {
+    settled =
+        settled
+            || context.now() >= patientUntil
+            || awaited.stream().allMatch(worker -> !worker.live || roster.isQuiet(worker));
+    return settled;
+  }
+
+  /** Adds the kept shuffle to a job's boundaries, if it is to have one. Any thread may call it. */
+  UnaryOperator<Boundaries> choice(Plan plan) {
+    if (!wanted()) {
+      return UnaryOperator.identity();
+    }
+    Map<Integer, Long> input = new HashMap<>();
+    plan.maps().forEach(map -> input.merge(map.group(), map.cost(), Long::sum));
+    Map<Long, KeptLayout> layouts = new TreeMap<>();
+    answers.values().stream()
+        .flatMap(answer -> answer.getShufflesList().stream())
+        .forEach(holding -> layouts.putIfAbsent(holding.getLayout().getId(), holding.getLayout()));
+    // The time tells this job from one that had its id before the metadata was restored.
+    long newId = new SplittableRandom(job.getSubmittedMillis() << 20 ^ job.getId()).nextLong() | 1;
+    return new KeptChoice(
+            layouts.values().stream().map(layout -> candidate(layout, input)).toList(),
+            input.values().stream().mapToLong(Long::longValue).sum(),
+            crew.inService().size(),
+            newId)
+        ::addTo;
+  }
+
+  private KeptChoice.Candidate candidate(KeptLayout layout, Map<Integer, Long> input) {
+    Map<Integer, Long> covered = new HashMap<>();
+    for (KeptHolding holding : holdingsOf(layout.getId()).values()) {
+      holding.getInputBytesByGroupMap().forEach((g, bytes) -> covered.merge(g, bytes, Long::sum));
+    }
+    return new KeptChoice.Candidate(
+        layout,
+        covered.values().stream().mapToLong(Long::longValue).sum(),
+        covered.entrySet().stream()
+            .mapToLong(e -> Math.min(e.getValue(), input.getOrDefault(e.getKey(), 0L)))
+            .sum());
+  }
+
+  /** The log has this one for the job; 0 is none. */
+  void setChosen(long id) {
+    chosen = id;
+    sourcesByGroup = null;
+  }
+
+  /** For each partition that some worker in service has, the one that has most of it. */
+  Map<Integer, Worker> bestHomes() {
+    Map<Integer, Worker> homes = new TreeMap<>();
+    Map<Integer, Integer> most = new HashMap<>();
+    holdingsOf(chosen)
+        .forEach(
+            (worker, holding) ->
+                holding
+                    .getOutputsByPartitionMap()
+                    .forEach(
+                        (partition, outputs) -> {
+                          if (outputs > most.getOrDefault(partition, 0)
+                              && !roster.isDraining(worker.name())) {
+                            most.put(partition, outputs);
+                            homes.put(partition, worker);
+                          }
+                        }));
+    return homes;
+  }
+
+  /** The workers that have map output of the chosen shuffle. */
+  List<Worker> sources() {
+    Map<Worker, KeptHolding> holdings = holdingsOf(chosen);
+    holdings.values().removeIf(holding -> holding.getInputBytesByGroupCount() == 0);
+    return List.copyOf(holdings.keySet());
+  }
+
+  Map<Integer, List<WorkerInfo>> sourcesByGroup() {
+    if (sourcesByGroup == null) {
+      Map<Integer, List<WorkerInfo>> byGroup = new HashMap<>();
+      holdingsOf(chosen)
+          .forEach(
+              (worker, holding) -> {
+                for (int group : holding.getInputBytesByGroupMap().keySet()) {
+                  byGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(worker.info());
+                }
+              });
+      sourcesByGroup = byGroup;
+    }
+    return sourcesByGroup;
+  }
+
+  private Map<Worker, KeptHolding> holdingsOf(long id) {
+    Map<Worker, KeptHolding> holdings = new LinkedHashMap<>();
+    answers.forEach(
+        (worker, answer) ->
+            answer.getShufflesList().stream()
+                .filter(holding -> holding.getLayout().getId() == id)
+                .forEach(holding -> holdings.put(worker, holding)));
+    return holdings;
+  }
+}

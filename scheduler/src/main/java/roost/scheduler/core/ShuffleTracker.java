@@ -1,0 +1,299 @@
+package roost.scheduler.core;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import roost.scheduler.plan.Planner;
+import roost.wire.Layout;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.PartitionsReady;
+import roost.wire.proto.Phase;
+import roost.wire.proto.TaskResult;
+
+/**
+ * Follows one job's map output from the mappers to the homes, and says which tasks can read theirs.
+ *
+ * <p>A gatherer or a reduce waits outside the backlog until its partitions are whole, so none waits
+ * in a slot. A finished map runs again only if a partition that is still needed lacks its output.
+ */
+final class ShuffleTracker {
+  /** Every home makes new plans from each change, so small ones are gathered. */
+  private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  final MapSources sources;
+  final Briefings briefings;
+  final KeptSurvey kept;
+  private final Context context;
+  private final Crew crew;
+  private final TaskTable tasks;
+  private final SortedSet<Worker> mappers = new TreeSet<>(Comparator.comparing(Worker::name));
+
+  /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
+  private final Set<Long> damaged = new HashSet<>();
+
+  private JobRecord record;
+  private Overlaps overlaps = Overlaps.NONE;
+  private Homes homes;
+  private boolean collecting;
+  private boolean started;
+  private boolean setupChanged;
+  private long outputsSentAt;
+
+  ShuffleTracker(Context context, Roster roster, Crew crew, TaskTable tasks, JobRecord record) {
+    this.context = context;
+    this.crew = crew;
+    this.tasks = tasks;
+    this.record = record;
+    sources = new MapSources(record.getId(), tasks.maps.tasks.size());
+    briefings = new Briefings(context, record.getId());
+    kept = new KeptSurvey(context, roster, crew, record, reduces());
+    homes = new Homes(record.getId(), crew, 0, 0);
+    setRecord(record);
+  }
+
+  private int reduces() {
+    return tasks.reduces.tasks.size();
+  }
+
+  /** Takes the record again when its boundaries are logged. */
+  void setRecord(JobRecord latest) {
+    record = latest;
+    setupChanged = true;
+    if (reduces() > 0 && !Planner.needsBoundaries(record, reduces())) {
+      Layout layout = new Layout(record, reduces());
+      overlaps = Overlaps.of(layout, reduces());
+      homes = new Homes(record.getId(), crew, layout.notices(), layout.partitions());
+      kept.setChosen(record.getBoundaries().getKept().getId());
+    }
+  }
+
+  /** The job's workers have attached. */
+  void start() {
+    started = true;
+    kept.askAll();
+    if (Planner.needsBoundaries(record, reduces())) {
+      announceSetup();
+    }
+  }
+
+  /** Finds the first homes, once the layout and what is kept are known. */
+  void startCollecting() {
+    if (!collecting) {
+      collecting = true;
+      boolean begunEarlier = !homes.isEmpty();
+      kept.bestHomes().forEach(homes::keep);
+      kept.sources().forEach(this::addMapper);
+      houseHomeless();
+      if (!begunEarlier && !crew.inService().isEmpty()) {
+        homes.evenOut(crew.inService());
+      }
+      setupChanged = true;
+      announceSetup();
+    }
+  }
+
+  void keptAnswered(Worker worker, KeptAnswer answer) {
+    kept.answered(worker, answer);
+    if (collecting && kept.sources().contains(worker)) {
+      // Before any map can adopt its output.
+      addMapper(worker);
+      announceSetup();
+    }
+  }
+
+  void addMapper(Worker worker) {
+    setupChanged |= reduces() > 0 && crew.has(worker) && mappers.add(worker);
+  }
+
+  /** Whether all that this task reads of the shuffle is at its homes. */
+  boolean isReady(Task task) {
+    OptionalLong digest = sources.digest();
+    return digest.isPresent()
+        && readBy(task).stream()
+            .allMatch(each -> homes.isReady(each.partition(), digest.getAsLong()));
+  }
+
+  /** The home of most of what this task reads, if it reads anything. */
+  List<String> homeOf(Task task) {
+    Map<String, Double> weights = new TreeMap<>();
+    for (Overlaps.Overlap overlap : readBy(task)) {
+      Worker home = homes.of(overlap.partition());
+      if (home != null) {
+        weights.merge(home.name(), overlap.weight(), Double::sum);
+      }
+    }
+    return weights.entrySet().stream().max(Map.Entry.comparingByValue()).stream()
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private List<Overlaps.Overlap> readBy(Task task) {
+    return task.phase == Phase.GATHER
+        ? List.of(new Overlaps.Overlap(homes.notices(), 1))
+        : overlaps.of(task.index);
+  }
+
+  private List<Task> readersOf(int partition) {
+    return partition == homes.notices()
+        ? tasks.gatherer.tasks
+        : overlaps.readersOf(partition).stream().map(tasks.reduces.tasks::get).toList();
+  }
+
+  private boolean isNeeded(int partition) {
+    return readersOf(partition).stream().anyMatch(task -> !task.done());
+  }
+
+  /** The partitions on this worker that tasks are waiting for. */
+  List<Integer> awaitedOn(Worker home) {
+    OptionalLong digest = sources.digest();
+    return homes.partitionsOn(home).stream()
+        .filter(this::isNeeded)
+        .filter(partition -> digest.isEmpty() || !homes.isReady(partition, digest.getAsLong()))
+        .toList();
+  }
+
+  List<Worker> awaitedHomes() {
+    return homes.workers().stream().filter(home -> !awaitedOn(home).isEmpty()).toList();
+  }
+
+  void ready(Worker home, PartitionsReady ready) {
+    homes.setReady(home, ready);
+    homes.partitionsOn(home).forEach(this::reconsiderReaders);
+  }
+
+  private void reconsiderReaders(int partition) {
+    readersOf(partition).forEach(task -> tasks.of(task).reconsider(task));
+  }
+
+  /** Takes a map's output as the one that reducers read. */
+  void acceptMap(Task task, Worker holder, TaskResult result) {
+    tasks.maps.accept(task, result);
+    sources.set(task.index, result, holder);
+    addMapper(holder);
+  }
+
+  /** Whether a map could do with this output, which a worker says that it holds. */
+  boolean couldUse(Task map, Worker holder, TaskResult held) {
+    return crew.has(holder)
+        && !damaged.contains(held.getOutput())
+        && (map.done()
+            ? sources.isOrphan(map.index) && sources.digestOf(map.index) == held.getDigest()
+            : sources.agreesWith(map.index, held.getDigest()));
+  }
+
+  /** A worker has a new session, in which it is still home to these partitions. */
+  void attached(Worker worker, Set<Integer> partitions) {
+    // It says again what is ready, and its address may be new.
+    ready(worker, PartitionsReady.getDefaultInstance());
+    setupChanged = true;
+    sources.touch();
+    if (started) {
+      kept.ask(worker);
+    }
+    List<Integer> emptied = new ArrayList<>(homes.partitionsOn(worker));
+    emptied.removeAll(partitions);
+    refill(emptied);
+    partitions.forEach(partition -> homes.keep(partition, worker));
+  }
+
+  /** The job can no longer count on this worker's outputs or partitions. */
+  void lost(Worker worker) {
+    sources.mapsOn(worker).forEach(sources::orphan);
+    setupChanged |= mappers.remove(worker);
+    kept.forget(worker);
+    evict(worker);
+  }
+
+  /** Takes a worker's partitions away. {@link #houseHomeless} finds them other homes. */
+  void evict(Worker worker) {
+    List<Integer> partitions = homes.partitionsOn(worker);
+    homes.vacate(worker);
+    setupChanged |= !partitions.isEmpty();
+    refill(partitions);
+  }
+
+  /** One that no task needs stays without a home, as filling it could make maps run again. */
+  void houseHomeless() {
+    List<Integer> homeless = collecting ? homes.homeless(this::isNeeded) : List.of();
+    List<Worker> workers = homeless.isEmpty() ? List.of() : crew.inService();
+    if (!workers.isEmpty()) {
+      homes.house(homeless, workers);
+      setupChanged = true;
+      refill(homeless);
+    }
+  }
+
+  /** These partitions start from nothing, so their readers stop and every output is needed. */
+  private void refill(List<Integer> partitions) {
+    for (int partition : partitions) {
+      for (Task reader : readersOf(partition)) {
+        List.copyOf(reader.attempts).forEach(tasks.of(reader)::kill);
+      }
+      reconsiderReaders(partition);
+    }
+    if (partitions.stream().anyMatch(this::isNeeded)) {
+      sources.orphans().forEach(this::runAgain);
+    }
+  }
+
+  void missing(Worker home, OutputsMissing missing) {
+    if (!crew.has(home) || awaitedOn(home).isEmpty()) {
+      return;
+    }
+    Worker source = crew.find(missing.getSource());
+    for (int i = 0; i < Math.min(missing.getMapsCount(), missing.getOutputsCount()); i++) {
+      int map = missing.getMaps(i);
+      Worker holder = sources.sourceOf(map, missing.getOutputs(i));
+      if (holder == null) {
+        continue;
+      }
+      if (source == null || !mappers.contains(source) || sources.isOrphan(map)) {
+        runAgain(map);
+      } else if (missing.getUnreachable()) {
+        crew.unreachable(home, source);
+      } else {
+        Task task = tasks.maps.tasks.get(map);
+        task.barredSources.add(source.name());
+        if (source.equals(holder)) {
+          task.avoided.add(source.name());
+        }
+        damaged.add(missing.getOutputs(i));
+        runAgain(map);
+      }
+    }
+  }
+
+  private void runAgain(int map) {
+    sources.clear(map);
+    tasks.maps.undo(tasks.maps.tasks.get(map));
+  }
+
+  /** Tells the workers of new homes and mappers. With boundaries, that waits for the homes. */
+  void announceSetup() {
+    if (started && setupChanged && (collecting || Planner.needsBoundaries(record, reduces()))) {
+      setupChanged = false;
+      briefings.announce(record, tasks.maps.tasks.size(), reduces(), homes, mappers);
+    }
+  }
+
+  /** Tells the homes of new sources: at once if that may complete their partitions. */
+  void announceOutputs() {
+    if (sources.hasNews()
+        && (tasks.maps.complete() || context.now() - outputsSentAt >= OUTPUTS_INTERVAL_NANOS)) {
+      // A home gives up on a source that is not among the mappers.
+      announceSetup();
+      outputsSentAt = context.now();
+      briefings.announce(sources.publish());
+    }
+  }
+}
