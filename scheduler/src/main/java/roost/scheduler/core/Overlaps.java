@@ -48,6 +48,9 @@ final class Overlaps {
   /** Supposes that keys are spread evenly over the reduce's range. */
   private static List<Overlap> weigh(Layout layout, int reduce) {
     List<Integer> partitions = layout.partitionsOf(reduce);
+    if (partitions.isEmpty()) {
+      return List.of();
+    }
     ByteString from = Objects.requireNonNullElse(layout.from(reduce), ByteString.EMPTY);
     ByteString to = layout.to(reduce);
     int shared =

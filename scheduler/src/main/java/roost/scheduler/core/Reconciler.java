@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +18,9 @@ import roost.wire.proto.TaskResult;
  * connection, a restarted worker, one that was given up too soon, and a new scheduler.
  */
 final class Reconciler {
+  private static final Comparator<AttemptId> LAUNCH_ORDER =
+      Comparator.comparingLong(AttemptId::getEpoch).thenComparingInt(AttemptId::getNumber);
+
   private final Context context;
 
   Reconciler(Context context) {
@@ -63,11 +67,21 @@ final class Reconciler {
     if (task.done() || job.recorder.ending() || job.partsDone()) {
       return false;
     }
+    if (task.phase == Phase.REDUCE && !readsWhatIsGathered(job, id)) {
+      return false;
+    }
     // A result that may have been in the log, and was replaced since, has lost its bytes. And
     // nothing tells which results a finisher was given.
     return job.tasks.isLogged(job.tasks.of(task))
         ? task.phase != Phase.FINISH && !task.wasDone && id.getEpoch() < context.epoch
         : task.phase == Phase.MAP || job.needsBoundaries();
+  }
+
+  /** A reduce that was launched before the gatherer read an earlier one's file. */
+  private static boolean readsWhatIsGathered(Job job, AttemptId reduce) {
+    return job.tasks.gatherer.complete()
+        && job.tasks.gatherer.results().stream()
+            .allMatch(gathered -> LAUNCH_ORDER.compare(gathered.getAttempt(), reduce) < 0);
   }
 
   private static void adopt(Job job, Task task, AttemptId id, Worker worker) {

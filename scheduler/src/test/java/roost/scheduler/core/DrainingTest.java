@@ -65,6 +65,7 @@ class DrainingTest {
     while (!script.running(phase).isEmpty()) {
       script.running(phase).forEach(run -> workers.add(run.worker()));
       script.finish(script.running(phase).getFirst());
+      script.collect();
       script.commitResults();
       script.pass(Duration.ofMillis(500));
     }

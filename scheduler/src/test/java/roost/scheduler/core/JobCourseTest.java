@@ -79,11 +79,7 @@ class JobCourseTest {
     assertThat(homes)
         .extracting(PartitionHome::getPartitionsList)
         .containsExactly(List.of(0, 1), List.of(2, 3), List.of(4, 5), List.of(6, 7));
-    assertThat(homes)
-        .allMatch(
-            home ->
-                home.getMate().getRack().equals(home.getWorker().getRack())
-                    && !home.getMate().equals(home.getWorker()));
+    assertThat(homes).extracting(home -> home.getWorker().getRack()).isSorted();
 
     script.finishAll(MAP);
 
@@ -91,6 +87,45 @@ class JobCourseTest {
         .hasSize(4)
         .allMatch(
             run -> homes.get(run.id().getTask() / 2).getWorker().getName().equals(run.worker()));
+  }
+
+  @Test
+  void aReduceStartsOnlyOnceItsPartitionIsWhole() {
+    script.submit(spec().setMaps(1).setReduces(4));
+    script.finish(script.only(MAP));
+    script.pass(Duration.ofSeconds(10));
+    assertThat(script.runs).isEmpty();
+    assertThat(script.core.report(JOB).getWaitingList())
+        .containsExactly("Map output is still arriving on a1, a2, b1, b2");
+
+    script.collectAt("b1");
+
+    assertThat(script.only(REDUCE).worker()).isEqualTo("b1");
+  }
+
+  @Test
+  void fewPartitionsAreSpreadOverTheRacks() {
+    script.submit(spec().setMaps(1).setReduces(2));
+
+    assertThat(script.setupOf(script.only(MAP).worker()).getHomesList())
+        .extracting(home -> home.getWorker().getRack())
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void idleWorkersTakeOverTheReducesThatWaitAtABusyHome() {
+    script.submit(spec().setMaps(1).setReduces(12));
+    script.finishAll(MAP);
+    Run first = script.runs.getFirst();
+    for (int round = 0; round < 3; round++) {
+      script.pass(Duration.ofSeconds(1));
+      script.runs.stream().filter(run -> !run.equals(first)).toList().forEach(script::finish);
+    }
+
+    script.pass(Event.Tick.INTERVAL);
+
+    assertThat(script.running(REDUCE).stream().map(run -> run.id().getTask()).distinct())
+        .hasSize(3);
   }
 
   @Test

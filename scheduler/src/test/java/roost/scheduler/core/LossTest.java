@@ -13,13 +13,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.Counter;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
-import roost.wire.proto.OutputsPushed;
+import roost.wire.proto.PartitionHome;
 import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder.KindCase;
 import roost.wire.proto.WorkerEvent;
@@ -139,6 +137,7 @@ class LossTest {
 
     assertThat(script.core.report(JOB).getReducesDone()).isZero();
     assertThat(outputs().getDigest()).isNotEqualTo(oldDigest);
+    script.collect();
     script.finishAll(REDUCE);
     assertThat(script.commitResults())
         .hasSize(9)
@@ -161,79 +160,84 @@ class LossTest {
   }
 
   @Test
-  void aPushedMapPassesToItsMateAndRunsAgainOnlyIfReportedMissing() {
-    int map = startReducing(9);
-    script.say(
-        "a1",
-        WorkerEvent.newBuilder()
-            .setOutputsPushed(
-                OutputsPushed.newBuilder().setJob(JOB).addMaps(map).addDigests(0).setMate("a2")));
+  void theMapsOfAWorkerThatWasNoHomeRunAgainOnlyIfReportedMissing() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    String home = script.setupOf("a1").getHomes(0).getWorker().getName();
+    Run lost = script.runs.stream().filter(run -> !run.worker().equals(home)).findFirst().get();
+    script.running(MAP).forEach(script::finish);
 
+    script.kill(lost.worker());
+    assertThat(script.runs).isEmpty();
+    assertThat(script.setupOf(home).getMappersList()).hasSize(2);
+
+    script.reportMissing(home, lost.worker(), lost.id().getTask(), true);
+    assertThat(script.only(MAP).id().getTask()).isEqualTo(lost.id().getTask());
+  }
+
+  @Test
+  void aSecondDeathThatEmptiesAPartitionRunsTheMapsOfBothAgain() {
+    startReducing(3);
+    script.finish(script.runs.stream().filter(run -> run.worker().equals("a1")).findAny().get());
     script.kill("a1");
-    assertThat(script.running(MAP)).isEmpty();
-    assertThat(outputs().getWorkers(outputs().getSources(map)).getName()).isEqualTo("a2");
+    assertThat(script.core.report(JOB).getMapsDone()).isEqualTo(3);
 
-    reportMissing("b1", "a1", map);
-    assertThat(script.running(MAP)).isEmpty();
-    reportMissing("b1", "a2", map);
-    assertThat(script.only(MAP).id().getTask()).isEqualTo(map);
-  }
+    script.kill("a2");
 
-  @ParameterizedTest
-  @CsvSource({"a1, a2", "a2, a1"})
-  void aMapWithThirdCopiesOutlastsItsWorkerAndTheMateButNotTheSecondMate(String one, String other) {
-    int map = startReducing(9);
-    OutputsPushed.Builder pushed = OutputsPushed.newBuilder().setJob(JOB).addMaps(map);
-    pushed.addDigests(0).setMate("a2").setSecondMate("c1");
-    script.attach(hello("c1"));
-    script.say("a1", WorkerEvent.newBuilder().setOutputsPushed(pushed));
-
-    script.kill(one);
-    script.kill(other);
-    assertThat(outputs().getWorkers(outputs().getSources(map)).getName()).isEqualTo("c1");
-
-    script.kill("c1");
-    assertThat(outputs().getSources(map)).isEqualTo(-1);
+    assertThat(script.core.report(JOB).getMapsDone()).isEqualTo(1);
   }
 
   @Test
-  void anOutputThatCannotBeReadIsMadeAgainOnAnotherHolder() {
+  void aDeadHomesPartitionsAreSpreadAndItsReducesWaitOutsideTheSlots() {
+    startReducing(6);
+    script.kill("a1");
+    assertThat(script.setupOf("b1").getHomesList())
+        .extracting(PartitionHome::getPartitionsCount)
+        .containsExactly(3, 3);
+
+    script.finishAll(REDUCE);
+    assertThat(script.core.report(JOB).getReducesDone()).isEqualTo(4);
+    script.finishAll(MAP);
+    assertThat(script.running(REDUCE)).hasSize(2);
+  }
+
+  @Test
+  void aHomeThatRestartsEmptyKeepsItsPartitionsAndItsMapsRunAgain() {
     int map = startReducing(3);
+    script.runs.removeIf(run -> run.worker().equals("a1"));
 
-    reportMissing("b1", "a1", map);
+    script.attach(hello("a1").setIncarnation(1));
 
-    assertThat(script.only(MAP).worker()).isNotEqualTo("a1");
+    assertThat(script.only(MAP).id().getTask()).isEqualTo(map);
+    script.finishAll(MAP);
+    assertThat(script.running(REDUCE)).extracting(Run::worker).containsOnly("a1", "a2", "b1");
   }
 
   @Test
-  void aReaderThatCanReachNoOneLosesItsReducers() {
-    script.attach(hello("c1"));
-    startReducing(4);
-    MapOutputs before = outputs();
+  void anOutputThatCannotBeReadIsMadeAgainOnAnotherHolderButOnlyOnce() {
+    script.submit(spec().setMaps(3).setReduces(3));
+    int map = script.runs.getFirst().id().getTask();
+    script.running(MAP).forEach(script::finish);
+    OutputsMissing.Builder late = OutputsMissing.newBuilder().setJob(JOB).setSource("a1");
+    late.addMaps(map).addOutputs(outputs().getOutputs(map));
 
-    for (int map = 0; map < 3; map++) {
-      reportMissing("c1", before.getWorkers(before.getSources(map)).getName(), map);
-    }
+    script.reportMissing("b1", "a1", map, false);
+    assertThat(script.only(MAP).worker()).isNotEqualTo("a1");
 
-    assertThat(script.running(MAP)).hasSize(2);
-    assertThat(script.running(REDUCE)).extracting(Run::worker).doesNotContain("c1");
+    script.finish(script.only(MAP));
+    script.say("a2", WorkerEvent.newBuilder().setOutputsMissing(late));
+    assertThat(script.runs).isEmpty();
   }
 
   @Test
   void reducersThatMayBeWaitingForASilentWorkerGetNoBackups() {
     script.attach(hello("c1"));
     script.attach(hello("c2"));
-    int map = startReducing(5);
-    script.say(
-        "a1",
-        WorkerEvent.newBuilder()
-            .setOutputsPushed(
-                OutputsPushed.newBuilder().setJob(JOB).addMaps(map).addDigests(0).setMate("a2")));
+    startReducing(5);
     script.pass(Event.Tick.INTERVAL);
     script.runs.stream().filter(run -> !run.worker().equals("b1")).toList().forEach(script::finish);
     script.silence("a1");
 
-    script.pass(Duration.ofMillis(3900));
+    script.pass(Duration.ofMillis(2900));
     assertThat(script.runs).hasSize(1);
 
     script.pass(Duration.ofMillis(300));
@@ -249,14 +253,6 @@ class LossTest {
   }
 
   private MapOutputs outputs() {
-    return script.lastOrder("b1", KindCase.MAP_OUTPUTS).getMapOutputs();
-  }
-
-  private void reportMissing(String reader, String source, int map) {
-    script.say(
-        reader,
-        WorkerEvent.newBuilder()
-            .setOutputsMissing(
-                OutputsMissing.newBuilder().setJob(JOB).setSource(source).addMaps(map)));
+    return script.outputsOf("b1");
   }
 }

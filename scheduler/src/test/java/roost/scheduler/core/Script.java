@@ -2,6 +2,8 @@ package roost.scheduler.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,9 +23,13 @@ import roost.wire.proto.Command;
 import roost.wire.proto.Counter;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSetup;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Launch;
+import roost.wire.proto.MapOutputs;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.Reply;
@@ -37,6 +43,7 @@ import roost.wire.proto.WorkerInfo;
 final class Script {
   static final long EPOCH = 5;
   static final long JOB = 1;
+  private static final NamedFile BIG = Inputs.file("/in/big", Inputs.extent(1, 1, 0, 1L << 30));
 
   record Run(String worker, Launch launch) {
     AttemptId id() {
@@ -56,6 +63,9 @@ final class Script {
   private final Map<String, Long> speaking = new LinkedHashMap<>();
   private final List<String> workerBySession = new ArrayList<>();
   private long now;
+
+  /** Of each attempt that ends. */
+  Usage usage = Usage.newBuilder().setMetadataCalls(1).build();
 
   /** Group 1 is on a1, a2 and b1. */
   Script(String... workers) {
@@ -86,7 +96,7 @@ final class Script {
   void on(Event event) {
     for (Action action : core.on(event, now)) {
       switch (action) {
-        case Action.Start start -> runs.add(new Run(workerOn(start.session()), start.launch()));
+        case Action.Start start -> runs.add(new Run(workerOn(start.session()), whole(start)));
         case Action.Send send -> {
           ordersTo(workerOn(send.session())).add(send.order());
           runs.removeIf(run -> run.id().equals(send.order().getKill()));
@@ -96,6 +106,14 @@ final class Script {
         case Action.Chronicled entry -> chronicled.add(entry.progress());
         default -> {}
       }
+    }
+  }
+
+  private Launch whole(Action.Start start) {
+    try {
+      return start.whole(this::locate);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -113,6 +131,37 @@ final class Script {
         .filter(order -> order.getKindCase() == kind)
         .toList()
         .getLast();
+  }
+
+  JobSetup setupOf(String worker) {
+    return lastOrder(worker, SchedulerOrder.KindCase.SETUP).getSetup();
+  }
+
+  MapOutputs outputsOf(String home) {
+    return lastOrder(home, SchedulerOrder.KindCase.MAP_OUTPUTS).getMapOutputs();
+  }
+
+  /** Every home that has been told of the map outputs has them all. */
+  void collect() {
+    speaking.keySet().stream()
+        .filter(worker -> ordersTo(worker).stream().anyMatch(SchedulerOrder::hasMapOutputs))
+        .forEach(this::collectAt);
+  }
+
+  void collectAt(String home) {
+    PartitionsReady.Builder ready =
+        PartitionsReady.newBuilder().setJob(JOB).setDigest(outputsOf(home).getDigest());
+    setupOf(home).getHomesList().stream()
+        .filter(each -> each.getWorker().getName().equals(home))
+        .forEach(each -> ready.addAllPartitions(each.getPartitionsList()));
+    say(home, WorkerEvent.newBuilder().setReady(ready));
+  }
+
+  void reportMissing(String home, String source, int map, boolean unreachable) {
+    OutputsMissing.Builder missing =
+        OutputsMissing.newBuilder().setJob(JOB).setSource(source).setUnreachable(unreachable);
+    missing.addMaps(map).addOutputs(outputsOf(home).getOutputs(map));
+    say(home, WorkerEvent.newBuilder().setOutputsMissing(missing));
   }
 
   void attach(Attach.Builder attach) {
@@ -156,13 +205,21 @@ final class Script {
 
   /** Submits a job whose input is one large file in group 1. */
   JobRecord submit(JobSpec.Builder spec, TaskResult... recorded) {
-    return submit(JOB, spec, Inputs.file("/in/big", Inputs.extent(1, 1, 0, 1L << 30)), recorded);
+    return submit(JOB, spec, BIG, recorded);
   }
 
   JobRecord submit(long id, JobSpec.Builder spec, NamedFile input, TaskResult... recorded) {
-    JobRecord job = Inputs.job(id, spec);
+    return announce(Inputs.job(id, spec), input, recorded);
+  }
+
+  /** As a new scheduler finds a job in the log. */
+  void resume(JobRecord job) {
+    announce(job, BIG);
+  }
+
+  private JobRecord announce(JobRecord job, NamedFile input, TaskResult... recorded) {
     on(new Event.JobChanged(job));
-    on(new Event.Planned(id, Inputs.plan(job, List.of(input)), List.of(recorded)));
+    on(new Event.Planned(job.getId(), Inputs.plan(job, List.of(input)), List.of(recorded)));
     return job;
   }
 
@@ -179,6 +236,7 @@ final class Script {
     return TaskResult.newBuilder()
         .setAttempt(run.id())
         .setDigest(run.launch.getDigest())
+        .setOutput(run.id().getNumber())
         .addCounters(Counter.newBuilder().setName(run.id().getPhase().name()).setValue(1));
   }
 
@@ -190,9 +248,13 @@ final class Script {
     end(run, AttemptEnded.newBuilder().setResult(result));
   }
 
+  /** After the maps, the homes collect their output too. */
   void finishAll(Phase phase) {
     while (!running(phase).isEmpty()) {
       finish(running(phase).getFirst());
+    }
+    if (phase == Phase.MAP) {
+      collect();
     }
   }
 
@@ -202,10 +264,9 @@ final class Script {
     end(run, AttemptEnded.newBuilder().setFailure(failure).setLog("last words"));
   }
 
-  /** Each attempt has made one metadata call. */
   private void end(Run run, AttemptEnded.Builder ended) {
     runs.remove(run);
-    ended.setAttempt(run.id()).setUsage(Usage.newBuilder().setMetadataCalls(1));
+    ended.setAttempt(run.id()).setUsage(usage);
     say(run.worker, WorkerEvent.newBuilder().setEnded(ended));
   }
 

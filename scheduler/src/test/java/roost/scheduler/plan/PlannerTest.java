@@ -90,7 +90,7 @@ class PlannerTest {
   }
 
   @Test
-  void theDefaultIsThreeEvenMapsForEachGroupAndAReduceForEveryFour() {
+  void theDefaultIsThreeEvenMapsForEachGroupAndAReduceForEveryTwo() {
     List<NamedFile> files =
         IntStream.range(0, 20_000)
             .mapToObj(i -> file("/in/" + i, extent(1 + i % 200, i, 0, MIB + i)))
@@ -99,10 +99,45 @@ class PlannerTest {
     Plan plan = plan(spec(), files);
 
     assertThat(plan.maps()).hasSize(600);
-    assertThat(plan.reduces()).isEqualTo(50);
+    assertThat(plan.reduces()).isEqualTo(100);
     LongSummaryStatistics costs =
         plan.maps().stream().mapToLong(PlannedTask::cost).summaryStatistics();
     assertThat((double) costs.getMax()).isLessThan(1.05 * costs.getAverage());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "4, 200", "5000, 400"})
+  void costlyReducesAreMoreButBounded(double cost, int reduces) {
+    List<NamedFile> files =
+        IntStream.range(0, 200)
+            .mapToObj(i -> file("/in/" + i, extent(1 + i, 1, 0, 100 * MIB)))
+            .toList();
+
+    assertThat(plan(spec().setReduceCost(cost), files).reduces()).isEqualTo(reduces);
+  }
+
+  @Test
+  void everyFileIsFoundByTheAddressOfItsFirstByteAndNothingElseIs() throws IOException {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      List<NamedFile> files = untidyFiles(random, random.nextInt(60));
+      for (long i = 0, offset = 0; i < 20; i++, offset += Frames.storedLength(i * 9000)) {
+        files.add(file("/in/run" + i, extent(6, 1, offset, (i + 1) * 9000)));
+      }
+      Plan plan = plan(spec().setSplittable(random.nextBoolean()).setMaps(1 + seed), files);
+
+      for (int rank = 0; rank < files.size(); rank++) {
+        List<Extent> extents = files.get(rank).getData().getExtentsList();
+        InputSplit found =
+            extents.isEmpty()
+                ? plan.findFile(-1, rank)
+                : plan.findFile(extents.getFirst().getBlock(), extents.getFirst().getOffset());
+        assertThat(found.getFile()).isEqualTo(files.get(rank));
+        assertThat(found.getFileIndex()).isEqualTo(rank);
+      }
+      assertThat(plan.findFile(Frames.blockId(6, 1), 1)).isNull();
+      assertThat(plan.findFile(-1, files.size() - 1)).isNull();
+    }
   }
 
   @Test

@@ -24,6 +24,9 @@ class BalanceTest {
   private static final double DISK = 200 * MIB;
   private static final int IDEAL_SECONDS = 100;
 
+  /** Twelve partitions take one worker from each of twelve racks. */
+  private static final int NO_HOME = 15;
+
   private record Night(double seconds, double localShare, JobReport report) {}
 
   @Test
@@ -77,10 +80,18 @@ class BalanceTest {
   }
 
   @Test
-  void aDeathRerunsNoMapThatWasPushed() {
-    Night night = night("12 pushed death", 4, 3, world -> silenceOne(world, 95, 1));
+  void aDeathRerunsNoMapThatTheHomesHavePulled() {
+    Night night = night("600 pulled death", 20, 30, world -> silence(world, NO_HOME, 95));
 
     assertThat(night.report.getMapsRerun()).isZero();
+  }
+
+  @Test
+  void aHomesDeathRerunsOnlyItsOwnMaps() {
+    Night night = night("12 home death", 4, 3, world -> silenceOne(world, 95, 1));
+
+    assertThat(night.report.getMapsRerun()).isBetween(15, 25);
+    assertThat(night.seconds).isLessThan(1.05 * 12 / 11 * IDEAL_SECONDS + 10);
   }
 
   @Test
@@ -117,9 +128,9 @@ class BalanceTest {
   void readsStayLocalWithAnyNumberOfGroups() {
     Map<String, Consumer<Simulation>> faults = new LinkedHashMap<>();
     faults.put("clean", _ -> {});
-    faults.put("death at 95 s, pulled", world -> silenceOne(world, 95, 0));
-    faults.put("death at 95 s, pushed", world -> silenceOne(world, 95, 1));
-    faults.put("death at 10 s, pushed", world -> silenceOne(world, 10, 1));
+    faults.put("death at 95 s, not pulled", world -> silenceOne(world, 95, 0));
+    faults.put("death at 95 s, pulled", world -> silenceOne(world, 95, 1));
+    faults.put("death at 10 s, pulled", world -> silenceOne(world, 10, 1));
     for (String groups : System.getProperty("groupsPerWorker").split(",", -1)) {
       faults.forEach(
           (name, fault) -> {
@@ -130,9 +141,13 @@ class BalanceTest {
     }
   }
 
-  private static void silenceOne(Simulation world, int atSeconds, double pushChance) {
-    world.pushChance = pushChance;
-    world.time.after(atSeconds * SECOND, () -> world.workers.getFirst().setRunning(false));
+  private static void silenceOne(Simulation world, int atSeconds, double pullChance) {
+    world.pullChance = pullChance;
+    silence(world, 0, atSeconds);
+  }
+
+  private static void silence(Simulation world, int worker, int atSeconds) {
+    world.time.after(atSeconds * SECOND, () -> world.workers.get(worker).setRunning(false));
   }
 
   private static Night night(String name, int racks, int perRack, Consumer<Simulation> faults) {

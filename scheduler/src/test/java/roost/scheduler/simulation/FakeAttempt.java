@@ -6,13 +6,12 @@ import static roost.scheduler.Inputs.file;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import roost.scheduler.plan.PlannedTask;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
 import roost.wire.proto.Launch;
-import roost.wire.proto.Phase;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
 
 /** An attempt whose result tells what it was given, so that the log can judge the job. */
@@ -21,10 +20,8 @@ final class FakeAttempt {
   final AttemptId id;
   final PlannedTask input;
   final double work;
-  final Map<Integer, Long> fetchedDigests = new TreeMap<>();
   double workLeft;
   boolean started;
-  boolean waitingForMaps;
 
   FakeAttempt(Launch launch, PlannedTask input) {
     this.launch = launch;
@@ -32,10 +29,10 @@ final class FakeAttempt {
     this.input = input;
     work = input == null ? 8 * MIB : input.cost();
     workLeft = work;
-    waitingForMaps = id.getPhase() == Phase.REDUCE;
   }
 
-  TaskResult result(long mapDigest) {
+  /** {@code read} has the maps' digests in each partition that it read. */
+  TaskResult result(long mapDigest, Set<List<Long>> read) {
     TaskResult.Builder result =
         TaskResult.newBuilder()
             .setAttempt(id)
@@ -43,15 +40,18 @@ final class FakeAttempt {
             .addCounters(Counter.newBuilder().setName(id.getPhase().name()).setValue(1))
             .addFiles(file("part", extent((int) id.getEpoch(), id.getNumber(), 0, 1)));
     switch (id.getPhase()) {
-      case MAP -> result.setDigest(mapDigest);
-      case REDUCE ->
+      case MAP -> result.setDigest(mapDigest).setOutput(id.getEpoch() << 32 | id.getNumber());
+      case GATHER, REDUCE ->
           result
               .setDigest(launch.getDigest())
-              .setSummary("" + fetchedDigests.values().stream().toList().hashCode());
+              .setSummary(read.isEmpty() ? "" : "" + read.hashCode());
       case FINISH ->
           result.setSummary(finisherSummary(launch.getCountersList(), launch.getNotesList()));
       default ->
           result.addKeysPerSplit(1).addSampledKeys(ByteString.copyFromUtf8("k" + id.getTask()));
+    }
+    if (launch.hasGathered()) {
+      result.addFiles(NamedFile.newBuilder().setPath("gathered").setData(launch.getGathered()));
     }
     return result.build();
   }

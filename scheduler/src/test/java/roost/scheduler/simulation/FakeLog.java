@@ -18,6 +18,7 @@ import roost.wire.proto.Counter;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
+import roost.wire.proto.FileData;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
@@ -29,6 +30,8 @@ import roost.wire.proto.TaskResult;
 /** The metadata log, which also judges each job that claims to have succeeded. */
 final class FakeLog {
   private record Key(Phase phase, int task) {}
+
+  private static final Key GATHERER = new Key(Phase.GATHER, 0);
 
   final Map<Long, JobRecord> jobs = new TreeMap<>();
   final Set<Long> sealedBlocks = new HashSet<>();
@@ -84,6 +87,12 @@ final class FakeLog {
     for (TaskResult result : command.getResultsList()) {
       AttemptId id = result.getAttempt();
       assertThat(replaced).as("results whose bytes were given up").doesNotContain(id);
+      TaskResult gathered = resultsByTask(id.getJob()).get(GATHERER);
+      if (id.getPhase() == Phase.GATHER && gathered != null && !gathered.getAttempt().equals(id)) {
+        world.reached("a replaced GATHER");
+        results(id.getJob()).forEach(reader -> replaced.add(reader.getAttempt()));
+        resultsByTask(id.getJob()).clear();
+      }
       TaskResult old = resultsByTask(id.getJob()).put(new Key(id.getPhase(), id.getTask()), result);
       if (old != null && !old.getAttempt().equals(id)) {
         world.reached("a replaced " + id.getPhase());
@@ -101,12 +110,22 @@ final class FakeLog {
             .mapToObj(task -> recorded.get(new Key(last, task)))
             .toList();
     assertThat(parts).as("the job's parts").doesNotContainNull();
+    List<Counter> once = new ArrayList<>();
     if (last == Phase.REDUCE) {
-      assertThat(parts.stream().map(TaskResult::getSummary).distinct())
+      List<TaskResult> readers = new ArrayList<>(parts);
+      if (job.getSpec().getHasGatherer()) {
+        FileData gathered = recorded.get(GATHERER).getFiles(0).getData();
+        assertThat(recorded.values())
+            .as("what the reduces and the finisher were given of the gatherer")
+            .filteredOn(result -> result.getAttempt().getPhase() != Phase.GATHER)
+            .allMatch(result -> result.getFiles(1).getData().equals(gathered));
+        readers.add(recorded.get(GATHERER));
+        once.add(Counter.newBuilder().setName("GATHER").setValue(1).build());
+      }
+      assertThat(readers.stream().map(TaskResult::getSummary).filter(s -> !s.isEmpty()).distinct())
           .as("the map outputs that reducers read")
           .hasSize(1);
     }
-    List<Counter> once = new ArrayList<>();
     if (report.getMaps() > 0) {
       once.add(Counter.newBuilder().setName("MAP").setValue(report.getMaps()).build());
     }

@@ -5,7 +5,6 @@ import static roost.scheduler.simulation.Timeline.MILLI;
 import static roost.scheduler.simulation.Timeline.SECOND;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,10 +19,10 @@ import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.JobSetup;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.KeptHolding;
+import roost.wire.proto.KeptLayout;
 import roost.wire.proto.Launch;
-import roost.wire.proto.MapOutputs;
-import roost.wire.proto.OutputsMissing;
-import roost.wire.proto.OutputsPushed;
 import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
@@ -32,15 +31,16 @@ import roost.wire.proto.WorkerInfo;
 
 /** A worker whose running attempts share one disk, and which checks the orders that it gets. */
 final class FakeWorker {
-  record Output(long job, int map, long digest) {}
-
   final WorkerInfo info;
   final int slots;
   final Map<AttemptId, FakeAttempt> attempts = new LinkedHashMap<>();
-  final Map<Output, TaskResult> held = new LinkedHashMap<>();
-  final Map<Long, JobSetup> setups = new TreeMap<>();
+  final Map<Long, FakeShuffle> jobs = new TreeMap<>();
+
+  /** It still offers what it has kept, but can't deliver it. */
+  boolean keptIsDamaged;
+
   private final Simulation world;
-  private final Map<Long, MapOutputs> outputs = new HashMap<>();
+  private final Map<Long, KeptHolding.Builder> kept = new TreeMap<>();
   private final Set<Long> setUpInSession = new HashSet<>();
   private final List<AttemptEnded> toRepeat = new ArrayList<>();
   private Amendments amendments = new Amendments();
@@ -76,7 +76,7 @@ final class FakeWorker {
   }
 
   void restart() {
-    change(() -> List.copyOf(setups.keySet()).forEach(this::forget));
+    change(() -> List.copyOf(jobs.keySet()).forEach(this::forget));
     incarnation++;
     world.disconnect(session);
     setRunning(true);
@@ -93,10 +93,14 @@ final class FakeWorker {
             .setSlots(slots)
             .setEpoch(epoch)
             .setIncarnation(incarnation)
-            .addAllJobs(setups.keySet())
-            .addAllHeldMaps(held.values())
+            .addAllJobs(jobs.keySet())
             .addAllRunning(attempts.keySet());
     toRepeat.forEach(ended -> attach.addRunning(ended.getAttempt()));
+    for (FakeShuffle job : jobs.values()) {
+      job.held.values().forEach(output -> attach.addHeldMaps(output.result()));
+      attach.addHomesBuilder().setJob(job.job()).addAllPartitions(job.partitions());
+      job.newSession();
+    }
     setUpInSession.clear();
     amendments = new Amendments();
     session = world.connect(this, attach.build());
@@ -111,7 +115,7 @@ final class FakeWorker {
       attach();
     }
     beats++;
-    change(() -> attempts.values().forEach(this::fetch));
+    change(() -> jobs.values().forEach(job -> job.collect(beats % 2 != 0)));
     send(WorkerEvent.newBuilder());
     for (FakeAttempt each : attempts.values()) {
       if (each.started) {
@@ -136,15 +140,22 @@ final class FakeWorker {
         () -> {
           switch (order.getKindCase()) {
             case SETUP -> {
-              setups.put(order.getSetup().getJob().getId(), order.getSetup());
-              setUpInSession.add(order.getSetup().getJob().getId());
+              long id = order.getSetup().getJob().getId();
+              jobs.computeIfAbsent(id, _ -> new FakeShuffle(world, this)).setUp(order.getSetup());
+              setUpInSession.add(id);
             }
             case LAUNCH -> launch(order.getLaunch(), input);
             case KILL -> fail(attempts.get(order.getKill()), AttemptFailure.Blame.CLUSTER);
             case MAP_OUTPUTS -> {
-              outputs.put(order.getMapOutputs().getJob(), order.getMapOutputs());
-              List.copyOf(attempts.values()).forEach(this::failIfOutdated);
-              attempts.values().forEach(this::fetch);
+              assertThat(setUpInSession).contains(order.getMapOutputs().getJob());
+              FakeShuffle job = jobs.get(order.getMapOutputs().getJob());
+              job.wanted = order.getMapOutputs();
+              job.collect(true);
+            }
+            case KEPT -> {
+              KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(order.getKept().getJob());
+              kept.values().forEach(answer::addShuffles);
+              send(WorkerEvent.newBuilder().setKept(answer));
             }
             case FORGET_JOB -> forget(order.getForgetJob());
             default -> {}
@@ -156,57 +167,38 @@ final class FakeWorker {
     FakeAttempt attempt = new FakeAttempt(launch, input);
     long job = attempt.id.getJob();
     assertThat(setUpInSession).as("jobs set up before a launch").contains(job);
-    JobSetup setup = setups.get(job);
-    if (attempt.id.getPhase() == Phase.REDUCE) {
-      assertThat(outputs.get(job).getDigest()).isEqualTo(launch.getDigest());
-    } else if (attempt.id.getPhase() == Phase.MAP
+    JobSetup setup = jobs.get(job).setup;
+    for (int partition : jobs.get(job).readBy(attempt.id)) {
+      assertThat(world.everReady)
+          .as("what homes have called whole before a launch")
+          .anyMatch(
+              ready ->
+                  ready.getJob() == job
+                      && ready.getDigest() == launch.getDigest()
+                      && ready.getPartitionsList().contains(partition));
+    }
+    if (attempt.id.getPhase() == Phase.MAP
         && setup.getJob().getSpec().getRangePartitioned()
-        && setup.getReduces() > 1) {
+        && setup.getReduces() > 0) {
       assertThat(setup.getJob().getBoundaries()).isEqualTo(world.log.jobs.get(job).getBoundaries());
       assertThat(setup.getJob().hasBoundaries()).isTrue();
+      assertThat(setup.getMappersList()).containsAll(launch.getKeptSourcesList());
     }
     attempts.put(attempt.id, attempt);
-    fetch(attempt);
-  }
-
-  private void failIfOutdated(FakeAttempt attempt) {
-    if (attempt.id.getPhase() == Phase.REDUCE
-        && outputs.get(attempt.id.getJob()).getDigest() != attempt.launch.getDigest()) {
-      fail(attempt, AttemptFailure.Blame.CLUSTER);
-    }
-  }
-
-  private void fetch(FakeAttempt attempt) {
-    if (!attempt.waitingForMaps) {
-      return;
-    }
-    MapOutputs wanted = outputs.get(attempt.id.getJob());
-    for (int map = 0; map < wanted.getSourcesCount(); map++) {
-      if (wanted.getSources(map) >= 0 && !attempt.fetchedDigests.containsKey(map)) {
-        String source = wanted.getWorkers(wanted.getSources(map)).getName();
-        Output output = new Output(wanted.getJob(), map, wanted.getMapDigests(map));
-        if (world.canFetch(source, output)) {
-          attempt.fetchedDigests.put(map, output.digest);
-        } else if (beats % 4 == 0) {
-          send(
-              WorkerEvent.newBuilder()
-                  .setOutputsMissing(
-                      OutputsMissing.newBuilder()
-                          .setJob(output.job)
-                          .setSource(source)
-                          .addMaps(map)));
-        }
-      }
-    }
-    attempt.waitingForMaps = attempt.fetchedDigests.size() < wanted.getSourcesCount();
   }
 
   private void forget(long job) {
     attempts.keySet().removeIf(id -> id.getJob() == job);
-    held.keySet().removeIf(output -> output.job == job);
     toRepeat.removeIf(ended -> ended.getAttempt().getJob() == job);
-    setups.remove(job);
-    outputs.remove(job);
+    FakeShuffle gone = jobs.remove(job);
+    if (gone != null && gone.setup.getJob().getBoundaries().hasKept()) {
+      gone.partitions().forEach(partition -> holding(gone).putOutputsByPartition(partition, 1));
+    }
+  }
+
+  private KeptHolding.Builder holding(FakeShuffle job) {
+    KeptLayout layout = job.setup.getJob().getBoundaries().getKept();
+    return kept.computeIfAbsent(layout.getId(), _ -> KeptHolding.newBuilder().setLayout(layout));
   }
 
   /** Brings the attempts' work up to now, makes a change, and sets an alarm for the next end. */
@@ -243,26 +235,26 @@ final class FakeWorker {
   }
 
   private List<FakeAttempt> working() {
-    return attempts.values().stream()
-        .filter(a -> running && a.started && !a.waitingForMaps)
-        .toList();
+    return attempts.values().stream().filter(a -> running && a.started).toList();
   }
 
   private void finish(FakeAttempt attempt) {
-    if (world.mishap()) {
+    FakeShuffle job = jobs.get(attempt.id.getJob());
+    Set<List<Long>> read = job.read(attempt.launch);
+    if (read == null || world.mishap()) {
       fail(attempt, AttemptFailure.Blame.CLUSTER);
       return;
     }
     attempts.remove(attempt.id);
-    TaskResult result = attempt.result(world.digestOf(attempt.id));
+    TaskResult result = attempt.result(world.digestOf(attempt.id), read);
     AttemptEnded ended =
         AttemptEnded.newBuilder()
             .setAttempt(attempt.id)
             .setResult(result)
             .setUsage(world.usageOf(attempt, info))
             .build();
-    if (attempt.id.getPhase() == Phase.MAP && setups.get(attempt.id.getJob()).getReduces() > 0) {
-      hold(result);
+    if (attempt.id.getPhase() == Phase.MAP && job.setup.getReduces() > 0) {
+      job.hold(new FakeShuffle.Output(result, adoptOrKeep(job, attempt)));
     } else {
       toRepeat.add(ended);
       if (world.mishap()) {
@@ -272,19 +264,16 @@ final class FakeWorker {
     send(WorkerEvent.newBuilder().setEnded(ended));
   }
 
-  private void hold(TaskResult result) {
-    Output output =
-        new Output(result.getAttempt().getJob(), result.getAttempt().getTask(), result.getDigest());
-    held.put(output, result);
-    if (world.push(output)) {
-      send(
-          WorkerEvent.newBuilder()
-              .setOutputsPushed(
-                  OutputsPushed.newBuilder()
-                      .setJob(output.job)
-                      .addMaps(output.map)
-                      .addDigests(output.digest)));
+  /** Returns the kept source that a map adopts, if it has one. */
+  private FakeWorker adoptOrKeep(FakeShuffle job, FakeAttempt map) {
+    List<WorkerInfo> sources = map.launch.getKeptSourcesList();
+    if (!sources.isEmpty()) {
+      return world.worker(sources.get(world.random.nextInt(sources.size())));
     }
+    if (job.setup.getJob().getBoundaries().hasKept()) {
+      holding(job).putInputBytesByGroup(map.input.group(), map.input.cost());
+    }
+    return null;
   }
 
   private void fail(FakeAttempt attempt, AttemptFailure.Blame blame) {
@@ -297,7 +286,7 @@ final class FakeWorker {
     }
   }
 
-  private void send(WorkerEvent.Builder event) {
+  void send(WorkerEvent.Builder event) {
     world.sendUp(session, event.build());
   }
 }

@@ -22,8 +22,8 @@ import roost.wire.proto.NamedFile;
 
 /**
  * Jobs under random faults. The fake workers check each order and the fake log each command; once
- * the faults are healed, every job must end and leave nothing behind. For a longer run, set the
- * system property {@code seeds}.
+ * the faults are healed, but for cuts between workers, every job must end and leave nothing behind.
+ * For a longer run, set the system property {@code seeds}.
  */
 class RandomFaultsTest {
   @Test
@@ -39,7 +39,13 @@ class RandomFaultsTest {
 
     assertThat(reached)
         .contains(
-            "a sealed block", "a replaced REDUCE", "a replaced FINISH", "a read of a second copy");
+            "a sealed block",
+            "a replaced REDUCE",
+            "a replaced FINISH",
+            "a replaced GATHER",
+            "a reduce away from its home",
+            "a kept source that failed",
+            "a worker left out");
   }
 
   @Test
@@ -63,7 +69,7 @@ class RandomFaultsTest {
             (10 << shape.nextInt(6)) * MIB);
     world.mishapChance = shape.nextInt(3) * 0.05;
     world.fickleChance = shape.nextInt(3) * 0.5;
-    world.pushChance = shape.nextInt(3) * 0.5;
+    world.pullChance = shape.nextInt(3) * 0.5;
     Set<Long> cancelled = new HashSet<>();
     for (int step = 0; step < 40; step++) {
       disturb(world, cancelled);
@@ -81,22 +87,27 @@ class RandomFaultsTest {
           .isEqualTo(cancelled.contains(job.getId()) ? JobState.CANCELLED : JobState.SUCCEEDED);
     }
     assertThat(world.workers)
-        .allMatch(worker -> worker.setups.isEmpty() && worker.attempts.isEmpty());
+        .allMatch(worker -> worker.jobs.isEmpty() && worker.attempts.isEmpty());
     return world;
   }
 
   private static void disturb(Simulation world, Set<Long> cancelled) {
     Random random = world.random;
     FakeWorker worker = world.workers.get(random.nextInt(world.workers.size()));
-    switch (random.nextInt(13)) {
+    switch (random.nextInt(15)) {
       case 0, 1 -> submit(world);
       case 2 -> worker.setRunning(false);
       case 3, 4 -> worker.setRunning(true);
       case 5, 6 -> worker.restart();
       case 7 -> worker.breakSession();
-      case 8 -> worker.held.clear();
-      case 9 -> world.pushed.clear();
+      case 8 -> worker.jobs.values().forEach(job -> job.held.clear());
+      case 9 -> worker.jobs.values().forEach(FakeShuffle::damageRuns);
       case 10, 11 -> world.failOver();
+      case 12 -> worker.keptIsDamaged = true;
+      case 13 ->
+          world.workers.stream()
+              .filter(other -> !other.equals(worker) && random.nextInt(3) == 0)
+              .forEach(other -> world.cuts.add(Set.of(worker, other)));
       default -> {
         long job = random.nextLong(1, 13);
         if (world.log.jobs.containsKey(job) && !world.ended(job)) {
@@ -118,6 +129,8 @@ class RandomFaultsTest {
         spec()
             .setReduces(random.nextInt(4) * random.nextInt(1, 12))
             .setRangePartitioned(random.nextBoolean())
+            .setKeptForm(random.nextBoolean() ? "form" : "")
+            .setHasGatherer(random.nextBoolean())
             .setHasFinisher(random.nextBoolean());
     world.submit(spec, files);
   }

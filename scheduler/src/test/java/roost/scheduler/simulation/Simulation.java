@@ -3,6 +3,8 @@ package roost.scheduler.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.simulation.Timeline.MILLI;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,8 +29,10 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.Launch;
 import roost.wire.proto.Locality;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.Usage;
@@ -56,10 +60,13 @@ final class Simulation {
   /** The chance that a map gives other bytes than its usual ones. */
   double fickleChance;
 
-  /** The chance that a map's output gets a second copy. */
-  double pushChance;
+  /** The chance that homes pull a map's output as soon as it is made. */
+  double pullChance = 1;
 
-  final Set<FakeWorker.Output> pushed = new HashSet<>();
+  /** Pairs of workers that can't reach each other. */
+  final Set<Set<FakeWorker>> cuts = new HashSet<>();
+
+  final List<PartitionsReady> everReady = new ArrayList<>();
   private final Map<String, FakeWorker> workersByName = new HashMap<>();
   private final Map<Long, FakeWorker> sessions = new HashMap<>();
   private final Map<Long, List<NamedFile>> inputs = new HashMap<>();
@@ -157,7 +164,7 @@ final class Simulation {
       case Action.Start start -> {
         assertThat(launched.add(start.launch().getAttempt())).as("a new attempt id").isTrue();
         SchedulerOrder order =
-            SchedulerOrder.newBuilder().setEpoch(epoch).setLaunch(start.launch()).build();
+            SchedulerOrder.newBuilder().setEpoch(epoch).setLaunch(whole(start)).build();
         sendDown(start.session(), order, start.input());
       }
       case Action.Drop drop -> disconnect(drop.session());
@@ -170,11 +177,24 @@ final class Simulation {
                           job.getId(),
                           Inputs.plan(job, inputs.get(job.getId())),
                           log.results(job.getId()))));
-      case Action.Release _, Action.Note _, Action.Chronicled _ -> {}
+      case Action.Release _, Action.Chronicled _ -> {}
+      case Action.Note(String text) -> {
+        if (text.contains("cut off")) {
+          reached("a worker left out");
+        }
+      }
       case Action.Propose propose -> {
         assertThat(proposing.add(propose.job())).as("one command in flight").isTrue();
         later(mishap() ? 1500 * MILLI : 2 * MILLI, () -> commit(propose));
       }
+    }
+  }
+
+  private Launch whole(Action.Start start) {
+    try {
+      return start.whole(_ -> GroupLocation.getDefaultInstance());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -234,20 +254,19 @@ final class Simulation {
   }
 
   long digestOf(AttemptId map) {
-    return random.nextDouble() < fickleChance ? -1 - random.nextInt(3) : map.getTask();
+    boolean kept = log.jobs.get(map.getJob()).getBoundaries().hasKept();
+    return !kept && random.nextDouble() < fickleChance ? -1 - random.nextInt(3) : map.getTask();
   }
 
-  boolean push(FakeWorker.Output output) {
-    return random.nextDouble() < pushChance && pushed.add(output);
+  FakeWorker worker(WorkerInfo info) {
+    return workersByName.get(info.getName());
   }
 
-  boolean canFetch(String source, FakeWorker.Output output) {
-    FakeWorker worker = workersByName.get(source);
-    boolean direct = worker.isRunning() && worker.held.containsKey(output);
-    if (!direct && pushed.contains(output)) {
-      reached("a read of a second copy");
-    }
-    return direct || pushed.contains(output);
+  /** A job's shuffle on another worker, or null if that doesn't answer. */
+  FakeShuffle reach(FakeWorker from, WorkerInfo to, long job) {
+    FakeWorker peer = worker(to);
+    boolean cut = !peer.equals(from) && cuts.contains(Set.of(from, peer));
+    return peer.isRunning() && !cut ? peer.jobs.get(job) : null;
   }
 
   Usage usageOf(FakeAttempt attempt, WorkerInfo where) {

@@ -1,0 +1,278 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.MIB;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.JOB;
+import static roost.scheduler.core.Script.hello;
+import static roost.scheduler.core.Script.resultOf;
+import static roost.wire.proto.Phase.MAP;
+import static roost.wire.proto.Phase.REDUCE;
+import static roost.wire.proto.Phase.SAMPLE;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import roost.scheduler.Inputs;
+import roost.scheduler.core.Script.Run;
+import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.Boundaries;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.KeptHolding;
+import roost.wire.proto.KeptLayout;
+import roost.wire.proto.PartitionHome;
+import roost.wire.proto.Reply;
+import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.Usage;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.proto.WorkerInfo;
+
+/** The input is 1 GiB in group 1, and tonight's four parts start at "c", "e" and "g". */
+class KeptShuffleTest {
+  private static final long GIB = 1024 * MIB;
+  private static final List<String> WORKERS = List.of("a1", "a2", "b1", "b2");
+
+  private final Script script = new Script(WORKERS.toArray(String[]::new));
+  private final Map<String, KeptAnswer.Builder> answers = new HashMap<>();
+
+  @Test
+  void withNothingKeptAJobBeginsAShuffleWithItsOwnKeys() {
+    Boundaries logged = begin(4);
+
+    assertThat(logged.getKept().getId()).isNotZero();
+    assertThat(logged.getKept().getKeysList()).isEqualTo(logged.getKeysList()).hasSize(3);
+    assertThat(script.running(MAP)).hasSize(3).allMatch(run -> sourcesOf(run).isEmpty());
+  }
+
+  @Test
+  void aJobWithOneReduceLogsOneToo() {
+    assertThat(begin(1).getKept().getId()).isNotZero();
+  }
+
+  @Test
+  void aJobThatMayNotReuseAsksNothingAndKeepsNothing() {
+    script.submit(kept(4).setNoReuse(true));
+    finishSample();
+
+    assertThat(script.ordersTo("a1")).noneMatch(SchedulerOrder::hasKept);
+    assertThat(script.proposed.remove().getSetBoundaries().getBoundaries().hasKept()).isFalse();
+  }
+
+  @Test
+  void theShuffleThatCoversMostIsChosenAndThePartsStayTheJobsOwn() {
+    source("a1", layout(1, "b", "d", "f"), GIB / 4);
+    source("a1", layout(2, "b", "d", "f"), GIB / 4);
+    source("b1", layout(2, "b", "d", "f"), GIB / 4);
+
+    Boundaries logged = begin(4);
+
+    assertThat(logged.getKept()).isEqualTo(layout(2, "b", "d", "f"));
+    assertThat(logged.getKeysList()).isEqualTo(keys("c", "e", "g"));
+    assertThat(script.running(MAP)).allMatch(run -> sourcesOf(run).equals(List.of("a1", "b1")));
+  }
+
+  @Test
+  void oneThatCoversOverTenTimesTheInputIsLeftAlone() {
+    source("a1", layout(1, "b", "d", "f"), 11 * GIB);
+
+    assertThat(begin(4).getKept().getId()).isNotEqualTo(1);
+  }
+
+  @Test
+  void soIsOneWithTooFewPartitions() {
+    source("a1", layout(1), GIB);
+
+    assertThat(begin(4).getKept().getId()).isNotEqualTo(1);
+  }
+
+  @Test
+  void soIsOneWhereThePartsCrowdIntoAPartition() {
+    List<ByteString> parts =
+        IntStream.range(10, 30).mapToObj(i -> ByteString.copyFromUtf8("m" + i)).toList();
+    Boundaries tonight = Boundaries.newBuilder().addAllKeys(parts).build();
+    KeptLayout wide = layout(1, "b", "d", "f", "h", "j", "l", "n", "p", "r", "t", "v");
+    KeptLayout close = layout(2, "m12", "m15", "m18", "m21", "m24", "m27");
+    var candidates =
+        List.of(new KeptChoice.Candidate(wide, 9, 9), new KeptChoice.Candidate(close, 5, 5));
+
+    assertThat(new KeptChoice(candidates, 10, 12, 3).addTo(tonight).getKept()).isEqualTo(close);
+  }
+
+  @Test
+  void partitionsGoToTheirHoldersAndAReduceToTheHomeOfMostOfItsRange() {
+    KeptLayout layout = layout(1, "bz", "ea", "fz");
+    source("a1", layout, GIB);
+    for (int partition = 0; partition < 4; partition++) {
+      holding(WORKERS.get(3 - partition), layout).putOutputsByPartition(partition, 9);
+    }
+    holding("a1", layout).putOutputsByPartition(0, 8);
+
+    begin(4);
+    script.finishAll(MAP);
+
+    assertThat(script.running(REDUCE))
+        .hasSize(4)
+        .allMatch(run -> run.worker().equals(WORKERS.get(3 - run.id().getTask())));
+  }
+
+  @Test
+  void aReduceWaitsForEveryPartitionThatItOverlaps() {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    source("a1", layout, GIB);
+    for (int partition = 0; partition < 4; partition++) {
+      holding(WORKERS.get(partition), layout).putOutputsByPartition(partition, 9);
+    }
+    begin(4);
+    script.running(MAP).forEach(script::finish);
+
+    script.collectAt("a1");
+    assertThat(script.runs).isEmpty();
+    script.collectAt("a2");
+    assertThat(script.only(REDUCE).id().getTask()).isZero();
+  }
+
+  @Test
+  void workersThatHaveJoinedGetOnlyAFewPartitionsANight() {
+    KeptLayout layout = layout(1, "b", "c", "d", "e", "f", "g", "h");
+    source("a1", layout, GIB);
+    for (int partition = 0; partition < 8; partition++) {
+      holding(partition < 4 ? "a1" : "a2", layout).putOutputsByPartition(partition, 9);
+    }
+
+    begin(4);
+
+    assertThat(script.setupOf("a1").getHomesList())
+        .extracting(PartitionHome::getPartitionsCount)
+        .containsExactlyInAnyOrder(4, 3, 1);
+  }
+
+  @Test
+  void aWorkerThatDoesNotAnswerDelaysTheJobLittleIfSilentAndAFewSecondsIfNot() {
+    script.submit(kept(4));
+    finishSample();
+    List.of("a1", "a2", "b1").forEach(this::answer);
+    script.pass(Duration.ofSeconds(4));
+    assertThat(script.proposed).isEmpty();
+    script.pass(Duration.ofSeconds(1));
+    assertThat(script.proposed).hasSize(1);
+
+    Script other = new Script("a1", "a2", "b1");
+    other.submit(kept(1));
+    other.finishAll(SAMPLE);
+    List.copyOf(WORKERS.subList(0, 3)).forEach(other::silence);
+    other.pass(Duration.ofMillis(800));
+    assertThat(other.proposed).hasSize(1);
+  }
+
+  @Test
+  void aSourceThatAttachesLaterIsListedAndUsed() {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    source("a1", layout, GIB / 2);
+    source("c1", layout, GIB / 2);
+    begin(4);
+
+    script.attach(hello("c1"));
+    assertThat(script.ordersTo("c1")).anyMatch(SchedulerOrder::hasKept);
+    answer("c1");
+    script.fail(script.runs.getFirst(), AttemptFailure.Blame.CLUSTER, "again");
+    script.finish(script.runs.getFirst());
+
+    assertThat(sourcesOf(script.runs.getLast())).containsExactly("a1", "c1");
+    assertThat(script.setupOf("b2").getMappersList()).contains(Script.info("c1"));
+  }
+
+  @Test
+  void aMapWhoseKeptSourceFailsRunsAgainWithoutIt() {
+    source("a1", layout(1, "b", "d", "f"), GIB / 2);
+    source("b2", layout(1, "b", "d", "f"), GIB / 2);
+    begin(4);
+    script.running(MAP).forEach(script::finish);
+
+    script.reportMissing("a2", "b2", 1, false);
+
+    assertThat(script.only(MAP).id().getTask()).isEqualTo(1);
+    assertThat(sourcesOf(script.only(MAP))).containsExactly("a1");
+  }
+
+  @Test
+  void aNewSchedulerAsksAgainBeforeItStartsAMap() {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    source("b2", layout, GIB);
+    Boundaries logged = Boundaries.newBuilder().setKept(layout).build();
+    script.resume(Inputs.job(JOB, kept(4)).toBuilder().setBoundaries(logged).build());
+    assertThat(script.runs).isEmpty();
+
+    WORKERS.forEach(this::answer);
+
+    assertThat(script.running(MAP)).hasSize(3).allMatch(run -> sourcesOf(run).contains("b2"));
+  }
+
+  @Test
+  void aMapThatDecodesIsNoStragglerBesideThoseThatAdopt() {
+    source("a1", layout(1, "b", "d", "f"), GIB);
+    begin(4);
+    script.pass(Duration.ofMillis(100));
+    script.usage = Usage.newBuilder().setReusedInput(GIB / 3).build();
+    script.running(MAP).stream().skip(1).forEach(script::finish);
+
+    script.pass(Duration.ofSeconds(60));
+
+    assertThat(script.runs).hasSize(1);
+  }
+
+  private static JobSpec.Builder kept(int reduces) {
+    return spec().setMaps(3).setReduces(reduces).setRangePartitioned(true).setKeptForm("form");
+  }
+
+  /** Runs a job up to its maps, and returns the boundaries that it logged. */
+  private Boundaries begin(int reduces) {
+    JobRecord job = script.submit(kept(reduces));
+    WORKERS.forEach(this::answer);
+    finishSample();
+    Boundaries logged = script.proposed.element().getSetBoundaries().getBoundaries();
+    script.reply(Reply.newBuilder().setJob(job.toBuilder().setBoundaries(logged)));
+    return logged;
+  }
+
+  private void finishSample() {
+    Run sample = script.only(SAMPLE);
+    script.finish(
+        sample, resultOf(sample).addAllSampledKeys(keys("a", "c", "e", "g")).addKeysPerSplit(4));
+  }
+
+  private void answer(String worker) {
+    KeptAnswer.Builder answer = answers.getOrDefault(worker, KeptAnswer.newBuilder());
+    script.say(worker, WorkerEvent.newBuilder().setKept(answer.setJob(JOB)));
+  }
+
+  private void source(String worker, KeptLayout layout, long bytes) {
+    holding(worker, layout).putInputBytesByGroup(1, bytes);
+  }
+
+  private KeptHolding.Builder holding(String worker, KeptLayout layout) {
+    KeptAnswer.Builder answer = answers.computeIfAbsent(worker, _ -> KeptAnswer.newBuilder());
+    return answer.getShufflesBuilderList().stream()
+        .filter(holding -> holding.getLayout().equals(layout))
+        .findAny()
+        .orElseGet(() -> answer.addShufflesBuilder().setLayout(layout));
+  }
+
+  private static KeptLayout layout(long id, String... keys) {
+    return KeptLayout.newBuilder().setId(id).addAllKeys(keys(keys)).build();
+  }
+
+  private static List<ByteString> keys(String... keys) {
+    return Stream.of(keys).map(ByteString::copyFromUtf8).toList();
+  }
+
+  private static List<String> sourcesOf(Run run) {
+    return run.launch().getKeptSourcesList().stream().map(WorkerInfo::getName).toList();
+  }
+}
