@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import roost.api.BadInputException;
 import roost.scan.table.TableOptions.ZeroOneTwo;
@@ -43,6 +44,11 @@ public final class Phenotype {
     if (zeroOneTwo == (caseControl ? ZeroOneTwo.SCORE : ZeroOneTwo.CASE_CONTROL)) {
       notes.add(
           "Warning: --linear and --binary apply only to a phenotype with the values 0, 1 and 2");
+    }
+    if (!caseControl && !ambiguous && codes.size() < 4 && values.size() > codes.size()) {
+      notes.add(
+          "Warning: its only values are %s, which are tested as measurements. Case/control takes 1 and 2, or 0 and 1, with NA for missing"
+              .formatted(new TreeSet<>(codes)));
     }
     kind = caseControl ? Kind.CASE_CONTROL : Kind.LINEAR;
     caseCode = codes.contains(2.0) ? 2 : 1;

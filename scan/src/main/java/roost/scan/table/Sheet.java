@@ -1,15 +1,12 @@
 package roost.scan.table;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.zip.ZipException;
 import roost.api.BadInputException;
 
 /**
@@ -41,20 +38,22 @@ final class Sheet {
     ids = new SampleIds(file);
   }
 
-  /** Fills the chosen columns, which are yet to be checked. */
+  /**
+   * Fills the chosen columns, which are yet to be checked. Some failures to read or store are
+   * unchecked.
+   */
   static Sheet read(TableFile file, Chooser chooser) throws IOException {
     try (TableText text = new TableText(file)) {
       Sheet sheet = new Sheet(file, text, chooser);
-      try {
-        sheet.readPlainRows();
-        sheet.readRemainingRows();
-      } catch (UncheckedIOException e) {
-        throw e.getCause();
-      }
+      sheet.readPlainRows();
+      sheet.readRemainingRows();
       sheet.checkIds();
+      if (text.separator() == ';') {
+        sheet.notes.add(
+            "%s is separated by semicolons. Points were read as decimal points, so 1.234 is not 1234"
+                .formatted(file.name()));
+      }
       return sheet;
-    } catch (ZipException | EOFException e) {
-      throw file.error("its gzip data is damaged or cut short. Store the file again");
     }
   }
 
@@ -150,6 +149,12 @@ final class Sheet {
   private void checkIds() throws BadInputException {
     if (ids.size() == 0) {
       throw file.error("it has a header but no rows");
+    }
+    String last = ids.id(ids.size() - 1);
+    if (Spelling.isTotal(last)) {
+      // Its values would turn a case/control phenotype into a linear one.
+      throw file.error(
+          "its last row, '%s', sums up the others and is no sample. Remove it".formatted(last));
     }
     if (header.namesIds()) {
       return;

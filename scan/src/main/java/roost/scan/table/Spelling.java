@@ -23,6 +23,8 @@ final class Spelling {
 
   private static final Pattern WHOLE_NUMBER_WITH_ZEROS = Pattern.compile("^(-?\\d+)\\.0+$");
 
+  private static final Pattern TOTAL = Pattern.compile("(?i)((grand )?totals?|sum|average|mean):?");
+
   private Spelling() {}
 
   /** Also without no-break and zero-width spaces. */
@@ -40,6 +42,10 @@ final class Spelling {
 
   static boolean isMarkOfNoValue(String text) {
     return NO_VALUE.matcher(text).matches();
+  }
+
+  static boolean isTotal(String id) {
+    return TOTAL.matcher(id).matches();
   }
 
   static boolean isFormattedNumber(String text) {

@@ -12,8 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import roost.api.BadInputException;
+import roost.formats.DecodedStream;
 
 /**
  * A table's file: its text, and its name in errors.
@@ -50,7 +51,9 @@ record TableFile(String name, Path local) {
     try {
       InputStream in = new BufferedInputStream(stored, BUFFER_BYTES);
       if (signature(in).startsWith("1f8b")) {
-        in = new BufferedInputStream(new GZIPInputStream(in, BUFFER_BYTES), BUFFER_BYTES);
+        in =
+            new BufferedInputStream(
+                new DecodedStream(in, TableFile::gunzip, name, "gzip"), BUFFER_BYTES);
       }
       String signature = signature(in);
       for (Map.Entry<String, String> format : NOT_TEXT.entrySet()) {
@@ -70,6 +73,14 @@ record TableFile(String name, Path local) {
       stored.close();
       throw e;
     }
+  }
+
+  /** The JDK's own stream takes a member with a damaged header for the end of the file. */
+  private static InputStream gunzip(InputStream in) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(in)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   private static String signature(InputStream in) throws IOException {
