@@ -1,5 +1,7 @@
 package roost.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Queue;
@@ -17,10 +19,25 @@ import roost.api.Split;
  * false.
  */
 public final class LineChunks implements AutoCloseable {
+  /** Drops what a parser doesn't need from a very long line, so that it takes less memory. */
+  @FunctionalInterface
+  public interface Shortener {
+    /**
+     * Rewrites the start of a line in place, and returns its new length. It is called again as more
+     * of the line is read.
+     */
+    int shorten(byte[] text, int length);
+  }
+
   /** The array has at least this many bytes, of any value, after a chunk. */
   public static final int PADDING = 256;
 
   public static final int MAX_LINE_BYTES = 256 << 20;
+
+  /** Shorter lines are cheaper to hold than to shorten. */
+  private static final int LONG_LINE_BYTES = 24 << 20;
+
+  private static final int SHOWN_BYTES = 40;
 
   /** Small enough that a chunk is still in the core's cache when it is parsed. */
   private static final int USUAL_CAPACITY = 1 << 18;
@@ -32,6 +49,7 @@ public final class LineChunks implements AutoCloseable {
   private final SourceOpener opener = new SourceOpener();
   private byte[] text = new byte[USUAL_CAPACITY + PADDING];
   private @Nullable TextSource source;
+  private @Nullable Shortener shortener;
   private String path = "";
   private int start;
   private int end;
@@ -48,6 +66,10 @@ public final class LineChunks implements AutoCloseable {
     LineChunks chunks = idle == null ? new LineChunks() : idle;
     chunks.closed = false;
     return chunks;
+  }
+
+  public void shortenWith(Shortener shortener) {
+    this.shortener = shortener;
   }
 
   /** Starts on the split's lines. */
@@ -157,15 +179,25 @@ public final class LineChunks implements AutoCloseable {
       start = 0;
       end = 0;
     }
-    if (filled > MAX_LINE_BYTES) {
-      throw new BadInputException(
-          "Cannot read %s: it has a line of over %d MiB. Check that it is a text file."
-              .formatted(path, MAX_LINE_BYTES >> 20));
+    if (capacity() - filled >= TextSource.MIN_ROOM) {
+      return;
     }
-    if (capacity() - filled < TextSource.MIN_ROOM) {
-      int grown = Math.min(2 * capacity(), MAX_LINE_BYTES + TextSource.MIN_ROOM);
-      text = Arrays.copyOf(text, grown + PADDING);
+    if (shortener != null && filled >= LONG_LINE_BYTES) {
+      filled = shortener.shorten(text, filled);
+      if (filled <= capacity() / 2) {
+        return;
+      }
     }
+    if (capacity() > MAX_LINE_BYTES) {
+      String shown = new String(text, 0, SHOWN_BYTES, UTF_8).replaceAll("\\p{Cntrl}", " ");
+      throw UnreadableText.in(
+          path,
+          "the line that starts '%s' is over %d MiB long".formatted(shown, MAX_LINE_BYTES >> 20),
+          "Check that it is a text file.");
+    }
+    int grown =
+        2 * capacity() < MAX_LINE_BYTES ? 2 * capacity() : MAX_LINE_BYTES + TextSource.MIN_ROOM;
+    text = Arrays.copyOf(text, grown + PADDING);
   }
 
   private int capacity() {
@@ -179,6 +211,7 @@ public final class LineChunks implements AutoCloseable {
       return;
     }
     closed = true;
+    shortener = null;
     source = null;
     if (capacity() > USUAL_CAPACITY || !IDLE.offer(this)) {
       opener.close();

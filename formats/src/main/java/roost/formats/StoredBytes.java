@@ -69,7 +69,6 @@ final class StoredBytes {
   }
 
   BadInputException bad(String cause) {
-    return new BadInputException(
-        "Cannot read %s: %s. Replace it with a good copy.".formatted(split.path(), cause));
+    return UnreadableText.in(split.path(), cause, "Replace it with a good copy.");
   }
 }

@@ -6,26 +6,35 @@ import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
-import roost.scan.vcf.VcfEvent;
-import roost.scan.vcf.VcfFormat;
+import roost.api.Split;
+import roost.scan.rows.Study;
+import roost.scan.vcf.VcfFiles;
 
 /**
  * The association scan. Its arguments come from {@link ScanOptions#toArgs}.
  *
- * <p>Each shuffled value comes from one record of one file, and reducers add values in the order of
- * the files' names. So the table's bytes don't depend on placement, splits or the number of tasks.
+ * <p>Maps never see the table, so what they emit is kept, and a later scan with any table maps only
+ * the files that are new. Each value comes from one record, and no sum depends on the order of the
+ * values, so neither do the output's bytes.
  */
 public final class ScanJob implements Job {
+  /** Raise it with any change to what a file is mapped to, or to which files are refused. */
+  private static final int KEPT_VERSION = 5;
+
   @Override
-  public Pipeline<VcfEvent, Bytes, Bytes> define(List<String> args) {
+  public Pipeline<Split, Bytes, Bytes> define(List<String> args) {
     ScanOptions options = ScanOptions.fromArgs(args);
-    return Pipeline.<VcfEvent, Bytes, Bytes>map(
-            new VcfFormat(options.useDosages()),
+    VcfFiles files = new VcfFiles(options.excluded());
+    return Pipeline.<Split, Bytes, Bytes>map(
+            files,
             Codec.BYTES,
             Codec.BYTES,
-            context -> ScanMapper.create(context, options))
+            context -> new ScanMapper(context, files, options.decoding()))
+        .check(context -> Study.check(options.readTable(context), context.memory()))
         .partition(new Partitioner.ByRange<>())
-        .reduce(context -> ScanReducer.create(context, options))
+        .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
+        .gather(ScanGatherer::new)
+        .reduce(context -> new ScanReducer(context, options))
         .finish((context, results) -> ScanSummary.write(context, options, results));
   }
 }

@@ -1,120 +1,100 @@
 package roost.scan;
 
 import java.io.IOException;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
-import roost.scan.shuffle.Census;
-import roost.scan.shuffle.KeyKind;
-import roost.scan.shuffle.SampleSet;
-import roost.scan.shuffle.VariantKey;
-import roost.scan.shuffle.VariantValue;
+import roost.scan.shuffle.LocusKey;
+import roost.scan.shuffle.Notice;
+import roost.scan.shuffle.RecordValue;
 import roost.scan.text.ByteWriter;
-import roost.scan.vcf.Variant;
-import roost.scan.vcf.VcfEvent;
+import roost.scan.vcf.BadFile;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.ReadCount;
+import roost.scan.vcf.VcfFiles;
+import roost.scan.vcf.VcfReader;
 
-/** Emits a value for each ALT of each record, and tells each partition what those refer to. */
-final class ScanMapper implements Mapper<VcfEvent, Bytes, Bytes> {
-  /** Forgetting a batch only means sending its set again. */
-  private static final int MAX_REMEMBERED_SAMPLES = 2_000_000;
+/**
+ * Emits a value for each ALT of each record. A bad file is posted and not thrown, so that one run
+ * finds them all.
+ */
+final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
+  /** How the names of the counters start that say why files were skipped. */
+  static final String SKIPPED = TaskContext.FILES_SKIPPED + ": ";
 
-  private static final int SAMPLES_WORTH_OF_OVERHEAD = 50;
+  /** With the suffix before it, where that says more than .gz does. */
+  private static final Pattern SUFFIX =
+      Pattern.compile("(\\.[A-Za-z]{1,8})?\\.(gz|bgz|zst|bz2|xz)$|\\.[A-Za-z][A-Za-z0-9]{0,9}$");
+
+  /** Keeps a folder of files like part.aa, part.ab within a task's limit of counters. */
+  private static final int MOST_SUFFIXES = 100;
+
+  private static final ReadCount[] COUNTS = ReadCount.values();
 
   private final TaskContext context;
-  private final Study study;
-  private final VariantValue values;
+  private final VcfFiles files;
+  private final VcfReader reader;
   private final ByteWriter key = new ByteWriter();
-  private final ByteWriter path = new ByteWriter();
-  private final Census census = new Census();
-  private final Map<Batch, BitSet> partitionsByBatch = new HashMap<>();
-  private final BitSet partitionsOfFile = new BitSet();
-  private @Nullable FileMapper file;
-  private long rememberedSamples;
+  private final RecordValue value = new RecordValue();
+  private final Set<String> suffixes = new HashSet<>();
 
-  private ScanMapper(TaskContext context, Study study) {
+  ScanMapper(TaskContext context, VcfFiles files, DecodeOptions options) throws IOException {
     this.context = context;
-    this.study = study;
-    values = new VariantValue(study.table());
-  }
-
-  static Mapper<VcfEvent, Bytes, Bytes> create(TaskContext context, ScanOptions options)
-      throws IOException {
-    return new ScanMapper(context, Study.of(context, options));
+    this.files = files;
+    reader = new VcfReader(options, context.shared(HeaderCache.class, HeaderCache::new));
   }
 
   @Override
-  public void map(VcfEvent event, Emitter<Bytes, Bytes> out) throws IOException {
-    switch (event) {
-      case Variant variant -> Objects.requireNonNull(file).map(variant);
-      case VcfEvent.Start start ->
-          file = new FileMapper(start.split(), study.batchOf(start.header()), out);
-      case VcfEvent.End end -> {
-        context.count(Counters.RECORDS, end.records());
-        context.count(Counters.HALF_CALLS, end.halfCalls());
-        context.count(Counters.POLYPLOID_CALLS, end.polyploidCalls());
+  public void map(Split split, Emitter<Bytes, Bytes> out) throws IOException {
+    try {
+      reader.read(
+          split,
+          (header, variant, genotypes, allAlts) ->
+              out.emit(
+                  LocusKey.encode(variant.contig(), variant.position(), key),
+                  value.encode(header.digest(), variant, genotypes, allAlts)));
+    } catch (BadFile e) {
+      out.post(new Notice.Bad(context.source(), e).encode());
+      return;
+    }
+    if (split.start() == 0) {
+      out.post(new Notice.Header(reader.header(split).digest()).encode());
+    }
+    for (ReadCount count : COUNTS) {
+      if (reader.count(count) > 0) {
+        context.count(count.counter(), reader.count(count));
       }
     }
-  }
-
-  /** The partitions that have been sent a batch's set. */
-  private BitSet partitionsOf(Batch batch) {
-    BitSet partitions = partitionsByBatch.get(batch);
-    if (partitions == null) {
-      if (rememberedSamples > MAX_REMEMBERED_SAMPLES) {
-        rememberedSamples = 0;
-        partitionsByBatch.clear();
-      }
-      rememberedSamples += batch.set().columns() + SAMPLES_WORTH_OF_OVERHEAD;
-      partitions = new BitSet();
-      partitionsByBatch.put(batch, partitions);
-      census.add(batch.set(), batch.strangers());
-    }
-    return partitions;
   }
 
   @Override
-  public void finish(Emitter<Bytes, Bytes> out) throws IOException {
-    out.emitTo(0, KeyKind.CENSUS.key(), census.encode());
+  public void skipped(String path, Emitter<Bytes, Bytes> out) throws IOException {
+    Optional<String> unread = files.unreadFormat(path);
+    if (unread.isPresent()) {
+      out.post(new Notice.Unread(path, unread.get()).encode());
+    }
+    context.count(SKIPPED + (files.isExcluded(path) ? "by --exclude" : suffixOf(path)), 1);
   }
 
-  private final class FileMapper {
-    private final Split split;
-    private final SampleSet set;
-    private final BitSet partitionsOfSet;
-    private final Emitter<Bytes, Bytes> out;
-
-    FileMapper(Split split, Batch batch, Emitter<Bytes, Bytes> out) {
-      this.split = split;
-      this.set = batch.set();
-      this.partitionsOfSet = partitionsOf(batch);
-      this.out = out;
-      partitionsOfFile.clear();
+  private String suffixOf(String path) {
+    Matcher suffix = SUFFIX.matcher(path);
+    if (suffix.find() && (suffixes.size() < MOST_SUFFIXES || suffixes.contains(suffix.group()))) {
+      suffixes.add(suffix.group());
+      return suffix.group();
     }
+    return "other names";
+  }
 
-    void map(Variant variant) throws IOException {
-      Bytes encoded = VariantKey.encode(variant, key);
-      int partition = out.partitionOf(encoded);
-      if (!partitionsOfFile.get(partition)) {
-        introduceTo(partition);
-      }
-      out.emit(encoded, values.encode(split.fileIndex(), variant.id(), set, variant.genotypes()));
-    }
-
-    private void introduceTo(int partition) throws IOException {
-      partitionsOfFile.set(partition);
-      path.clear().putVarint(split.fileIndex()).putSized(Bytes.of(split.path()));
-      out.emitTo(partition, KeyKind.FILE_PATHS.key(), path.view());
-      if (!partitionsOfSet.get(partition)) {
-        partitionsOfSet.set(partition);
-        out.emitTo(partition, KeyKind.SAMPLE_SETS.key(), set.encoded());
-      }
-    }
+  @Override
+  public void close() {
+    reader.close();
   }
 }

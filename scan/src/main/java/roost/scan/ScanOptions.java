@@ -1,72 +1,83 @@
 package roost.scan;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
+import roost.api.TaskContext;
+import roost.scan.rows.RowFilters;
+import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
-import roost.scan.table.TableOptions.ZeroOneTwo;
+import roost.scan.vcf.DecodeOptions;
 
 /**
- * What a scan is asked to do. The table is the job's only reference.
+ * What a scan is asked to do. Its tables are the job's only references.
  *
- * @param useDosages whether DS stands in for GT where there is one
+ * @param excluded globs for the files to leave out
+ * @param regions each as CONTIG or CONTIG:FROM-TO; none means everywhere
  */
-public record ScanOptions(TableOptions table, boolean useDosages) {
-  private static final int FIXED_ARGS = 5;
+public record ScanOptions(
+    TableOptions table,
+    DecodeOptions decoding,
+    RowFilters filters,
+    List<String> excluded,
+    List<String> regions) {
+  private static final String MARK = "scan";
+
+  /** Beyond this share of a task's memory, the table's values lie in a mapped file. */
+  private static final int TABLE_SHARE = 8;
 
   public ScanOptions {
-    if (table.phenotypes().isEmpty()) {
-      throw new IllegalArgumentException("Name at least one phenotype with --pheno-name.");
-    }
-    Set<String> seen = new HashSet<>();
-    for (List<String> names : List.of(table.phenotypes(), table.covariates())) {
-      for (String name : names) {
-        if (!seen.add(name)) {
-          throw new IllegalArgumentException(
-              "Column %s is named twice in --pheno-name and --covar-name. Name it once."
-                  .formatted(name));
-        }
-      }
-    }
-    for (String name : table.phenotypes()) {
-      if (table.phenotypes().size() > 1 && !isFolderName(name)) {
-        throw new IllegalArgumentException(
-            "Phenotype '%s' can't name an output folder. Scan it alone, or rename it."
-                .formatted(name));
-      }
-    }
+    Regions.parse(regions); // Refuses a bad one before the job is submitted.
   }
 
-  private static boolean isFolderName(String name) {
-    return !name.contains("/") && !List.of("", ".", "..", ScanSummary.FILE).contains(name);
+  public ScanOptions(TableOptions table) {
+    this(table, DecodeOptions.DEFAULT, RowFilters.NONE, List.of(), List.of());
   }
 
-  /** The arguments for {@link ScanJob}. */
+  /** Reads the table once on each machine. */
+  Table readTable(TaskContext context) throws IOException {
+    return context.shared(
+        Table.class,
+        () -> {
+          List<Path> files = new ArrayList<>();
+          for (String path : table.paths()) {
+            files.add(context.reference(path.substring(path.lastIndexOf('/') + 1)));
+          }
+          return Table.read(files, table, context.workFolder(), context.memory() / TABLE_SHARE);
+        });
+  }
+
+  /** The arguments for {@link ScanJob}: lists, each after its length. */
   public List<String> toArgs() {
-    List<String> args = new ArrayList<>();
-    args.add(table.path());
-    args.add(table.zeroOneTwo().name());
-    args.add(Boolean.toString(table.minusNineIsNumber()));
-    args.add(Boolean.toString(useDosages));
-    args.add(Integer.toString(table.phenotypes().size()));
-    args.addAll(table.phenotypes());
-    args.addAll(table.covariates());
+    List<String> limits =
+        Stream.of(filters.minMac(), filters.minMaf(), filters.maxMissing(), filters.maxP())
+            .map(String::valueOf)
+            .toList();
+    List<String> args = new ArrayList<>(List.of(MARK));
+    for (List<String> list :
+        List.of(table.toArgs(), decoding.toArgs(), limits, excluded, regions)) {
+      args.add(Integer.toString(list.size()));
+      args.addAll(list);
+    }
     return args;
   }
 
   static ScanOptions fromArgs(List<String> args) {
-    if (args.size() < FIXED_ARGS) {
+    Iterator<String> rest = args.iterator();
+    if (!rest.hasNext() || !rest.next().equals(MARK)) {
       throw new IllegalArgumentException("Start a scan with roost scan.");
     }
-    int firstCovariate = FIXED_ARGS + Integer.parseInt(args.get(4));
-    TableOptions table =
-        new TableOptions(
-            args.get(0),
-            List.copyOf(args.subList(FIXED_ARGS, firstCovariate)),
-            List.copyOf(args.subList(firstCovariate, args.size())),
-            ZeroOneTwo.valueOf(args.get(1)),
-            Boolean.parseBoolean(args.get(2)));
-    return new ScanOptions(table, Boolean.parseBoolean(args.get(3)));
+    TableOptions table = TableOptions.fromArgs(nextList(rest));
+    DecodeOptions decoding = DecodeOptions.fromArgs(nextList(rest));
+    double[] limits = nextList(rest).stream().mapToDouble(Double::parseDouble).toArray();
+    RowFilters filters = new RowFilters(limits[0], limits[1], limits[2], limits[3]);
+    return new ScanOptions(table, decoding, filters, nextList(rest), nextList(rest));
+  }
+
+  private static List<String> nextList(Iterator<String> rest) {
+    return Stream.generate(rest::next).limit(Integer.parseInt(rest.next())).toList();
   }
 }

@@ -1,162 +1,155 @@
 package roost.scan;
 
 import java.io.IOException;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import roost.api.BadInputException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import roost.api.Bytes;
+import roost.api.FileId;
 import roost.api.Reducer;
 import roost.api.TaskContext;
-import roost.scan.shuffle.Census;
-import roost.scan.shuffle.KeyKind;
-import roost.scan.shuffle.SampleSet;
-import roost.scan.shuffle.VariantKey;
-import roost.scan.shuffle.VariantValue;
-import roost.scan.stats.GenotypeSums;
+import roost.scan.Locus.Listing;
+import roost.scan.rows.RowWriter;
+import roost.scan.rows.Study;
+import roost.scan.shuffle.Alleles;
+import roost.scan.shuffle.LocusKey;
 import roost.scan.table.Table;
-import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
+import roost.scan.text.Counts;
+import roost.scan.text.Names;
 
-/** Adds up each variant's values, and writes its row for each phenotype. */
+/** Joins each position's records into variants, checks them, and has their rows written. */
 final class ScanReducer implements Reducer<Bytes, Bytes> {
-  /** A sample that would be counted twice. The files' paths come after the last variant. */
-  private record Conflict(String sample, String variant, long firstFile, long secondFile) {}
+  /** The file in which each list or class was last seen, and in which variant that was. */
+  private static final class Seen {
+    private final long[] variants;
+    private final FileId[] files;
 
-  private final TaskContext context;
-  private final Table table;
-  private final KnownSets sets;
-  private final VariantValue decoder;
-  private final PhenotypePart[] parts;
-  private final Tally tally;
-  private final VariantRecords records = new VariantRecords();
-  private final VariantKey variant = new VariantKey();
-  private final ByteWriter site = new ByteWriter();
-  private final int[] uncalledRows;
-  private KnownSets.Entry[] entries = {};
-  private @Nullable Conflict conflict;
-
-  private ScanReducer(TaskContext context, Table table) throws IOException {
-    this.context = context;
-    this.table = table;
-    sets = new KnownSets(table);
-    decoder = new VariantValue(table);
-    tally = new Tally(table.phenotypes().size());
-    uncalledRows = new int[table.rows()];
-    parts = new PhenotypePart[table.phenotypes().size()];
-    for (int i = 0; i < parts.length; i++) {
-      String name = table.phenotypes().get(i).name();
-      parts[i] =
-          new PhenotypePart(
-              table.model(i),
-              parts.length == 1 ? context.output() : context.output(name),
-              tally.of(i));
-      if (context.task() == 0) {
-        parts[i].writeHeader();
-      }
+    Seen(int size) {
+      variants = new long[size];
+      files = new FileId[size];
     }
   }
 
-  static Reducer<Bytes, Bytes> create(TaskContext context, ScanOptions options) throws IOException {
-    return new ScanReducer(context, Study.of(context, options).table());
+  private final TaskContext context;
+  private final Table table;
+  private final SampleClasses classes;
+  private final Regions regions;
+  private final Locus locus;
+  private final RowWriter rows;
+  private final Seen listsSeen;
+  private final Seen classesSeen;
+  private final Conflicts conflicts = new Conflicts();
+  private final Counts<VariantCount> counts = new Counts<>(VariantCount.class);
+  private final ByteWriter site = new ByteWriter();
+
+  ScanReducer(TaskContext context, ScanOptions options) throws IOException {
+    this.context = context;
+    table = options.readTable(context);
+    SampleLists lists = SampleLists.of(context, table, options.table().path());
+    classes =
+        context.shared(SampleClasses.class, () -> new SampleClasses(lists.rows(), usableRows()));
+    Study study = context.shared(Study.class, () -> Study.build(table, lists.rows(), context));
+    regions = Regions.parse(options.regions());
+    locus = new Locus(lists);
+    rows = new RowWriter(study, options.filters(), context);
+    listsSeen = new Seen(lists.rows().size());
+    classesSeen = new Seen(classes.count());
+  }
+
+  private BitSet usableRows() {
+    BitSet usable = new BitSet();
+    table.phenotypes().forEach(phenotype -> usable.or(phenotype.usable()));
+    return usable;
   }
 
   @Override
   public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
-    switch (KeyKind.of(key)) {
-      case SAMPLE_SETS -> values.forEach(sets::add);
-      case VARIANT -> {
-        if (conflict == null) {
-          variant.decode(key);
-          records.collect(values);
-          reduceVariant();
-        }
-      }
-      case FILE_PATHS -> {
-        if (conflict != null) {
-          throw describe(conflict, values);
-        }
-      }
-      case CENSUS -> {
-        Census census = new Census();
-        values.forEach(census::addEncoded);
-        tally.countSamples(census, table);
-      }
+    locus.clear();
+    for (Bytes value : values) {
+      locus.add(value, context.source());
     }
-  }
-
-  private void reduceVariant() throws IOException {
-    int count = records.count();
-    if (entries.length < count) {
-      entries = Arrays.copyOf(entries, 2 * count);
-    }
-    int covered = 0;
-    for (int i = 0; i < count; i++) {
-      long setId = records.open(i).getLong();
-      // Neighbouring variants mostly come from the same batches.
-      if (entries[i] == null || entries[i].set().id() != setId) {
-        entries[i] = sets.get(setId);
-      }
-      covered += entries[i].usableSamples();
-    }
-    KnownSets.Overlap overlap = sets.findOverlap(entries, count);
-    if (overlap != null) {
-      conflict =
-          new Conflict(
-              table.shownId(overlap.row()),
-              variant.toString(),
-              records.file(overlap.first()),
-              records.file(overlap.second()));
+    Map<Alleles, List<Listing>> variants = locus.join();
+    if (!regions.contain(key)) {
+      counts.add(VariantCount.OUTSIDE_REGIONS, variants.size());
       return;
     }
-    tally.countVariant(covered, records.repeated());
-    int uncalled = addRecords();
-    variant.print(records.id(), site.clear());
-    for (PhenotypePart part : parts) {
-      part.writeRow(site.view(), uncalledRows, uncalled, variant.isHaploid(), records.repeated());
+    counts.add(VariantCount.TURNED_ROUND, locus.flipped());
+    counts.add(VariantCount.REF_DISAGREEMENTS, locus.disagreesOnRef() ? 1 : 0);
+    for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
+      counts.add(VariantCount.VARIANTS, 1);
+      boolean repeated = check(key, variant.getKey(), variant.getValue());
+      if (conflicts.isEmpty()) {
+        write(key, variant.getKey(), variant.getValue(), repeated);
+      }
     }
   }
 
-  /** Returns the number of uncalled samples. */
-  private int addRecords() {
-    int uncalled = 0;
-    for (int i = 0; i < records.count(); i++) {
-      SampleSet set = entries[i].set();
-      ByteReader in = records.open(i);
-      in.getLong(); // The set's id.
-      uncalled = decoder.readUncalled(in, set, uncalledRows, uncalled);
-      GenotypeSums[] sums = decoder.readSums(in, set);
-      for (int phenotype = 0; phenotype < parts.length; phenotype++) {
-        parts[phenotype].add(entries[i].totals(phenotype), sums[phenotype]);
+  /** Notes the samples that two files hold, and returns whether one file has the variant twice. */
+  private boolean check(Bytes key, Alleles alleles, List<Listing> listings) {
+    long variant = counts.get(VariantCount.VARIANTS);
+    boolean repeated = false;
+    int covered = 0;
+    for (Listing listing : listings) {
+      int list = listing.list();
+      if (listsSeen.variants[list] == variant && listsSeen.files[list].equals(listing.file())) {
+        repeated = true;
+        continue;
+      }
+      listsSeen.variants[list] = variant;
+      listsSeen.files[list] = listing.file();
+      for (int sampleClass : classes.of(list)) {
+        if (classesSeen.variants[sampleClass] == variant) {
+          addConflict(key, alleles, sampleClass, listing.file());
+        } else {
+          classesSeen.variants[sampleClass] = variant;
+          classesSeen.files[sampleClass] = listing.file();
+          covered++;
+        }
       }
     }
-    return uncalled;
+    counts.add(VariantCount.ABSENT_FROM_A_BATCH, covered < classes.count() ? 1 : 0);
+    counts.add(VariantCount.REPEATED, repeated ? 1 : 0);
+    return repeated;
   }
 
-  private static BadInputException describe(Conflict conflict, Iterable<Bytes> paths) {
-    String first = "";
-    String second = "";
-    ByteReader in = new ByteReader();
-    for (Bytes value : paths) {
-      long file = in.open(value).getVarint();
-      if (file == conflict.firstFile()) {
-        first = in.getSized(new Bytes()).toString();
-      } else if (file == conflict.secondFile()) {
-        second = in.getSized(new Bytes()).toString();
-      }
+  private void addConflict(Bytes key, Alleles alleles, int sampleClass, FileId file) {
+    conflicts.add(
+        classesSeen.files[sampleClass],
+        file,
+        () -> {
+          Bytes place = LocusKey.print(key, ':', site.clear()).view();
+          return "Sample %s has variant %s %s"
+              .formatted(
+                  table.shownId(classes.firstRow(sampleClass)),
+                  Names.shown(place.array(), 0, place.length()),
+                  alleles);
+        });
+  }
+
+  private void write(Bytes key, Alleles alleles, List<Listing> listings, boolean repeated)
+      throws IOException {
+    locus.printId(listings, LocusKey.print(key, '\t', site.clear()).put('\t'));
+    Bytes alt = Names.bytes(alleles.alt());
+    site.put('\t').put(Names.bytes(alleles.ref())).put('\t').put(alt).put('\t').put(alt);
+    if (repeated) {
+      rows.repeatedVariant(site.view());
+      return;
     }
-    return new BadInputException(
-        "Sample %s has variant %s in both %s and %s, so it would be counted twice. Remove it from one of them, or from the table."
-            .formatted(conflict.sample(), conflict.variant(), first, second));
+    for (Listing listing : listings) {
+      rows.add(listing.list(), locus.genotypes(listing), listing.flipped());
+    }
+    rows.endVariant(site.view(), LocusKey.isHaploid(key));
   }
 
   @Override
   public void finish() throws IOException {
-    if (conflict != null) {
-      throw new IllegalStateException("no map sent the paths for " + conflict);
+    for (VariantCount count : VariantCount.values()) {
+      context.count(count.counter(), counts.get(count));
     }
-    for (PhenotypePart part : parts) {
-      part.flush();
-    }
-    context.note(tally.encode());
+    ByteWriter note = new ByteWriter();
+    conflicts.write(note);
+    rows.finish().write(note);
+    context.note(note.view().copy());
   }
 }

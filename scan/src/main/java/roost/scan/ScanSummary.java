@@ -2,137 +2,176 @@ package roost.scan;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Finisher;
 import roost.api.TaskContext;
-import roost.scan.Tally.Count;
-import roost.scan.Tally.Total;
-import roost.scan.stats.Association.Outcome;
-import roost.scan.stats.Model;
+import roost.scan.rows.RowTally;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Table;
+import roost.scan.text.ByteReader;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.ReadCount;
 
-/** Ends a scan: refuses one that tested nothing, and says what was used and what was dropped. */
+/** Ends a scan: refuses one that is wrong or tested nothing, and says what was used and dropped. */
 final class ScanSummary {
   /** The underscore keeps it out of the input of a job that reads the scan's output. */
   static final String FILE = "_summary.txt";
 
-  private static final int LINE_WIDTH = 64;
-
+  private final ScanOptions options;
   private final Table table;
+  private final SampleLists lists;
   private final Map<String, Long> counters;
-  private final Tally tally;
-  private final StringBuilder text = new StringBuilder();
+  private final RowTally tally;
+  private final SummaryText text;
 
-  private ScanSummary(Table table, Finisher.Results results) {
-    this.table = table;
-    counters = results.counters();
-    tally = new Tally(table.phenotypes().size());
-    results.notes().forEach(tally::addEncoded);
+  private ScanSummary(TaskContext context, ScanOptions options, Finisher.Results results)
+      throws IOException {
+    this.options = options;
+    table = options.readTable(context);
+    lists = SampleLists.of(context, table, options.table().path());
+    counters = new TreeMap<>(results.counters());
+    tally = new RowTally(table.phenotypes().size());
+    text = new SummaryText(context);
+    Conflicts conflicts = new Conflicts();
+    for (byte[] note : results.notes()) {
+      ByteReader in = new ByteReader().open(note, 0);
+      conflicts.addWritten(in);
+      tally.add(in);
+    }
+    conflicts.refuseAny(context);
   }
 
   static String write(TaskContext context, ScanOptions options, Finisher.Results results)
       throws IOException {
-    ScanSummary summary = new ScanSummary(Study.of(context, options).table(), results);
-    summary.checkSomethingWasTested(options.table().path());
-    String text = summary.describe();
-    try (OutputStream out = results.create(FILE)) {
-      Bytes.of(text).writeTo(out);
+    ScanSummary summary = new ScanSummary(context, options, results);
+    summary.checkSomethingWasTested();
+    summary.describeInput();
+    for (int phenotype = 0; phenotype < summary.table.phenotypes().size(); phenotype++) {
+      summary.describe(phenotype);
     }
-    return text;
+    try (OutputStream out = results.create(FILE)) {
+      Bytes.of(summary.text.whole()).writeTo(out);
+    }
+    return summary.text.shortened();
   }
 
-  private void checkSomethingWasTested(String tablePath) throws BadInputException {
-    if (counter(TaskContext.FILES_READ) == 0) {
+  /** With --all-phenotypes, one that can't be tested is named, and fails no other. */
+  private void checkSomethingWasTested() throws BadInputException {
+    long outside = counter(VariantCount.OUTSIDE_REGIONS.counter());
+    if (counter(VariantCount.VARIANTS.counter()) == 0 && outside > 0) {
       throw new BadInputException(
-          "The input has no *.vcf, *.vcf.gz or *.vcf.bgz file (%d other files were skipped). Check --input."
-              .formatted(counter(TaskContext.FILES_SKIPPED)));
+          "None of the %d variants is in --region %s. Check the contig's name and the positions."
+              .formatted(outside, String.join(" or ", options.regions())));
     }
-    if (tally.get(Total.SAMPLES_IN_BOTH) + tally.get(Total.SAMPLES_NOT_IN_TABLE) == 0) {
+    List<String> reasons = new ArrayList<>();
+    for (int phenotype = 0; phenotype < table.phenotypes().size(); phenotype++) {
+      whyUntested(phenotype).ifPresent(reasons::add);
+    }
+    if (reasons.size() > (options.table().allPhenotypes() ? table.phenotypes().size() - 1 : 0)) {
       throw new BadInputException(
-          "The VCF files are empty or have no samples, so there is no call to test. Check --input.");
+          String.join("\n", reasons.subList(0, Math.min(reasons.size(), BadFiles.MOST_NAMED))));
     }
-    if (tally.get(Total.SAMPLES_IN_BOTH) == 0) {
-      throw new BadInputException(
-          "None of the %d samples of the VCF files is in %s, whose first IID is '%s'. Ids must match exactly."
-              .formatted(tally.get(Total.SAMPLES_NOT_IN_TABLE), tablePath, table.shownId(0)));
+  }
+
+  private Optional<String> whyUntested(int index) {
+    Phenotype phenotype = table.phenotypes().get(index);
+    if (tally.calls(index) > 0 || counter(VariantCount.REPEATED.counter()) > 0) {
+      return tally
+          .whyAllNa(index)
+          .map(why -> "Every row of %s is NA: %s".formatted(phenotype.name(), why));
     }
-    for (int i = 0; i < table.phenotypes().size(); i++) {
-      Tally.Counts<Count> counts = tally.of(i).counts();
-      if (counts.get(Count.CALLS) == 0) {
-        throw new BadInputException(
-            "The %d records of the VCF files have no call for any of the %d samples that are usable for %s in %s. Check that the files have GT (or give --dosage DS), and that the table has values for their samples."
-                .formatted(
-                    counter(Counters.RECORDS),
-                    counts.get(Count.SAMPLES_USED),
-                    table.phenotypes().get(i).name(),
-                    tablePath));
+    return Optional.of(
+        "The %d records of the VCF files have no call for any of the %d samples that are usable for %s in %s. Check that the files have GT, that the filters leave some calls, and that the table has values for their samples."
+            .formatted(
+                counter(ReadCount.RECORDS.counter()),
+                genotypedAmong(phenotype.usable()),
+                phenotype.name(),
+                options.table().path()));
+  }
+
+  private void describeInput() {
+    counted(TaskContext.FILES_READ, "");
+    counted(TaskContext.FILES_SKIPPED, "");
+    counters.forEach(
+        (name, count) -> {
+          if (name.startsWith(ScanMapper.SKIPPED)) {
+            text.line("  " + name.substring(ScanMapper.SKIPPED.length()), count);
+          }
+        });
+    for (ReadCount count : ReadCount.values()) {
+      remarkOn(count, options.decoding()).ifPresent(remark -> counted(count.counter(), remark));
+    }
+    table.counts().forEach(text::count);
+    int inBoth = lists.genotyped().cardinality();
+    text.count("Samples in both the VCFs and the table", inBoth);
+    text.count("Samples in the VCFs only, left out", lists.strangers());
+    text.count("Samples in the table only, left out", table.rows() - inBoth);
+    for (VariantCount count : VariantCount.values()) {
+      if (count != VariantCount.OUTSIDE_REGIONS || !options.regions().isEmpty()) {
+        counted(count.counter(), "");
       }
     }
+    table.notes().forEach(text::note);
   }
 
-  private String describe() {
-    line("Files read", counter(TaskContext.FILES_READ));
-    line("Files skipped", counter(TaskContext.FILES_SKIPPED));
-    line("Records read", counter(Counters.RECORDS));
-    line("Half calls, taken as missing", counter(Counters.HALF_CALLS));
-    line("Calls with ploidy above 2, taken as missing", counter(Counters.POLYPLOID_CALLS));
-    line("Samples in both the VCFs and the table", tally.get(Total.SAMPLES_IN_BOTH));
-    line("Samples in the VCFs only, left out", tally.get(Total.SAMPLES_NOT_IN_TABLE));
-    line("Samples in the table only, left out", table.rows() - tally.get(Total.SAMPLES_IN_BOTH));
-    line("Variants absent from some batch", tally.variantsAbsentFromABatch());
-    line("Variants repeated within a file", tally.get(Total.REPEATED_VARIANTS));
-    for (int i = 0; i < table.phenotypes().size(); i++) {
-      describe(table.phenotypes().get(i), tally.of(i).counts(), tally.of(i).outcomes());
-    }
-    return text.toString();
+  /** What follows a count's name in its line. It has no line if its option is off. */
+  private static Optional<String> remarkOn(ReadCount count, DecodeOptions options) {
+    Optional<String> plain = Optional.of("");
+    return switch (count) {
+      case RECORDS -> Optional.of(" read");
+      case FAILED_RECORDS, FAILED_CALLS -> plain.filter(_ -> options.passOnly());
+      case SHALLOW_CALLS -> plain.filter(_ -> options.minDepth() > 0);
+      case UNSURE_CALLS -> plain.filter(_ -> options.minQuality() > 0);
+      case CALLS_WITHOUT_DOSAGE -> plain.filter(_ -> options.useDosages());
+      case POLYPLOID_CALLS, CALLS_OF_NO_ALT -> Optional.of(", taken as missing");
+      case HALF_CALLS ->
+          Optional.of(
+              switch (options.halfCall()) {
+                case MISSING -> ", taken as missing";
+                case HAPLOID -> ", taken as haploid";
+                case REFERENCE -> ", with the dot taken as REF";
+              });
+    };
   }
 
-  private void describe(
-      Phenotype phenotype, Tally.Counts<Count> counts, Tally.Counts<Outcome> outcomes) {
-    boolean linear = phenotype.model().test() == Model.Test.LINEAR;
-    text.append('\n').append(phenotype.name());
-    text.append(linear ? ": linear regression\n" : ": case/control score test\n");
-    phenotype.notes().forEach(note -> text.append("  ").append(note).append('\n'));
-    line("  Covariate columns", phenotype.model().width() - 2);
-    line("  Samples used", counts.get(Count.SAMPLES_USED));
+  private void describe(int index) {
+    Phenotype phenotype = table.phenotypes().get(index);
+    boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
+    text.startPhenotype(phenotype.name(), linear ? "linear regression" : "case/control");
+    phenotype.notes().forEach(text::note);
+    whyUntested(index).ifPresent(why -> text.note("Not tested. " + why));
+    int used = genotypedAmong(phenotype.usable());
+    int present = genotypedAmong(phenotype.present());
+    text.count("Samples used", used);
     if (!linear) {
-      line("    cases", counts.get(Count.CASES));
+      BitSet cases = (BitSet) phenotype.usable().clone();
+      cases.and(phenotype.cases());
+      text.count("Cases", genotypedAmong(cases));
     }
-    line("  Samples left out for a missing phenotype", counts.get(Count.WITHOUT_PHENOTYPE));
-    line("  Samples left out for a missing covariate", counts.get(Count.WITHOUT_COVARIATE));
-    long rows = tally.get(Total.VARIANTS);
-    line("  Rows", rows);
-    line("  NA rows", rows - outcomes.get(Outcome.TESTED) - outcomes.get(Outcome.TOO_RARE_FOR_P));
-    reason("    repeated within a file", tally.get(Total.REPEATED_VARIANTS));
-    reason(
-        linear ? "    too few called samples" : "    no called case, or no called control",
-        outcomes.get(Outcome.TOO_FEW_SAMPLES));
-    reason("    covariates collinear in the called samples", outcomes.get(Outcome.SINGULAR));
-    reason("    monomorphic", outcomes.get(Outcome.MONOMORPHIC));
-    reason("    perfect fit", outcomes.get(Outcome.PERFECT_FIT));
-    if (!linear) {
-      line(
-          "  Rows without P (under 5 minor alleles expected)",
-          outcomes.get(Outcome.TOO_RARE_FOR_P));
-    }
+    text.count(
+        "Samples left out for a missing phenotype", lists.genotyped().cardinality() - present);
+    text.count("Samples left out for a missing covariate", present - used);
+    tally.counts(index).forEach(text::count);
+  }
+
+  private int genotypedAmong(BitSet rows) {
+    BitSet both = (BitSet) rows.clone();
+    both.and(lists.genotyped());
+    return both.cardinality();
+  }
+
+  private void counted(String name, String remark) {
+    text.counted(name, remark, counter(name));
   }
 
   private long counter(String name) {
     return counters.getOrDefault(name, 0L);
-  }
-
-  private void reason(String label, long count) {
-    if (count > 0) {
-      line(label, count);
-    }
-  }
-
-  private void line(String label, long count) {
-    String number = Long.toString(count);
-    text.append(label).repeat(' ', Math.max(1, LINE_WIDTH - label.length() - number.length()));
-    text.append(number).append('\n');
   }
 }

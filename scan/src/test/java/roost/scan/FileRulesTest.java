@@ -17,23 +17,18 @@ class FileRulesTest extends ScanFixture {
   private static final String CALLS = "GT 0/0 0/1 0/1 0/0 1/1 1/1";
   private static final String THREE_CALLS = "GT 0/0 0/1 1/1";
 
-  private List<String> firstColumns(int count) throws IOException {
-    return rows().stream().map(row -> String.join(" ", row.subList(0, count))).toList();
-  }
-
   @Test
-  void skipsOtherFilesAndAcceptsEmptyOnes() throws IOException {
+  void skipsOtherFilesAndAcceptsThoseWithoutCalls() throws IOException {
     records(record(1, CALLS));
     for (String name : List.of("a.vcf.tbi", ".b.vcf", "_b.vcf", "_old/b.vcf", "b.txt")) {
       file(name, "not VCF");
     }
     file("no-records.vcf", vcf("A B"));
-    file("no-bytes.vcf", "");
     file(
         "no-samples.vcf.gz",
         "#CHROM POS ID REF ALT QUAL FILTER INFO\n1 1 rs1 A C . . .\n".replace(' ', '\t'));
     assertThat(firstColumns(7)).containsExactly("1 1 rs1 A C C 6");
-    assertThat(counted("Files read")).isEqualTo(4);
+    assertThat(counted("Files read")).isEqualTo(3);
     assertThat(counted("Files skipped")).isEqualTo(5);
     assertThat(run().file("_summary.txt")).isEqualTo(run().summary());
   }
@@ -207,11 +202,11 @@ class FileRulesTest extends ScanFixture {
   @Test
   void refusesAScanWithNothingToTest() {
     file("a.txt", "");
-    assertFails("no *.vcf", "1 other");
-    file("a.vcf", "");
-    assertFails("empty or have no samples");
+    assertFails("no *.vcf", "--input");
+    file("a.vcf", "#CHROM POS ID REF ALT QUAL FILTER INFO\n".replace(' ', '\t'));
+    assertFails("have no samples");
     file("a.vcf", vcf("P Q R", record(1, THREE_CALLS)));
-    assertFails("None of the 3 samples", "/pheno.tsv");
+    assertFails("None of the 3 samples", "'P'", "'A'", "/pheno.tsv");
     file("a.vcf", vcf("A B R", record(1, "GT ./. . 0/1")));
     assertFails("no call for any of the 2 samples", "Y");
   }

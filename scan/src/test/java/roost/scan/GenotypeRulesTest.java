@@ -69,7 +69,9 @@ class GenotypeRulesTest extends ScanFixture {
   @Test
   void givesEachAltARowInWhichOtherAllelesCountNothing() throws IOException {
     records("1 5 rs1 A T,*,C,G,AA,AC,AG,AT,CC,<DEL> . . . GT 1/2 10/3 0/10 3/3 10/10 10");
-    assertThat(rows().stream().map(row -> row.get(4) + " " + row.get(5) + " " + row.getLast()))
+    assertThat(
+            rows().stream()
+                .map(row -> row.get(4) + " " + row.get(5) + " " + row.get(Scans.A1_FREQ)))
         .hasSize(10)
         .contains("* * 0.0833333", "C C 0.25", "G G 0", "T T 0.0833333");
     assertThat(results().get(1)).isEqualTo(ALL_CALLED);
@@ -150,7 +152,7 @@ class GenotypeRulesTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0/1:2.01", "0/1:-0.1", "1:1.5", "0/1:nan", "0/1:1d"})
+  @ValueSource(strings = {"0/1:2.011", "0/1:-0.011", "1:1.5", "0/1:nan", "0/1:1d"})
   void refusesADosageOutOfRange(String call) {
     flags += " --dosage DS";
     records(record(1, "GT:DS 0/0:0 " + call + " 0/0:0 0/0:0 0/0:0 0/0:0"));
@@ -181,9 +183,9 @@ class GenotypeRulesTest extends ScanFixture {
         "1 1 . A <NON_REF> . . SVEND=9" + calls,
         "1 2 . A C,<*> . . END=9" + calls,
         "1 3 . A <DEL> . . END=9" + calls,
-        "1 4 . A . . . END=9" + calls);
+        "1 4 . A . . . END=4" + calls);
     assertThat(rows()).hasSize(5);
-    for (String alt : List.of("<NON_REF>", "<*>")) {
+    for (String alt : List.of("<NON_REF>", "<*>", ".")) {
       records("1 1 . A " + alt + " . . DP=1;END=9" + calls);
       assertFails("a.vcf, line 3", "joint-call");
     }

@@ -1,77 +1,91 @@
 package roost.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
-import roost.api.Codec;
 import roost.api.Emitter;
+import roost.api.FileId;
 import roost.api.Finisher;
+import roost.api.Gatherer;
 import roost.api.Mapper;
 import roost.api.Pipeline;
 import roost.api.Reducer;
-import roost.api.ReusableFormat;
 import roost.api.Split;
 import roost.api.TaskContext;
-import roost.scan.vcf.VcfEvent;
 
 /**
- * Runs a scan in memory as the engine would, with splits dealt to maps in a seeded order. Every
- * other map gets its records by way of their kept form.
+ * Runs a scan in memory as the engine runs a kept pipeline. The plan also decides the files' ids,
+ * and so the order of each key's values. Maps see false paths and no references, since what they
+ * emit may depend on neither.
  */
 final class MemoryJob implements Finisher.Results {
   record Plan(int splitBytes, int maps, int reduces) {
     static final Plan SIMPLE = new Plan(Integer.MAX_VALUE, 1, 1);
   }
 
-  private final Pipeline<VcfEvent, Bytes, Bytes> pipeline;
+  private record Value(FileId file, Bytes bytes) {}
+
+  private static final long TASK_MEMORY = 256 << 20;
+
+  private final Pipeline<Split, Bytes, Bytes> pipeline;
   private final Path table;
+  private final Path scratch;
+  private final Map<FileId, Split> inputs = new HashMap<>();
   private final Map<Class<?>, Object> shared = new HashMap<>();
-  private final Map<String, Long> counters = new HashMap<>();
+  private final SortedMap<byte[], List<Value>> shuffled = new TreeMap<>(Arrays::compareUnsigned);
+  private final SortedMap<byte[], FileId> notices = new TreeMap<>(Arrays::compareUnsigned);
+  private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
+  private final Map<String, Long> counters = new TreeMap<>();
   private final List<byte[]> notes = new ArrayList<>();
   private final SortedMap<String, ByteArrayOutputStream> output = new TreeMap<>();
   private String summary = "";
-  private boolean replaying;
 
-  private MemoryJob(ScanOptions options, Path table) {
+  private MemoryJob(ScanOptions options, Path table, Path scratch) {
     this.pipeline = new ScanJob().define(options.toArgs());
     this.table = table;
+    this.scratch = scratch;
   }
 
+  /** A second table is looked for beside the first. */
   static MemoryJob run(ScanOptions options, Path table, SortedMap<String, byte[]> files, Plan plan)
       throws IOException {
-    MemoryJob job = new MemoryJob(options, table);
-    List<Split> splits = job.splits(files, plan.splitBytes());
-    Collections.shuffle(splits, new Random(plan.maps()));
-    List<byte[]> boundaries = job.boundaries(splits, plan.reduces());
-    Shuffle shuffle = new Shuffle(boundaries, plan.reduces());
-    for (int map = 0; map < plan.maps(); map++) {
-      int size = splits.size();
-      job.replaying = map % 2 == 1;
-      job.map(
-          splits.subList(size * map / plan.maps(), size * (map + 1) / plan.maps()), shuffle, true);
+    Path scratch = Files.createTempDirectory("scan");
+    try {
+      MemoryJob job = new MemoryJob(options, table, scratch);
+      requireNonNull(job.pipeline.check()).check(job.new Context(0, 1));
+      job.map(files, plan);
+      job.gather();
+      job.reduce(plan.reduces());
+      job.summary = requireNonNull(job.pipeline.finisher()).finish(job.new Context(0, 1), job);
+      return job;
+    } finally {
+      try (var left = Files.walk(scratch)) {
+        for (Path path : left.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
     }
-    for (int partition = 0; partition < plan.reduces(); partition++) {
-      job.reduce(partition, shuffle.partitions.get(partition));
-    }
-    job.summary = Objects.requireNonNull(job.pipeline.finisher()).finish(job.new Context(0), job);
-    return job;
   }
 
   /** The parts of one folder ("" or "NAME/"), joined in name order. */
@@ -83,80 +97,80 @@ final class MemoryJob implements Finisher.Results {
   }
 
   String file(String name) {
-    return output.get(name).toString(UTF_8);
+    return requireNonNull(output.get(name)).toString(UTF_8);
   }
 
   String summary() {
     return summary;
   }
 
-  private List<Split> splits(SortedMap<String, byte[]> files, int splitBytes) {
-    List<Split> splits = new ArrayList<>();
-    int index = 0;
-    for (Map.Entry<String, byte[]> file : files.entrySet()) {
-      boolean accepted = pipeline.input().accepts(file.getKey());
-      counters.merge(accepted ? TaskContext.FILES_READ : TaskContext.FILES_SKIPPED, 1L, Long::sum);
-      ByteBuffer content = ByteBuffer.wrap(file.getValue());
-      for (long start = 0;
-          accepted && start < Math.max(1, content.capacity());
-          start += splitBytes) {
-        long end = Math.min(content.capacity(), start + splitBytes);
-        splits.add(new MemorySplit("/in/" + file.getKey(), index, content, start, end));
-      }
-      index++;
-    }
-    return splits;
+  /** The bytes of all values, which is about what is kept. */
+  long valueBytes() {
+    return shuffled.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(v -> v.bytes().length())
+        .sum();
   }
 
-  private List<byte[]> boundaries(List<Split> splits, int reduces) throws IOException {
-    List<byte[]> boundaries = new ArrayList<>();
-    if (reduces > 1) {
-      Shuffle sample = new Shuffle(List.of(), 1);
-      map(splits, sample, false);
-      List<byte[]> keys = sample.emitted.stream().sorted(Arrays::compareUnsigned).toList();
-      for (int i = 1; i < reduces && !keys.isEmpty(); i++) {
-        boundaries.add(keys.get(keys.size() * i / reduces));
+  private void map(SortedMap<String, byte[]> files, Plan plan) throws IOException {
+    List<String> names = new ArrayList<>(files.keySet());
+    Collections.shuffle(names, new Random(plan.hashCode()));
+    List<MemorySplit> splits = new ArrayList<>();
+    MapTask first = new MapTask();
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      if (!pipeline.input().accepts(name)) {
+        first.count(TaskContext.FILES_SKIPPED, 1);
+        first.source = new FileId(index, 0);
+        first.mapper.skipped(name, first);
+        continue;
       }
-    }
-    return boundaries;
-  }
-
-  private void map(List<Split> splits, Shuffle shuffle, boolean counted) throws IOException {
-    Map<String, Long> before = Map.copyOf(counters);
-    Mapper<VcfEvent, Bytes, Bytes> mapper = pipeline.mapper().create(new Context(0));
-    for (Split split : splits) {
-      if (replaying) {
-        replay(split, mapper, shuffle);
-      } else {
-        pipeline.input().read(split, record -> mapper.map(record, shuffle));
+      first.count(TaskContext.FILES_READ, 1);
+      byte[] content = requireNonNull(files.get(name));
+      inputs.put(new FileId(index, 0), MemorySplit.whole("/in/" + name, content));
+      for (long start = 0; start < Math.max(1, content.length); start += plan.splitBytes()) {
+        long end = Math.min(content.length, start + plan.splitBytes());
+        splits.add(new MemorySplit("/moved/" + index, index, ByteBuffer.wrap(content), start, end));
       }
     }
-    mapper.finish(shuffle);
-    if (!counted) {
-      counters.clear();
-      counters.putAll(before);
+    first.run(List.of());
+    for (int map = plan.maps() - 1; map >= 0; map--) {
+      new MapTask().run(share(splits, map, plan.maps()));
     }
   }
 
-  private void replay(Split split, Mapper<VcfEvent, Bytes, Bytes> mapper, Shuffle shuffle)
-      throws IOException {
-    ReusableFormat<VcfEvent> format = (ReusableFormat<VcfEvent>) pipeline.input();
-    Codec<VcfEvent> encoder = format.codec(split);
-    List<Bytes> kept = new ArrayList<>();
-    format.read(split, record -> kept.add(offCentre(encoder.encode(record))));
-    Codec<VcfEvent> decoder = format.codec(split);
-    for (Bytes record : kept) {
-      mapper.map(decoder.decode(record), shuffle);
-    }
+  private static <T> List<T> share(List<T> all, int task, int tasks) {
+    return all.subList(all.size() * task / tasks, all.size() * (task + 1) / tasks);
   }
 
-  private void reduce(int task, SortedMap<byte[], List<Bytes>> partition) throws IOException {
-    Reducer<Bytes, Bytes> reducer =
-        Objects.requireNonNull(pipeline.reducer()).create(new Context(task));
-    for (Map.Entry<byte[], List<Bytes>> group : partition.entrySet()) {
-      reducer.reduce(offCentre(Bytes.of(group.getKey())), group.getValue());
+  private void gather() throws IOException {
+    Context context =
+        new Context(0, 1) {
+          @Override
+          public OutputStream output() {
+            return gathered;
+          }
+        };
+    Gatherer gatherer = requireNonNull(pipeline.gatherer()).create(context);
+    for (Map.Entry<byte[], FileId> notice : notices.entrySet()) {
+      gatherer.gather(offCentre(Bytes.of(notice.getKey())), notice.getValue());
     }
-    reducer.finish();
+    gatherer.finish();
+  }
+
+  private void reduce(int reduces) throws IOException {
+    List<Map.Entry<byte[], List<Value>>> groups = List.copyOf(shuffled.entrySet());
+    for (int task = 0; task < reduces; task++) {
+      Context context = new Context(task, reduces);
+      Reducer<Bytes, Bytes> reducer = requireNonNull(pipeline.reducer()).create(context);
+      for (Map.Entry<byte[], List<Value>> group : share(groups, task, reduces)) {
+        group.getValue().sort(Comparator.comparing(Value::file));
+        reducer.reduce(
+            offCentre(Bytes.of(group.getKey())),
+            () -> group.getValue().stream().map(context::give).iterator());
+      }
+      reducer.finish();
+    }
   }
 
   /** A copy in the middle of an array, as the engine hands them out. */
@@ -181,44 +195,64 @@ final class MemoryJob implements Finisher.Results {
     return output.computeIfAbsent(name, _ -> new ByteArrayOutputStream());
   }
 
-  private static final class Shuffle implements Emitter<Bytes, Bytes> {
-    private final List<byte[]> boundaries;
-    private final List<SortedMap<byte[], List<Bytes>>> partitions = new ArrayList<>();
-    private final List<byte[]> emitted = new ArrayList<>();
+  private final class MapTask extends Context implements Emitter<Bytes, Bytes> {
+    private final Mapper<Split, Bytes, Bytes> mapper;
 
-    Shuffle(List<byte[]> boundaries, int reduces) {
-      this.boundaries = boundaries;
-      while (partitions.size() < reduces) {
-        partitions.add(new TreeMap<>(Arrays::compareUnsigned));
+    MapTask() throws IOException {
+      super(0, 1);
+      mapper = pipeline.mapper().create(this);
+    }
+
+    void run(List<MemorySplit> splits) throws IOException {
+      try (var _ = (ScanMapper) mapper) {
+        for (MemorySplit split : splits) {
+          source = new FileId(split.fileIndex(), 0);
+          pipeline.input().read(split, record -> mapper.map(record, this));
+        }
       }
     }
 
     @Override
     public void emit(Bytes key, Bytes value) {
-      emitted.add(key.copy());
-      emitTo(partitionOf(key), key, value);
+      shuffled
+          .computeIfAbsent(key.copy(), _ -> new ArrayList<>())
+          .add(new Value(source(), offCentre(value)));
+    }
+
+    @Override
+    public void post(Bytes notice) {
+      notices.merge(notice.copy(), source(), (a, b) -> a.compareTo(b) < 0 ? a : b);
     }
 
     @Override
     public int partitionOf(Bytes key) {
-      return (int)
-          boundaries.stream().filter(low -> Arrays.compareUnsigned(low, key.copy()) <= 0).count();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public void emitTo(int partition, Bytes key, Bytes value) {
-      partitions
-          .get(partition)
-          .computeIfAbsent(key.copy(), _ -> new ArrayList<>())
-          .add(offCentre(value));
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Path reference(String name) {
+      throw new UnsupportedOperationException();
     }
   }
 
-  private final class Context implements TaskContext {
+  private class Context implements TaskContext {
     private final int task;
+    private final int tasks;
+    @Nullable FileId source;
 
-    Context(int task) {
+    Context(int task, int tasks) {
       this.task = task;
+      this.tasks = tasks;
+    }
+
+    Bytes give(Value value) {
+      source = value.file();
+      return value.bytes();
     }
 
     @Override
@@ -227,13 +261,18 @@ final class MemoryJob implements Finisher.Results {
     }
 
     @Override
+    public int tasks() {
+      return tasks;
+    }
+
+    @Override
     public List<String> referenceNames() {
-      return List.of("table");
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public Path reference(String name) {
-      return table;
+      return name.equals("pheno.tsv") ? table : table.resolveSibling(name);
     }
 
     @Override
@@ -241,7 +280,22 @@ final class MemoryJob implements Finisher.Results {
       if (!shared.containsKey(type)) {
         shared.put(type, builder.build());
       }
-      return type.cast(shared.get(type));
+      return type.cast(requireNonNull(shared.get(type)));
+    }
+
+    @Override
+    public Split inputFile(FileId file) {
+      return requireNonNull(inputs.get(file));
+    }
+
+    @Override
+    public FileId source() {
+      return requireNonNull(source);
+    }
+
+    @Override
+    public InputStream gathered() {
+      return new ByteArrayInputStream(gathered.toByteArray());
     }
 
     @Override
@@ -265,18 +319,18 @@ final class MemoryJob implements Finisher.Results {
     }
 
     @Override
-    public int tasks() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
     public InputStream open(String path) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public Path workFolder() {
-      throw new UnsupportedOperationException();
+    public Path workFolder() throws IOException {
+      return Files.createTempDirectory(scratch, "task");
+    }
+
+    @Override
+    public long memory() {
+      return TASK_MEMORY;
     }
 
     @Override

@@ -8,15 +8,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import roost.api.Split;
 import roost.scan.MemoryJob.Plan;
-import roost.scan.vcf.VcfEvent;
-import roost.scan.vcf.VcfFormat;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.DecodeOptions.HalfCall;
+import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.ReadCount;
+import roost.scan.vcf.VcfReader;
 
 /** Real files that belong to others. They are read from beside the checkout, if they are there. */
 class PublicDataTest {
@@ -69,13 +73,19 @@ class PublicDataTest {
     for (List<String> expected : files) {
       String name = expected.getFirst();
       // The suite has gVCF reference blocks, which the scan refuses by design.
-      String text = Files.readString(suite.resolve(name), ISO_8859_1).replace("END=", "STOP=");
-      List<VcfEvent> events = new ArrayList<>();
-      new VcfFormat(true).read(MemorySplit.whole(name, text.getBytes(ISO_8859_1)), events::add);
-      int samples = ((VcfEvent.Start) events.getFirst()).header().samples();
-      long records = ((VcfEvent.End) events.getLast()).records();
-      assertThat(List.of(name, "" + samples, "" + records, "" + (events.size() - 2)))
-          .isEqualTo(expected);
+      String text =
+          Files.readString(suite.resolve(name), ISO_8859_1)
+              .replace("END=", "STOP=")
+              .replace(":LEN", ":SPAN");
+      Split file = MemorySplit.whole(name, text.getBytes(ISO_8859_1));
+      AtomicInteger alts = new AtomicInteger();
+      DecodeOptions dosages = new DecodeOptions(true, false, 0, 0, HalfCall.MISSING);
+      try (VcfReader reader = new VcfReader(dosages, new HeaderCache())) {
+        reader.read(file, (_, _, _, _) -> alts.incrementAndGet());
+        int samples = reader.header(file).samples();
+        assertThat(List.of(name, "" + samples, "" + reader.count(ReadCount.RECORDS), "" + alts))
+            .isEqualTo(expected);
+      }
     }
   }
 }

@@ -56,6 +56,7 @@ abstract class ScanFixture {
     MemoryJob scattered = run(SCATTERED);
     assertThat(scattered.table("")).isEqualTo(simple.table(""));
     assertThat(scattered.summary()).isEqualTo(simple.summary());
+    assertThat(scattered.counters()).isEqualTo(simple.counters());
     return simple;
   }
 
@@ -63,11 +64,16 @@ abstract class ScanFixture {
     return Scans.rows(run().table(""));
   }
 
-  /** Each row from OBS_CT on. */
+  /** Each row from OBS_CT to A1_FREQ. */
   List<String> results() throws IOException {
     return rows().stream()
-        .map(row -> String.join(" ", row.subList(Scans.OBS_CT, row.size())))
+        .map(row -> String.join(" ", row.subList(Scans.OBS_CT, Scans.A1_FREQ + 1)))
         .toList();
+  }
+
+  /** Each row's first columns. */
+  List<String> firstColumns(int count) throws IOException {
+    return rows().stream().map(row -> String.join(" ", row.subList(0, count))).toList();
   }
 
   /** The number in the summary's first line that starts with these words. */

@@ -10,9 +10,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.math3.special.Erf;
+import roost.scan.rows.RowFilters;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.DecodeOptions.HalfCall;
 
 /** What the scan's tests share: options as they are typed, and the comparison of tables. */
 final class Scans {
@@ -26,7 +31,7 @@ final class Scans {
   private Scans() {}
 
   static ScanOptions options(String flags) {
-    List<String> words = List.of(flags.strip().split(" "));
+    List<String> words = List.of(flags.strip().replace("'", "").split(" +"));
     ZeroOneTwo zeroOneTwo =
         words.contains("--linear")
             ? ZeroOneTwo.SCORE
@@ -34,17 +39,43 @@ final class Scans {
     return new ScanOptions(
         new TableOptions(
             "/pheno.tsv",
+            words.contains("--covar") ? "/" + values(words, "--covar").getFirst() : null,
             names(words, "--pheno-name"),
             names(words, "--covar-name"),
+            names(words, "--categorical"),
             zeroOneTwo,
             words.contains("--no-input-missing-phenotype")),
-        words.contains("--dosage"));
+        new DecodeOptions(
+            words.contains("--dosage"),
+            words.contains("--pass-only"),
+            (int) number(words, "--min-dp", 0),
+            (int) number(words, "--min-gq", 0),
+            HalfCall.named(values(words, "--half-call").stream().findAny().orElse("missing"))),
+        new RowFilters(
+            number(words, "--min-mac", 0),
+            number(words, "--min-maf", 0),
+            number(words, "--max-missing", 1),
+            number(words, "--max-p", 1)),
+        values(words, "--exclude"),
+        values(words, "--region"));
+  }
+
+  private static List<String> values(List<String> words, String flag) {
+    return IntStream.range(1, words.size())
+        .filter(i -> words.get(i - 1).equals(flag))
+        .mapToObj(words::get)
+        .toList();
   }
 
   private static List<String> names(List<String> words, String flag) {
-    return words.contains(flag)
-        ? List.of(words.get(words.indexOf(flag) + 1).split(","))
-        : List.of();
+    return values(words, flag).stream().flatMap(list -> Stream.of(list.split(","))).toList();
+  }
+
+  private static double number(List<String> words, String flag, double otherwise) {
+    return values(words, flag).stream()
+        .mapToDouble(Double::parseDouble)
+        .findAny()
+        .orElse(otherwise);
   }
 
   /** Scans a folder that holds input/ and pheno.tsv. */
@@ -69,13 +100,18 @@ final class Scans {
 
   /** Compares with PLINK 2's table: labels and NAs exactly, and statistics within a tolerance. */
   static void assertMatches(String table, String expected, double tolerance) {
-    assertThat(table).startsWith(expected.lines().findFirst().orElseThrow());
+    String header = expected.lines().findFirst().orElseThrow();
+    assertThat(table).startsWith(header.replace("\tSCORE_SE", ""));
     List<List<String>> rows = rows(table);
     List<List<String>> wanted = rows(expected);
     assertThat(rows.stream().map(row -> row.subList(0, BETA)))
         .isEqualTo(wanted.stream().map(row -> row.subList(0, BETA)).toList());
     for (int i = 0; i < rows.size(); i++) {
-      assertRowMatches(rows.get(i), wanted.get(i), tolerance);
+      if (header.contains("Z_STAT") && !wanted.get(i).get(P).equals("NA")) {
+        assertCaseControlRowMatches(rows.get(i), wanted.get(i));
+      } else {
+        assertRowMatches(rows.get(i), wanted.get(i), tolerance);
+      }
     }
   }
 
@@ -89,6 +125,28 @@ final class Scans {
       double scale = Math.max(Math.abs(value), column <= SE ? number(wanted, SE) : 1);
       assertThat(number(row, column)).as("%s", row).isCloseTo(value, within(tolerance * scale));
     }
+  }
+
+  /** The wanted BETA and SE are Firth's, and the column after P is the score test's SE. */
+  private static void assertCaseControlRowMatches(List<String> row, List<String> wanted) {
+    boolean firth = number(row, P) < -2;
+    double beta = number(wanted, BETA);
+    double se = number(wanted, SE);
+    double otherSe = firth ? se : number(wanted, P + 1);
+    double z = number(wanted, STATISTIC);
+    double betaSlack = firth ? Math.max(se / 4, 0.05 * Math.abs(beta)) : Math.max(se, otherSe);
+    assertThat(number(row, BETA)).as("%s", row).isCloseTo(beta, within(betaSlack));
+    assertThat(number(row, SE))
+        .as("%s", row)
+        .isBetween(0.9 * Math.min(se, otherSe), 1.1 * Math.max(se, otherSe));
+    assertThat(number(row, STATISTIC))
+        .as("%s", row)
+        .isCloseTo(z, within(0.02 + 0.01 * Math.abs(z)));
+    double ownZ = Math.abs(number(row, STATISTIC));
+    double logP = ownZ < 2 ? Math.log10(Erf.erfc(ownZ / Math.sqrt(2))) : number(wanted, P);
+    assertThat(number(row, P))
+        .as("%s", row)
+        .isCloseTo(logP, within(ownZ < 2 ? 1e-3 : 0.15 + 0.03 * Math.abs(logP)));
   }
 
   /** A cell's value; for P, its base-10 logarithm. */

@@ -30,22 +30,35 @@ import roost.scan.table.TableOptions.ZeroOneTwo;
       "    --pheno-name HEIGHT --covar-name AGE,SEX --output /results/height"
     })
 public final class ScanCommand implements Callable<Integer> {
+  /** A guess for --all-phenotypes, whose number is known only once the table has been read. */
+  private static final int MANY_PHENOTYPES = 100;
+
   @Mixin JobOptions job = new JobOptions();
 
   @Option(
       names = "--pheno",
       required = true,
       paramLabel = "PATH",
-      description = "The table of phenotypes and covariates, in Roost. Its header starts with IID.")
+      description = "The table of phenotypes and covariates, in Roost.")
   String table = "";
 
   @Option(
       names = "--pheno-name",
-      required = true,
       split = ",",
       paramLabel = "NAME",
       description = "The columns to test. With several, each gets a folder in the output.")
   List<String> phenotypes = new ArrayList<>();
+
+  @Option(
+      names = "--all-phenotypes",
+      description = "Test every column but FID, the ids and the covariates.")
+  boolean allPhenotypes;
+
+  @Option(
+      names = "--covar",
+      paramLabel = "PATH",
+      description = "A second table, with the covariates. By default all its columns are used.")
+  @Nullable String covariateTable;
 
   @Option(
       names = "--covar-name",
@@ -55,10 +68,13 @@ public final class ScanCommand implements Callable<Integer> {
   List<String> covariates = new ArrayList<>();
 
   @Option(
-      names = "--dosage",
-      paramLabel = "DS",
-      description = "Use DS in place of GT where there is one.")
-  @Nullable String dosage;
+      names = "--categorical",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Covariates whose numbers name categories.")
+  List<String> categorical = new ArrayList<>();
+
+  @Mixin ScanChoices choices = new ScanChoices();
 
   @Option(names = "--linear", description = "A phenotype of 0, 1 and 2 is a score.")
   boolean linear;
@@ -84,15 +100,22 @@ public final class ScanCommand implements Callable<Integer> {
     checkUsage();
     ZeroOneTwo zeroOneTwo =
         linear ? ZeroOneTwo.SCORE : binary ? ZeroOneTwo.CASE_CONTROL : ZeroOneTwo.UNKNOWN;
-    ScanOptions options =
-        new ScanOptions(
-            new TableOptions(table, phenotypes, covariates, zeroOneTwo, minusNineIsNumber),
-            dosage != null);
+    TableOptions tables =
+        new TableOptions(
+            table,
+            covariateTable,
+            phenotypes,
+            covariates,
+            categorical,
+            zeroOneTwo,
+            minusNineIsNumber);
+    ScanOptions options = choices.with(tables);
     if (plotFolder != null) {
       Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.
     }
+    job.setReduceCost(1 + ((allPhenotypes ? MANY_PHENOTYPES : phenotypes.size()) - 1) / 4.0);
     int exitCode =
-        job.run(new ScanJob(), "scan", options.toArgs(), List.of(table), List.of(), null);
+        job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);
     if (exitCode == 0 && plotFolder != null) {
       plot(plotFolder);
     }
@@ -104,7 +127,9 @@ public final class ScanCommand implements Callable<Integer> {
     refuseIf(
         Objects.equals(job.reduces(), 0), "A scan needs reducers, so --reduces must be 1 or more");
     refuseIf(linear && binary, "Give --linear or --binary, not both");
-    refuseIf(dosage != null && !dosage.equals("DS"), "--dosage takes only DS, not " + dosage);
+    refuseIf(phenotypes.isEmpty() && !allPhenotypes, "Give --pheno-name or --all-phenotypes");
+    refuseIf(
+        !phenotypes.isEmpty() && allPhenotypes, "Give --pheno-name or --all-phenotypes, not both");
     refuseIf(
         plotFolder != null && job.detached(), "--plot waits for the result, so leave out --detach");
   }

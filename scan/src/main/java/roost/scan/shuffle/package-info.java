@@ -1,4 +1,4 @@
-/** What the scan's maps send to its reducers. */
+/** What the maps of a scan send on: keys, values and notices. */
 @NullMarked
 package roost.scan.shuffle;
 

@@ -1,6 +1,7 @@
 package roost.scan.vcf;
 
 import roost.scan.text.Names;
+import roost.scan.vcf.DecodeOptions.HalfCall;
 
 /** One GT value of any form, parsed in place. */
 final class Call {
@@ -70,6 +71,20 @@ final class Call {
 
   boolean isPolyploid() {
     return ploidy > 2;
+  }
+
+  /** Whether it says that the sample has two copies, whether or not they were read. */
+  boolean isDiploid() {
+    return ploidy == 2;
+  }
+
+  /** Makes a half call whole, unless such calls are to be missing. */
+  void complete(HalfCall as) {
+    if (as != HalfCall.MISSING) {
+      first = Math.max(first, second);
+      second = as == HalfCall.HAPLOID ? first : 0;
+      dots = 0;
+    }
   }
 
   boolean isCalled() {

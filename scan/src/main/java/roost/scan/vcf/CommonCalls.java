@@ -4,6 +4,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import roost.scan.genotype.Genotypes;
 
 /**
  * The fast path: decodes 0/0, 0/1, 1/0, 1/1 and ./., phased or not, with no branch on the calls.

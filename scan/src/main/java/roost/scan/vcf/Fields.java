@@ -18,7 +18,7 @@ final class Fields {
   static int end(byte[] text, int from) {
     int at = from;
     while (true) {
-      long hits = controlBytes((long) WORDS.get(text, at));
+      long hits = controlBytes(word(text, at));
       if (hits == 0) {
         at += 8;
         continue;
@@ -44,7 +44,7 @@ final class Fields {
   /** The index of a separator within a field, or the field's end. */
   static int partEnd(byte[] text, int from, int end, char separator) {
     for (int at = from; at < end; at += 8) {
-      long others = (long) WORDS.get(text, at) ^ (separator * EACH_BYTE);
+      long others = word(text, at) ^ (separator * EACH_BYTE);
       long hits = (others - EACH_BYTE) & ~others & TOP_BITS;
       if (hits != 0) {
         return Math.min(end, at + (Long.numberOfTrailingZeros(hits) >>> 3));
@@ -53,13 +53,35 @@ final class Fields {
     return Math.max(from, end);
   }
 
-  /** Where a sample's value for the key with this index starts, or the field's end. */
-  static int valueStart(byte[] text, int from, int end, int key) {
-    int at = key < 0 ? end : from;
-    for (int i = 0; i < key; i++) {
-      at = Math.min(partEnd(text, at, end, ':') + 1, end);
+  /** Where the part with this index starts, or the field's end if there is no such part. */
+  static int partStart(byte[] text, int from, int end, int index, char separator) {
+    int at = index < 0 ? end : from;
+    for (int i = 0; i < index; i++) {
+      at = Math.min(partEnd(text, at, end, separator) + 1, end);
     }
     return at;
+  }
+
+  static int parts(byte[] text, int from, int end, char separator) {
+    int parts = 1;
+    for (int at = from; at < end; at++) {
+      parts += text[at] == separator ? 1 : 0;
+    }
+    return parts;
+  }
+
+  static long word(byte[] text, int at) {
+    return (long) WORDS.get(text, at);
+  }
+
+  /** Whether a value is empty or a dot. */
+  static boolean isAbsent(byte[] text, int from, int end) {
+    return end == from || (end == from + 1 && text[from] == '.');
+  }
+
+  /** Whether a FILTER or FT value names no failed filter. */
+  static boolean isPass(byte[] text, int from, int end) {
+    return isAbsent(text, from, end) || is(text, from, end, "PASS");
   }
 
   static boolean startsWith(byte[] text, int from, int end, String prefix) {

@@ -2,11 +2,21 @@ package roost.scan.vcf;
 
 import java.io.IOException;
 
-/** What is wrong with the current line. {@link VcfReader} adds the file and the place. */
-public final class MalformedLine extends IOException {
+/** What is wrong with the current line. {@link VcfReader} adds the place. */
+final class MalformedLine extends IOException {
   private static final long serialVersionUID = 1;
 
-  public MalformedLine(String cause) {
+  MalformedLine(String cause) {
     super(cause);
+  }
+
+  static MalformedLine referenceBlock() {
+    return new MalformedLine(
+        "this is a gVCF reference block, whose samples would count as missing; joint-call the gVCFs first");
+  }
+
+  @Override
+  public String toString() {
+    return String.valueOf(getMessage());
   }
 }

@@ -25,10 +25,9 @@ public final class ParserWarmUp {
   public static void run() {
     long start = System.nanoTime();
     Split file = new InMemory(text());
-    VcfFormat format = new VcfFormat(false);
-    try {
+    try (VcfReader reader = new VcfReader(DecodeOptions.DEFAULT, new HeaderCache())) {
       while (System.nanoTime() - start < LONGEST.toNanos()) {
-        format.read(file, _ -> {});
+        reader.read(file, (_, _, _, _) -> {});
         Thread.sleep(1);
       }
     } catch (InterruptedException e) {

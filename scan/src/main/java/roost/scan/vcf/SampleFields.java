@@ -16,6 +16,8 @@ final class SampleFields {
   /** Fields are taken this many at a time, since overshooting is cheaper than a wrong guess. */
   private static final int STRIDE = 8;
 
+  private byte[] text = {};
+  private int lastEnd;
   private int[] starts = {};
   private byte[] heads = {};
 
@@ -33,8 +35,10 @@ final class SampleFields {
     if (findStarts(text, tab, samples) != samples) {
       return false;
     }
-    for (int column = 0; gtKey != 0 && column < samples; column++) {
-      int start = Fields.valueStart(text, starts[column], starts[column + 1] - 1, gtKey);
+    this.text = text;
+    lastEnd = Fields.withoutReturn(text, starts[samples - 1], starts[samples] - 1);
+    for (int column = 0; gtKey > 0 && column < samples; column++) {
+      int start = valueStart(column, gtKey);
       INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, start));
     }
     return true;
@@ -70,6 +74,24 @@ final class SampleFields {
   /** Where a field starts. For the one after the last, that is the next line's start. */
   int start(int column) {
     return starts[column];
+  }
+
+  /** Where a field ends, before any CR. */
+  int end(int column) {
+    return Math.min(starts[column + 1] - 1, lastEnd);
+  }
+
+  /** Where a field's value for the key with this index starts, or the field's end. */
+  int valueStart(int column, int key) {
+    return Fields.partStart(text, starts[column], end(column), key, ':');
+  }
+
+  int valueEnd(int column, int valueStart) {
+    return Fields.partEnd(text, valueStart, end(column), ':');
+  }
+
+  byte[] text() {
+    return text;
   }
 
   /** Four bytes from each field's GT on, or from its end if it has none. */

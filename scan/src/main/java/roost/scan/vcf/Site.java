@@ -7,6 +7,7 @@ import roost.scan.text.Names;
 /** A record's first eight columns, and one of its ALT alleles. A view of the reader's text. */
 final class Site {
   private static final long MAX_POSITION = (1L << 40) - 1;
+  private static final int ABSENT = -1;
 
   private static final int CHROM = 0;
   private static final int POS = 1;
@@ -20,7 +21,10 @@ final class Site {
   private final Variant variant = new Variant();
   private byte[] text = {};
   private int start;
+  private long position;
   private int alts;
+  private int altsGiven;
+  private int altEnd;
 
   void parse(byte[] text, int start, VcfHeader header) throws MalformedLine {
     this.text = text;
@@ -34,70 +38,112 @@ final class Site {
     }
     variant.contig().set(text, start, ends[CHROM] - start);
     column(ID, variant.id());
-    column(REF, variant.ref());
-    if (variant.contig().length() == 0 || variant.ref().length() == 0) {
+    if (ends[CHROM] == start || ends[REF] == ends[ID] + 1) {
       throw new MalformedLine("CHROM or REF is empty");
     }
-    variant.position = parsePosition();
-    alts = 1;
-    for (int at = ends[REF] + 1; at < ends[ALT]; at++) {
-      alts += text[at] == ',' ? 1 : 0;
-    }
-    variant.alt().set(text, ends[REF], 0);
+    position = number("POS", ends[CHROM] + 1, ends[POS]);
+    alts = Fields.parts(text, ends[REF] + 1, ends[ALT], ',');
+    altsGiven = 0;
+    altEnd = ends[REF];
+    variant.provisional = infoKey("PR") != ABSENT;
   }
 
   private void column(int column, Bytes into) {
     into.set(text, ends[column - 1] + 1, ends[column] - ends[column - 1] - 1);
   }
 
-  private long parsePosition() throws MalformedLine {
-    int from = ends[CHROM] + 1;
+  private long number(String name, int from, int end) throws MalformedLine {
     int at = from;
-    long position = 0;
-    for (; text[at] >= '0' && text[at] <= '9' && position <= MAX_POSITION; at++) {
-      position = 10 * position + text[at] - '0';
+    long number = 0;
+    for (; text[at] >= '0' && text[at] <= '9' && number <= MAX_POSITION; at++) {
+      number = 10 * number + text[at] - '0';
     }
-    if (at == from || at < ends[POS] || position > MAX_POSITION) {
+    if (at == from || at < end || number > MAX_POSITION) {
       throw new MalformedLine(
-          "POS '%s' is not a whole number from 0 to %d"
-              .formatted(Names.shown(text, from, ends[POS]), MAX_POSITION));
+          "%s '%s' is not a whole number from 0 to %d"
+              .formatted(name, Names.shown(text, from, end), MAX_POSITION));
     }
-    return position;
+    return number;
   }
 
   Variant nextAlt() throws MalformedLine {
-    Bytes alt = variant.alt();
-    int from = alt.offset() + alt.length() + 1;
-    alt.set(text, from, Fields.partEnd(text, from, ends[ALT], ',') - from);
-    if (alt.length() == 0) {
+    int from = altEnd + 1;
+    altEnd = Fields.partEnd(text, from, ends[ALT], ',');
+    if (altEnd == from) {
       throw new MalformedLine("ALT has an empty allele");
     }
+    column(REF, variant.ref());
+    variant.alt().set(text, from, altEnd - from);
+    variant.position = position;
+    variant.end = text[from] == '<' ? symbolicEnd(altsGiven) : Variant.NO_END;
+    variant.shorten();
+    if (variant.position > MAX_POSITION) {
+      throw new MalformedLine("the alleles first differ beyond position " + MAX_POSITION);
+    }
+    altsGiven++;
     return variant;
   }
 
-  /** Whether this is a gVCF record that stands for a stretch of reference calls. */
-  boolean isReferenceBlock() {
-    int from = ends[REF] + 1;
-    if (text[from] != '<'
-        || !(Fields.is(text, from, ends[ALT], "<NON_REF>")
-            || Fields.is(text, from, ends[ALT], "<*>"))) {
-      return false;
+  private long symbolicEnd(int alt) throws MalformedLine {
+    long end = infoNumber("END", alt);
+    if (end != ABSENT) {
+      return end;
     }
-    // From VCF 4.5 on, each sample's LEN may take the place of END.
-    return hasPart(ends[FILTER], ';', "END=") || hasPart(ends[INFO], ':', "LEN");
+    long length = infoNumber("SVLEN", alt);
+    return length == ABSENT ? Variant.NO_END : position + length;
   }
 
-  /** Whether the column after a tab has this key. One that ends with '=' has a value after it. */
-  private boolean hasPart(int tab, char separator, String key) {
-    int end = text[tab] == '\t' ? Fields.end(text, tab + 1) : tab;
-    for (int at = tab + 1, partEnd; at < end; at = partEnd + 1) {
-      partEnd = Fields.partEnd(text, at, end, separator);
-      if (Fields.startsWith(text, at, partEnd, key)
-          && (key.endsWith("=") || partEnd - at == key.length())) {
-        return true;
+  /** An INFO value without its sign. Of a list, it is the one for this ALT, from 0. */
+  private long infoNumber(String key, int alt) throws MalformedLine {
+    int keyEnd = infoKey(key);
+    if (keyEnd == ABSENT || text[keyEnd] != '=') {
+      return ABSENT;
+    }
+    int from = keyEnd + 1;
+    int listEnd = Fields.partEnd(text, from, infoTextEnd(), ';');
+    if (Fields.parts(text, from, listEnd, ',') > 1) {
+      from = Fields.partStart(text, from, listEnd, alt, ',');
+    }
+    int end = Fields.partEnd(text, from, listEnd, ',');
+    if (Fields.isAbsent(text, from, end)) {
+      return ABSENT;
+    }
+    return number(key, text[from] == '-' || text[from] == '+' ? from + 1 : from, end);
+  }
+
+  /** The index after this key in INFO. */
+  private int infoKey(String key) {
+    int end = infoTextEnd();
+    for (int at = ends[FILTER] + 1, partEnd; at < end; at = partEnd + 1) {
+      partEnd = Fields.partEnd(text, at, end, ';');
+      int keyEnd = at + key.length();
+      if (Fields.startsWith(text, at, partEnd, key) && (keyEnd == partEnd || text[keyEnd] == '=')) {
+        return keyEnd;
       }
     }
-    return false;
+    return ABSENT;
+  }
+
+  private int infoTextEnd() {
+    return Fields.withoutReturn(text, ends[FILTER] + 1, ends[INFO]);
+  }
+
+  /** Whether ALT is only a dot. */
+  boolean hasNoAlt() {
+    return Fields.is(text, ends[REF] + 1, ends[ALT], ".");
+  }
+
+  /** Whether ALT and END make this a gVCF record that stands for a stretch of reference calls. */
+  boolean isReferenceBlock() throws MalformedLine {
+    int from = ends[REF] + 1;
+    return (hasNoAlt()
+            || Fields.is(text, from, ends[ALT], "<NON_REF>")
+            || Fields.is(text, from, ends[ALT], "<*>"))
+        && infoNumber("END", 0) > position;
+  }
+
+  boolean passesFilter() {
+    return Fields.isPass(text, ends[FILTER - 1] + 1, ends[FILTER]);
   }
 
   byte[] text() {
@@ -114,12 +160,8 @@ final class Site {
 
   MalformedLine wrongColumnCount(VcfHeader header) {
     int lineEnd = ByteSearch.first(text, start, text.length, '\n');
-    int columns = 1;
-    for (int at = start; at < lineEnd; at++) {
-      columns += text[at] == '\t' ? 1 : 0;
-    }
     return new MalformedLine(
         "it has %d tab-separated columns, but the #CHROM line has %d"
-            .formatted(columns, header.columns()));
+            .formatted(Fields.parts(text, start, lineEnd, '\t'), header.columns()));
   }
 }

@@ -2,14 +2,20 @@ package roost.scan.vcf;
 
 import roost.api.Bytes;
 
-/** One ALT of one record. A view that its maker reuses, so it is valid only until the next. */
-public final class Variant implements VcfEvent {
+/** One ALT of one record, in its shortest form. A view that is valid only until the next. */
+public final class Variant {
+  /** The {@link #end} of an allele that is not symbolic, or that states none. */
+  public static final long NO_END = 0;
+
+  private static final int LOWER_CASE = 0x20;
+
   private final Bytes contig = new Bytes();
   private final Bytes id = new Bytes();
   private final Bytes ref = new Bytes();
   private final Bytes alt = new Bytes();
   long position;
-  Genotypes genotypes = new Genotypes();
+  long end;
+  boolean provisional;
 
   public Bytes contig() {
     return contig;
@@ -31,7 +37,51 @@ public final class Variant implements VcfEvent {
     return alt;
   }
 
-  public Genotypes genotypes() {
-    return genotypes;
+  /** Where a symbolic allele ends. */
+  public long end() {
+    return end;
+  }
+
+  /** Whether the record has PR: its REF is PLINK's guess, and may be the true ALT. */
+  public boolean isProvisional() {
+    return provisional;
+  }
+
+  /** Whether ALT is a dot, which says that the file's samples have no other allele here. */
+  boolean hasNoAlt() {
+    return alt.length() == 1 && alt.array()[alt.offset()] == '.';
+  }
+
+  public static boolean isBases(Bytes allele) {
+    for (int at = allele.offset(); at < allele.offset() + allele.length(); at++) {
+      if ("ACGTN".indexOf(allele.array()[at] & ~LOWER_CASE) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Cuts the bases that both alleles end with, then those that they start with, but the last. */
+  void shorten() {
+    int most = Math.min(ref.length(), alt.length()) - 1;
+    if (most == 0 || !isBases(ref) || !isBases(alt)) {
+      return;
+    }
+    int suffix = 0;
+    while (suffix < most && sameBase(ref.length() - 1 - suffix, alt.length() - 1 - suffix)) {
+      suffix++;
+    }
+    int prefix = 0;
+    while (suffix + prefix < most && sameBase(prefix, prefix)) {
+      prefix++;
+    }
+    position += prefix;
+    ref.set(ref.array(), ref.offset() + prefix, ref.length() - prefix - suffix);
+    alt.set(alt.array(), alt.offset() + prefix, alt.length() - prefix - suffix);
+  }
+
+  private boolean sameBase(int inRef, int inAlt) {
+    int difference = ref.array()[ref.offset() + inRef] ^ alt.array()[alt.offset() + inAlt];
+    return (difference & ~LOWER_CASE) == 0;
   }
 }

@@ -1,39 +1,71 @@
 package roost.scan.vcf;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.DeflaterInputStream;
-import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
+import roost.api.Split;
+import roost.formats.ByteSearch;
+import roost.formats.LineChunks;
 import roost.scan.text.Names;
 
 /** A #CHROM line. Immutable. */
 public final class VcfHeader {
   private static final List<String> FIXED_COLUMNS =
       List.of("#CHROM", "POS", "ID", "REF", "ALT", "QUAL", "FILTER", "INFO", "FORMAT");
+  private static final int FIXED_BYTES = String.join("\t", FIXED_COLUMNS).length() + 1;
 
   static final VcfHeader EMPTY = new VcfHeader(new byte[0], 0);
 
   private final byte[] line;
   private final int columns;
-  private final int samples;
-  private volatile @Nullable Bytes deflated;
+  private final long digest;
 
   private VcfHeader(byte[] line, int columns) {
     this.line = line;
     this.columns = columns;
-    this.samples = Math.max(0, columns - FIXED_COLUMNS.size());
+    try {
+      digest = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(line)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Reads the header from the top of a file. */
+  static VcfHeader read(Split file, HeaderCache cache) throws IOException {
+    long line = 1;
+    try (LineChunks top = LineChunks.borrow()) {
+      top.openTop(file);
+      while (top.next()) {
+        byte[] text = top.array();
+        for (int at = top.start(); at < top.end(); line++) {
+          int newline = ByteSearch.first(text, at, top.end(), '\n');
+          if (!VcfReader.isIgnored(text, at)) {
+            return cache.get(text, at, Fields.withoutReturn(text, at, newline));
+          }
+          at = newline + 1;
+        }
+      }
+    } catch (MalformedLine e) {
+      throw new BadFile(0, line, "", e.toString());
+    }
+    throw BadFile.whole(
+        file.fileSize() == 0
+            ? "it has 0 bytes, not even a header, so its copy may have failed"
+            : "it ends with no #CHROM line (lines must end with LF or CRLF)");
   }
 
   static VcfHeader parse(byte[] text, int from, int to) throws MalformedLine {
+    if (!Fields.startsWith(text, from, to, "#CHROM")) {
+      throw new MalformedLine("no #CHROM line comes before this one, so it is not VCF text");
+    }
     byte[] line = Arrays.copyOfRange(text, from, to);
-    List<String> columns = split(line);
+    List<String> columns = split(Bytes.of(line));
     int fixed = Math.min(columns.size(), FIXED_COLUMNS.size());
     if (fixed < FIXED_COLUMNS.size() - 1
         || !columns.subList(0, fixed).equals(FIXED_COLUMNS.subList(0, fixed))) {
@@ -53,36 +85,25 @@ public final class VcfHeader {
     return new VcfHeader(line, columns.size());
   }
 
-  private static List<String> split(byte[] line) {
-    return Arrays.asList(Names.raw(line, 0, line.length).split("\t", -1));
+  /** The {@link Names raw} strings between tabs, and none for no bytes. */
+  public static List<String> split(Bytes ids) {
+    String raw = Names.raw(ids.array(), ids.offset(), ids.offset() + ids.length());
+    return raw.isEmpty() ? List.of() : Arrays.asList(raw.split("\t", -1));
   }
 
   public int samples() {
-    return samples;
+    return Math.max(0, columns - FIXED_COLUMNS.size());
   }
 
-  /** The ids in column order, as {@link Names raw} strings. Made afresh by each call. */
-  public List<String> sampleIds() {
-    return split(line).subList(columns - samples, columns);
+  /** The ids in column order, between tabs. */
+  public Bytes sampleIds() {
+    int from = Math.min(FIXED_BYTES, line.length);
+    return new Bytes().set(line, from, line.length - from);
   }
 
-  /** Each file's kept form repeats its header, which can outweigh a small file's genotypes. */
-  Bytes deflated() {
-    Bytes known = deflated;
-    if (known == null) {
-      try (InputStream in = new DeflaterInputStream(new ByteArrayInputStream(line))) {
-        known = Bytes.of(in.readAllBytes());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      deflated = known;
-    }
-    return known;
-  }
-
-  boolean deflatesTo(byte[] bytes, int from, int to) {
-    Bytes own = deflated();
-    return Arrays.equals(own.array(), 0, own.length(), bytes, from, to);
+  /** Names the list of samples wherever the list itself would be too long. */
+  public long digest() {
+    return digest;
   }
 
   int columns() {
@@ -99,6 +120,6 @@ public final class VcfHeader {
 
   MalformedLine inColumn(int column, MalformedLine cause) {
     return new MalformedLine(
-        "for sample %s, %s".formatted(Names.shown(sampleIds().get(column)), cause.getMessage()));
+        "for sample %s, %s".formatted(Names.shown(split(sampleIds()).get(column)), cause));
   }
 }

@@ -3,130 +3,116 @@ package roost.scan.vcf;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
-import roost.api.InputFormat.Sink;
 import roost.api.Split;
 import roost.formats.ByteSearch;
 import roost.formats.LineChunks;
+import roost.formats.UnreadableText;
+import roost.scan.genotype.Genotypes;
+import roost.scan.text.Counts;
 import roost.scan.text.Names;
 
-/** Reads one split of a VCF file, and makes no object per record. */
-final class VcfReader {
-  private final Split split;
-  private final LineChunks chunks;
-  private final HeaderCache headers;
-  private final Sink<VcfEvent> events;
-  private final Site site = new Site();
-  private final CallParser calls;
-  private @Nullable VcfHeader header;
-  private long records;
-
-  VcfReader(
-      Split split,
-      LineChunks chunks,
-      HeaderCache headers,
-      boolean useDosages,
-      Sink<VcfEvent> events) {
-    this.split = split;
-    this.chunks = chunks;
-    this.headers = headers;
-    this.events = events;
-    calls = new CallParser(useDosages);
+/** Reads split after split of VCF files, on one thread. */
+public final class VcfReader implements AutoCloseable {
+  /** Takes each ALT of each record. What it is given is valid until it returns. */
+  @FunctionalInterface
+  public interface Sink {
+    /**
+     * @param allAlts the copies of any ALT, for a provisional record that has several. Turned
+     *     round, those are the copies of its REF.
+     */
+    void accept(VcfHeader header, Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts)
+        throws IOException;
   }
 
-  void read() throws IOException {
+  private final LineChunks chunks = LineChunks.borrow();
+  private final Counts<ReadCount> counts = new Counts<>(ReadCount.class);
+  private final HeaderCache headers;
+  private final RecordParser records;
+  private @Nullable VcfHeader header;
+
+  public VcfReader(DecodeOptions options, HeaderCache headers) {
+    this.headers = headers;
+    records = new RecordParser(options, counts);
+    chunks.shortenWith(new LineShortener(options));
+  }
+
+  /**
+   * Reads the records that start in a split.
+   *
+   * @throws BadFile if the file is to blame; the reader can go on with another split
+   */
+  public void read(Split split, Sink sink) throws IOException {
+    counts.clear();
+    header = null;
+    try {
+      readLines(split, sink);
+      if (split.start() == 0) {
+        header(split);
+      }
+    } catch (BadInputException e) {
+      if (e.getCause() instanceof UnreadableText cause) {
+        throw new BadFile(split.start(), 0, "", cause.problem());
+      }
+      throw e;
+    }
+  }
+
+  private void readLines(Split split, Sink sink) throws IOException {
     long line = 1;
     chunks.open(split);
     while (chunks.next()) {
       byte[] text = chunks.array();
       for (int at = chunks.start(); at < chunks.end(); line++) {
         try {
-          at = isRecord(text, at) ? readRecord(at) : skipLine(at);
+          at = readLine(split, text, at, sink);
         } catch (MalformedLine e) {
-          String variant = isRecord(text, at) ? variantAt(text, at) : "";
-          throw malformed(lineName(line) + variant, e);
+          String variant = header == null || isHeaderLine(text, at) ? "" : variantAt(text, at);
+          throw new BadFile(split.start(), line, variant, e.toString());
         }
       }
     }
-    if (split.start() == 0 && line > 1) {
-      header();
-    }
-    events.accept(new VcfEvent.End(records, calls.halfCalls(), calls.polyploidCalls()));
   }
 
-  private static boolean isRecord(byte[] text, int at) {
-    return text[at] != '#' && text[at] != '\n' && !(text[at] == '\r' && text[at + 1] == '\n');
-  }
-
-  private int readRecord(int start) throws IOException {
-    byte[] text = chunks.array();
-    VcfHeader known = header();
-    site.parse(text, start, known);
-    int next = calls.parse(site, known, chunks.newlineAdded());
-    if (site.isReferenceBlock()) {
-      throw new MalformedLine(
-          "this is a gVCF reference block, whose samples would count as missing; joint-call the gVCFs first");
+  private int readLine(Split split, byte[] text, int start, Sink sink) throws IOException {
+    boolean ignored = isIgnored(text, start);
+    boolean headerDue = header == null && split.start() == 0;
+    if (!ignored && !headerDue && !isHeaderLine(text, start)) {
+      return records.parse(text, start, header(split), chunks.newlineAdded(), sink);
     }
-    for (int alt = 1; alt <= site.alts(); alt++) {
-      Variant variant = site.nextAlt();
-      variant.genotypes = calls.genotypes(text, alt);
-      events.accept(variant);
-    }
-    records++;
-    return next;
-  }
-
-  private int skipLine(int start) throws IOException {
-    byte[] text = chunks.array();
     int newline = ByteSearch.first(text, start, chunks.end(), '\n');
     int end = Fields.withoutReturn(text, start, newline);
-    if (Fields.startsWith(text, start, end, "#CHROM")) {
-      if (header == null && split.start() == 0) {
-        use(headers.get(text, start, end));
-      } else if (!header().hasText(text, start, end)) {
-        throw new MalformedLine(
-            "this second #CHROM line differs from the first, so two files seem to be joined");
-      }
+    if (!ignored && headerDue) {
+      header = headers.get(text, start, end);
+      headers.remember(split, header);
+    } else if (!ignored && !header(split).hasText(text, start, end)) {
+      throw new MalformedLine(
+          "this second #CHROM line differs from the first, so two files seem to be joined");
     }
     return newline + 1;
   }
 
-  private VcfHeader header() throws IOException {
-    if (header != null) {
-      return header;
-    }
-    VcfHeader recalled = headers.recall(split);
-    return use(recalled != null ? recalled : fetchHeader());
+  /** Whether the line that starts here is blank, or starts with ##. */
+  static boolean isIgnored(byte[] text, int at) {
+    return text[at] == '\n'
+        || (text[at] == '\r' && text[at + 1] == '\n')
+        || (text[at] == '#' && text[at + 1] == '#');
   }
 
-  private VcfHeader use(VcfHeader found) throws IOException {
-    header = found;
-    headers.remember(split, found);
-    events.accept(new VcfEvent.Start(split, found));
-    return found;
+  static boolean isHeaderLine(byte[] text, int at) {
+    return text[at] == '#' && Fields.startsWith(text, at, text.length, "#CHROM\t");
   }
 
-  /** Reads the header from the top of the file, for a split that doesn't hold it. */
-  private VcfHeader fetchHeader() throws IOException {
-    long line = 1;
-    try (LineChunks top = LineChunks.borrow()) {
-      top.openTop(split);
-      while (top.next()) {
-        byte[] text = top.array();
-        for (int at = top.start(); at < top.end(); line++) {
-          int newline = ByteSearch.first(text, at, top.end(), '\n');
-          if (isRecord(text, at)) {
-            throw new MalformedLine("no #CHROM line comes before this one, so it is not VCF text");
-          }
-          if (Fields.startsWith(text, at, newline, "#CHROM")) {
-            return headers.get(text, at, Fields.withoutReturn(text, at, newline));
-          }
-          at = newline + 1;
-        }
-      }
-      throw new MalformedLine("the file ends with no #CHROM line (lines must end with LF or CRLF)");
-    } catch (MalformedLine e) {
-      throw malformed("line " + line, e);
+  /** The header of the file whose split was read last. */
+  public VcfHeader header(Split split) throws IOException {
+    if (header == null) {
+      header = headers.of(split);
     }
+    return header;
+  }
+
+  /** What was counted in the split that was read last. */
+  public long count(ReadCount count) {
+    return counts.get(count);
   }
 
   private static String variantAt(byte[] text, int start) {
@@ -134,27 +120,13 @@ final class VcfReader {
     if (text[contigEnd] == '\n') {
       return "";
     }
-    return " (%s:%s)"
-        .formatted(
-            Names.shown(text, start, contigEnd),
-            Names.shown(text, contigEnd + 1, Fields.end(text, contigEnd + 1)));
+    return Names.shown(text, start, contigEnd)
+        + ":"
+        + Names.shown(text, contigEnd + 1, Fields.end(text, contigEnd + 1));
   }
 
-  /** Reads all that comes before the split, which only a job that is failing pays for. */
-  private String lineName(long lineInSplit) throws IOException {
-    long line = lineInSplit;
-    chunks.open(split, 0, split.start());
-    while (chunks.next()) {
-      for (int at = chunks.start(); at < chunks.end(); line++) {
-        at = ByteSearch.first(chunks.array(), at, chunks.end(), '\n') + 1;
-      }
-    }
-    return "line " + line;
-  }
-
-  private BadInputException malformed(String place, MalformedLine cause) {
-    return new BadInputException(
-        "%s, %s: %s. Fix or remove the file, then scan again."
-            .formatted(split.path(), place, cause.getMessage()));
+  @Override
+  public void close() {
+    chunks.close();
   }
 }

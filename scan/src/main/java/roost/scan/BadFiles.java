@@ -1,0 +1,84 @@
+package roost.scan;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
+import roost.api.FileId;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.formats.ByteSearch;
+import roost.formats.LineChunks;
+import roost.scan.shuffle.Notice;
+import roost.scan.vcf.BadFile;
+
+/** Turns the notices of bad files into one error, with the first problem of each file. */
+final class BadFiles {
+  static final int MOST_NAMED = 100;
+
+  /** To number a line, all that comes before its split is read again. This bounds the wait. */
+  private static final long MOST_BYTES_REREAD = 2L << 30;
+
+  private final List<Notice.Bad> damaged = new ArrayList<>();
+  private final List<String> unread = new ArrayList<>();
+  private @Nullable FileId last;
+  private long count;
+
+  void add(Notice.Bad notice) {
+    if (!notice.file().equals(last) && ++count <= MOST_NAMED) {
+      damaged.add(notice);
+    }
+    last = notice.file();
+  }
+
+  void add(Notice.Unread notice) {
+    if (++count <= MOST_NAMED) {
+      unread.add(
+          "%s: genotypes in %s files are not read, and would be lost; convert it to .vcf.gz"
+              .formatted(notice.relativePath(), notice.suffix()));
+    }
+  }
+
+  void refuseAny(TaskContext context) throws IOException {
+    if (count == 0) {
+      return;
+    }
+    List<String> lines =
+        Lookups.each(damaged, bad -> describe(context.inputFile(bad.file()), bad.cause()));
+    lines.addAll(unread);
+    lines.sort(null);
+    throw new BadInputException(
+        "%s bad. Fix %s, or use --exclude, then scan again.%s\n  %s"
+            .formatted(
+                count == 1 ? "1 file is" : count + " files are",
+                count == 1 ? "it" : "them",
+                count > MOST_NAMED ? " These are " + MOST_NAMED + " of them:" : "",
+                String.join("\n  ", lines)));
+  }
+
+  private String describe(Split file, BadFile cause) throws IOException {
+    String variant = cause.variant().isEmpty() ? "" : " (" + cause.variant() + ")";
+    return file.path() + place(file, cause) + variant + ": " + cause.problem();
+  }
+
+  private String place(Split file, BadFile cause) throws IOException {
+    if (cause.line() == 0) {
+      return "";
+    }
+    if (cause.splitStart() > MOST_BYTES_REREAD / damaged.size()) {
+      return ", after byte " + cause.splitStart();
+    }
+    long line = cause.line();
+    try (LineChunks chunks = LineChunks.borrow()) {
+      chunks.shortenWith((_, _) -> 1);
+      chunks.open(file, 0, cause.splitStart());
+      while (chunks.next()) {
+        for (int at = chunks.start(); at < chunks.end(); line++) {
+          at = ByteSearch.first(chunks.array(), at, chunks.end(), '\n') + 1;
+        }
+      }
+    }
+    return ", line " + line;
+  }
+}

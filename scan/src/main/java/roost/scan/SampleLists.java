@@ -1,0 +1,140 @@
+package roost.scan;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import roost.api.BadInputException;
+import roost.api.Bytes;
+import roost.api.TaskContext;
+import roost.scan.table.Table;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+import roost.scan.text.Names;
+import roost.scan.vcf.VcfHeader;
+
+/** The distinct headers of a job's files, numbered, and matched with the table. Immutable. */
+final class SampleLists {
+  /** A header, and one file that has it. */
+  record Listed(VcfHeader header, String path) {}
+
+  private static final long FNV_PRIME = 0x100000001B3L;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private final Map<Long, Integer> byDigest = new HashMap<>();
+  private final List<int[]> rows = new ArrayList<>();
+  private final long[] batches;
+  private final BitSet genotyped = new BitSet();
+  private final int strangers;
+
+  /** Writes what {@link #of} reads. */
+  static void write(List<Listed> lists, OutputStream out) throws IOException {
+    ByteWriter bytes = new ByteWriter().putVarint(lists.size());
+    for (Listed list : lists) {
+      bytes.putLong(list.header().digest()).putSized(Bytes.of(list.path()));
+      bytes.putSized(list.header().sampleIds()).view().writeTo(out);
+      bytes.clear();
+    }
+  }
+
+  /** Matches the gathered lists once on each machine. */
+  static SampleLists of(TaskContext context, Table table, String tablePath) throws IOException {
+    return context.shared(
+        SampleLists.class,
+        () -> {
+          try (InputStream in = context.gathered()) {
+            return new SampleLists(new ByteReader().open(in.readAllBytes(), 0), table, tablePath);
+          }
+        });
+  }
+
+  private SampleLists(ByteReader in, Table table, String tablePath) throws BadInputException {
+    batches = new long[in.getCount()];
+    Set<String> strangerIds = new HashSet<>();
+    int[] lastSeen = new int[table.rows()];
+    Arrays.fill(lastSeen, -1);
+    for (int list = 0; list < batches.length; list++) {
+      byDigest.put(in.getLong(), list);
+      String path = in.getSized(new Bytes()).toString();
+      List<String> ids = VcfHeader.split(in.getSized(new Bytes()));
+      int[] matched = new int[ids.size()];
+      for (int column = 0; column < matched.length; column++) {
+        int row = table.rowOf(ids.get(column));
+        matched[column] = row;
+        batches[list] += hash(ids.get(column));
+        if (row == Table.NO_ROW) {
+          strangerIds.add(ids.get(column));
+        } else if (lastSeen[row] == list) {
+          throw new BadInputException(
+              "%s has sample %s twice, by its IID and by its FID_IID. Remove one of the columns."
+                  .formatted(path, table.shownId(row)));
+        } else {
+          lastSeen[row] = list;
+          genotyped.set(row);
+        }
+      }
+      rows.add(matched);
+    }
+    strangers = strangerIds.size();
+    if (genotyped.isEmpty()) {
+      throw noOverlap(strangerIds, table, tablePath);
+    }
+  }
+
+  private static BadInputException noOverlap(Set<String> ids, Table table, String tablePath) {
+    return new BadInputException(
+        ids.stream()
+            .min(String::compareTo)
+            .map(
+                id ->
+                    "None of the %d samples of the VCF files, such as '%s', is in %s, whose first id is '%s'. Ids must match exactly."
+                        .formatted(ids.size(), Names.shown(id), tablePath, table.shownId(0)))
+            .orElse("The VCF files have no samples, so there is no call to test. Check --input."));
+  }
+
+  /** Mixed well enough that a sum of these names a set of ids. */
+  private static long hash(String id) {
+    long hash = GOLDEN_RATIO;
+    for (int i = 0; i < id.length(); i++) {
+      hash = (hash ^ id.charAt(i)) * FNV_PRIME;
+    }
+    hash = (hash ^ hash >>> 32) * GOLDEN_RATIO;
+    hash = (hash ^ hash >>> 29) * GOLDEN_RATIO;
+    return hash ^ hash >>> 32;
+  }
+
+  int numberOf(long digest) {
+    Integer list = byDigest.get(digest);
+    if (list == null) {
+      throw new IllegalStateException("a record refers to a header that no map posted");
+    }
+    return list;
+  }
+
+  /** For each list, the table's row of each of its columns, or {@link Table#NO_ROW}. */
+  List<int[]> rows() {
+    return rows;
+  }
+
+  /** The same for lists that have the same samples, in any order. */
+  long batch(int list) {
+    return batches[list];
+  }
+
+  /** The table's rows that some file has. */
+  BitSet genotyped() {
+    return genotyped;
+  }
+
+  /** How many distinct samples of the files the table lacks. */
+  int strangers() {
+    return strangers;
+  }
+}

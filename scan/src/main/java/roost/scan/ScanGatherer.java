@@ -1,0 +1,56 @@
+package roost.scan;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import roost.api.BadInputException;
+import roost.api.Bytes;
+import roost.api.FileId;
+import roost.api.Gatherer;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.scan.shuffle.Notice;
+import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.VcfHeader;
+
+/** Fails the job if any file is bad, and else gives the reducers each distinct list of samples. */
+final class ScanGatherer implements Gatherer {
+  private record Example(long digest, FileId file) {}
+
+  private final TaskContext context;
+  private final BadFiles badFiles = new BadFiles();
+  private final List<Example> examples = new ArrayList<>();
+  private final HeaderCache headers = new HeaderCache();
+
+  ScanGatherer(TaskContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void gather(Bytes notice, FileId file) {
+    switch (Notice.decode(notice)) {
+      case Notice.Header(long digest) -> examples.add(new Example(digest, file));
+      case Notice.Unread unread -> badFiles.add(unread);
+      case Notice.Bad bad -> badFiles.add(bad);
+    }
+  }
+
+  @Override
+  public void finish() throws IOException {
+    badFiles.refuseAny(context);
+    if (examples.isEmpty()) {
+      throw new BadInputException(
+          "The input has no *.vcf, *.vcf.gz or *.vcf.bgz file to read. Check --input and --exclude. Names that start with '.' or '_' are skipped.");
+    }
+    SampleLists.write(Lookups.each(examples, this::readHeader), context.output());
+  }
+
+  private SampleLists.Listed readHeader(Example example) throws IOException {
+    Split file = context.inputFile(example.file());
+    VcfHeader header = headers.of(file);
+    if (header.digest() != example.digest()) {
+      throw new IllegalStateException(file.path() + " has another header than its map found");
+    }
+    return new SampleLists.Listed(header, file.path());
+  }
+}

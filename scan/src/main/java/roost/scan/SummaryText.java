@@ -1,0 +1,77 @@
+package roost.scan;
+
+import roost.api.TaskContext;
+
+/**
+ * Lays out the summary, and makes each of its counts a counter of the job, for scripts. A job's
+ * report is of limited size, so with very many phenotypes the later ones are only in the file.
+ */
+final class SummaryText {
+  private static final int LINE_WIDTH = 72;
+  private static final int MOST_COUNTERS = 900;
+  private static final int MOST_CHARS = 1 << 18;
+  private static final int MOST_NAME_CHARS = 200;
+
+  private final TaskContext context;
+  private final StringBuilder text = new StringBuilder();
+  private String indent = "";
+  private String prefix = "";
+  private int counters;
+  private int reportedChars = MOST_CHARS;
+
+  SummaryText(TaskContext context) {
+    this.context = context;
+  }
+
+  void startPhenotype(String name, String test) {
+    if (counters > MOST_COUNTERS) {
+      reportedChars = Math.min(reportedChars, text.length());
+    }
+    indent = "  ";
+    prefix = name.substring(0, Math.min(name.length(), MOST_NAME_CHARS)) + ": ";
+    text.append('\n').append(name).append(": ").append(test).append('\n');
+  }
+
+  /** Shows a counter that the tasks kept, and makes sure that the report has it even if it is 0. */
+  void counted(String counter, String remark, long count) {
+    report(counter, 0);
+    line(Character.toUpperCase(counter.charAt(0)) + counter.substring(1) + remark, count);
+  }
+
+  /** Shows a count that is not yet a counter. */
+  void count(String label, long count) {
+    String name = label.strip();
+    boolean isAcronym = Character.isUpperCase(name.charAt(1));
+    report(
+        prefix + (isAcronym ? name : Character.toLowerCase(name.charAt(0)) + name.substring(1)),
+        count);
+    line(indent + label, count);
+  }
+
+  private void report(String counter, long amount) {
+    if (text.length() < reportedChars) {
+      counters++;
+      context.count(counter, amount);
+    }
+  }
+
+  void line(String label, long count) {
+    String number = Long.toString(count);
+    text.append(label).repeat(' ', Math.max(1, LINE_WIDTH - label.length() - number.length()));
+    text.append(number).append('\n');
+  }
+
+  void note(String note) {
+    text.append(indent).append(note).append('\n');
+  }
+
+  String whole() {
+    return text.toString();
+  }
+
+  String shortened() {
+    return text.length() <= reportedChars
+        ? whole()
+        : "%s\nThe rest is in %s.\n".formatted(text.substring(0, reportedChars), ScanSummary.FILE);
+  }
+}

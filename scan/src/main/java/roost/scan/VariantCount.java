@@ -1,0 +1,21 @@
+package roost.scan;
+
+/** What reducers count as they join records, each under the name of a counter of the job. */
+enum VariantCount {
+  VARIANTS("variants"),
+  OUTSIDE_REGIONS("variants left out by --region"),
+  ABSENT_FROM_A_BATCH("variants absent from some batch"),
+  REPEATED("variants repeated within a file"),
+  TURNED_ROUND("records with PR that were turned round"),
+  REF_DISAGREEMENTS("positions whose rows disagree on the REF base");
+
+  private final String counter;
+
+  VariantCount(String counter) {
+    this.counter = counter;
+  }
+
+  String counter() {
+    return counter;
+  }
+}

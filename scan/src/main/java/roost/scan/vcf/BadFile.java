@@ -1,0 +1,45 @@
+package roost.scan.vcf;
+
+import java.io.IOException;
+
+/** What is wrong with a genotype file, and where. It leaves out the path, which may change. */
+public final class BadFile extends IOException {
+  private static final long serialVersionUID = 1;
+
+  private final long splitStart;
+  private final long line;
+  private final String variant;
+  private final String problem;
+
+  /**
+   * @param line counts from 1 among the lines of the split that starts there; 0 if none is to blame
+   * @param variant CHROM:POS, or empty
+   */
+  public BadFile(long splitStart, long line, String variant, String problem) {
+    super(problem);
+    this.splitStart = splitStart;
+    this.line = line;
+    this.variant = variant;
+    this.problem = problem;
+  }
+
+  static BadFile whole(String problem) {
+    return new BadFile(0, 0, "", problem);
+  }
+
+  public long splitStart() {
+    return splitStart;
+  }
+
+  public long line() {
+    return line;
+  }
+
+  public String variant() {
+    return variant;
+  }
+
+  public String problem() {
+    return problem;
+  }
+}

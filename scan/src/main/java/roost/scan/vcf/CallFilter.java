@@ -1,0 +1,101 @@
+package roost.scan.vcf;
+
+import java.util.Arrays;
+import roost.scan.genotype.Genotypes;
+import roost.scan.text.Counts;
+import roost.scan.text.Decimals;
+import roost.scan.text.Names;
+
+/** Finds the calls of a record that FT, DP or GQ rule out. */
+final class CallFilter {
+  private final DecodeOptions options;
+  private final SampleFields fields;
+  private final FormatKeys keys;
+
+  /** Why each of the first {@link #count} {@link #columns} is ruled out. */
+  private ReadCount[] reasons = new ReadCount[64];
+
+  private int[] columns = new int[64];
+  private int count;
+
+  CallFilter(DecodeOptions options, SampleFields fields, FormatKeys keys) {
+    this.options = options;
+    this.fields = fields;
+    this.keys = keys;
+  }
+
+  /** Judges the fields, which must have been indexed if FORMAT has one of the keys. */
+  void judge(VcfHeader header) throws MalformedLine {
+    count = 0;
+    boolean byFt = options.passOnly() && keys.ft != FormatKeys.ABSENT;
+    boolean byDp = options.minDepth() > 0 && keys.dp != FormatKeys.ABSENT;
+    boolean byGq = options.minQuality() > 0 && keys.gq != FormatKeys.ABSENT;
+    for (int column = 0; (byFt || byDp || byGq) && column < header.samples(); column++) {
+      if (byFt && !passes(column)) {
+        ruleOut(column, ReadCount.FAILED_CALLS);
+      } else if (byDp && number(header, column, keys.dp, "DP") < options.minDepth()) {
+        ruleOut(column, ReadCount.SHALLOW_CALLS);
+      } else if (byGq && number(header, column, keys.gq, "GQ") < options.minQuality()) {
+        ruleOut(column, ReadCount.UNSURE_CALLS);
+      }
+    }
+  }
+
+  /** From VCF 4.5 on, a sample's LEN makes its call a reference block. */
+  void refuseBlocks(VcfHeader header) throws MalformedLine {
+    for (int column = 0; keys.len != FormatKeys.ABSENT && column < header.samples(); column++) {
+      if (number(header, column, keys.len, "LEN") > 1) {
+        throw header.inColumn(column, MalformedLine.referenceBlock());
+      }
+    }
+  }
+
+  private boolean passes(int column) {
+    int from = fields.valueStart(column, keys.ft);
+    return Fields.isPass(fields.text(), from, fields.valueEnd(column, from));
+  }
+
+  /** NaN if the sample has no value, which no comparison then rules out. */
+  private double number(VcfHeader header, int column, int key, String name) throws MalformedLine {
+    int from = fields.valueStart(column, key);
+    int end = fields.valueEnd(column, from);
+    if (Fields.isAbsent(fields.text(), from, end)) {
+      return Double.NaN;
+    }
+    double number = Decimals.parse(fields.text(), from, end);
+    if (Double.isNaN(number)) {
+      String shown = Names.shown(fields.text(), from, end);
+      throw header.inColumn(
+          column, new MalformedLine("%s '%s' is not a number".formatted(name, shown)));
+    }
+    return number;
+  }
+
+  private void ruleOut(int column, ReadCount reason) {
+    if (count == columns.length) {
+      columns = Arrays.copyOf(columns, 2 * count);
+      reasons = Arrays.copyOf(reasons, 2 * count);
+    }
+    columns[count] = column;
+    reasons[count++] = reason;
+  }
+
+  /** Counts the calls that {@link #apply} would take away. */
+  void count(Genotypes genotypes, Counts<ReadCount> counts) {
+    for (int i = 0; i < count; i++) {
+      counts.add(reasons[i], genotypes.isMissing(columns[i]) ? 0 : 1);
+    }
+  }
+
+  void apply(Genotypes genotypes) {
+    for (int i = 0; i < count; i++) {
+      takeAsMissing(genotypes, columns[i]);
+    }
+  }
+
+  static void takeAsMissing(Genotypes genotypes, int column) {
+    genotypes.setMissing(column);
+    genotypes.carriers()[column >>> 6] &= ~(1L << column);
+    genotypes.homozygous()[column >>> 6] &= ~(1L << column);
+  }
+}

@@ -1,0 +1,61 @@
+package roost.scan.vcf;
+
+import java.util.List;
+
+/**
+ * The options that change what a file decodes to. Scans that differ in one keep their genotypes
+ * apart.
+ *
+ * @param useDosages whether DS, HDS or GP stands in for GT where there is one
+ * @param passOnly whether FILTER and FT count
+ * @param minDepth calls with a lower DP are missing; 0 is off
+ * @param minQuality calls with a lower GQ are missing; 0 is off
+ */
+public record DecodeOptions(
+    boolean useDosages, boolean passOnly, int minDepth, int minQuality, HalfCall halfCall) {
+  public static final DecodeOptions DEFAULT =
+      new DecodeOptions(false, false, 0, 0, HalfCall.MISSING);
+
+  /** What a call such as {@code ./1} is read as. */
+  public enum HalfCall {
+    MISSING,
+    HAPLOID,
+    REFERENCE;
+
+    /** By the word, or by its first letter as in PLINK 2. */
+    public static HalfCall named(String word) {
+      return switch (word) {
+        case "missing", "m" -> MISSING;
+        case "haploid", "h" -> HAPLOID;
+        case "reference", "r" -> REFERENCE;
+        default ->
+            throw new IllegalArgumentException(
+                "--half-call takes missing, haploid or reference, not " + word);
+      };
+    }
+  }
+
+  public DecodeOptions {
+    if (minDepth < 0 || minQuality < 0) {
+      throw new IllegalArgumentException("--min-dp and --min-gq must be 0 or more.");
+    }
+  }
+
+  public List<String> toArgs() {
+    return List.of(
+        Boolean.toString(useDosages),
+        Boolean.toString(passOnly),
+        Integer.toString(minDepth),
+        Integer.toString(minQuality),
+        halfCall.name());
+  }
+
+  public static DecodeOptions fromArgs(List<String> args) {
+    return new DecodeOptions(
+        Boolean.parseBoolean(args.get(0)),
+        Boolean.parseBoolean(args.get(1)),
+        Integer.parseInt(args.get(2)),
+        Integer.parseInt(args.get(3)),
+        HalfCall.valueOf(args.get(4)));
+  }
+}

@@ -1,0 +1,24 @@
+package roost.scan.vcf;
+
+/** What reading counts, each under the name of a counter of the job. */
+public enum ReadCount {
+  RECORDS("records"),
+  FAILED_RECORDS("records left out by --pass-only"),
+  FAILED_CALLS("calls left out by --pass-only"),
+  SHALLOW_CALLS("calls left out by --min-dp"),
+  UNSURE_CALLS("calls left out by --min-gq"),
+  CALLS_WITHOUT_DOSAGE("calls taken from GT for lack of a dosage"),
+  HALF_CALLS("half calls"),
+  POLYPLOID_CALLS("calls with ploidy above 2"),
+  CALLS_OF_NO_ALT("calls of allele 1 where ALT is a dot");
+
+  private final String counter;
+
+  ReadCount(String counter) {
+    this.counter = counter;
+  }
+
+  public String counter() {
+    return counter;
+  }
+}

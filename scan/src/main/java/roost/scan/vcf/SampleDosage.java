@@ -1,0 +1,130 @@
+package roost.scan.vcf;
+
+import roost.scan.text.Decimals;
+import roost.scan.text.Names;
+
+/** One sample's dosage, of any ploidy and from any of DS, HDS and GP, parsed in place. */
+final class SampleDosage {
+  private static final double NONE = Double.NaN;
+
+  /** Imputation programs round, so a value may lie this far outside its range. */
+  private static final double SLACK = 0.01;
+
+  private final SampleFields fields;
+  private final FormatKeys keys;
+  private final Call call = new Call();
+  private byte[] text = {};
+  private int column;
+
+  /** The list of values that was last located. */
+  private int from;
+
+  private int end;
+
+  SampleDosage(SampleFields fields, FormatKeys keys) {
+    this.fields = fields;
+    this.keys = keys;
+  }
+
+  /** The copies of an ALT, from 0 to 2 with a haploid sample's doubled, or NaN if it has none. */
+  double parse(int column, int alt, int alts) throws MalformedLine {
+    this.column = column;
+    text = fields.text();
+    locate(keys.gt);
+    call.parse(text, from, end, alts);
+    if (call.isPolyploid()) {
+      return NONE;
+    }
+    int ploidy = ploidy(alts);
+    double copies = locate(keys.ds) == alts ? fromDs(alt, ploidy) : NONE;
+    if (Double.isNaN(copies) && alts == 1 && locate(keys.hds) == ploidy) {
+      copies = fromHds(ploidy);
+    }
+    if (Double.isNaN(copies) && locate(keys.gp) == genotypes(alts, ploidy)) {
+      copies = fromGp(alt, alts, ploidy);
+    }
+    return copies * 2 / ploidy;
+  }
+
+  /** Where nothing else tells, a lone dot is haploid, as PLINK 2 writes and reads it. */
+  private int ploidy(int alts) {
+    if (call.isHaploid() || call.isDiploid()) {
+      return call.isHaploid() ? 1 : 2;
+    }
+    for (int ploidy = 1; ploidy <= 2; ploidy++) {
+      if ((alts == 1 && locate(keys.hds) == ploidy) || locate(keys.gp) == genotypes(alts, ploidy)) {
+        return ploidy;
+      }
+    }
+    return call.isSingle() ? 1 : 2;
+  }
+
+  private static long genotypes(int alts, int ploidy) {
+    return ploidy == 1 ? alts + 1L : (alts + 1L) * (alts + 2) / 2;
+  }
+
+  /** Returns how many values the key has. */
+  private int locate(int key) {
+    from = fields.valueStart(column, key);
+    end = fields.valueEnd(column, from);
+    return Fields.isAbsent(text, from, end) ? 0 : Fields.parts(text, from, end, ',');
+  }
+
+  private double fromDs(int alt, int ploidy) throws MalformedLine {
+    from = Fields.partStart(text, from, end, alt - 1, ',');
+    return Math.clamp(next("DS", ploidy), 0, ploidy);
+  }
+
+  private double fromHds(int ploidy) throws MalformedLine {
+    int listStart = from;
+    double copies = next("HDS", 1) + (ploidy == 2 ? next("HDS", 1) : 0);
+    return roundedIn(copies, ploidy, "HDS", listStart);
+  }
+
+  private double fromGp(int alt, int alts, int ploidy) throws MalformedLine {
+    int listStart = from;
+    double copies = 0;
+    double total = 0;
+    for (int second = 0; second <= alts; second++) {
+      for (int first = 0; first <= (ploidy == 2 ? second : 0); first++) {
+        double chance = next("GP", 1);
+        copies += chance * ((first == alt ? 1 : 0) + (second == alt ? 1 : 0));
+        total += chance;
+      }
+    }
+    // Files made from Oxford's formats give a missing call as zeros.
+    return total == 0 ? NONE : roundedIn(copies, ploidy, "GP", listStart);
+  }
+
+  private double roundedIn(double copies, int ploidy, String name, int listStart)
+      throws MalformedLine {
+    // A sum of decimals that is just at the limit must not fail on its binary rounding.
+    if (copies < -SLACK - 1e-9 || copies > ploidy + SLACK + 1e-9) {
+      throw new MalformedLine(
+          "%s '%s' gives a dosage outside 0 to %d"
+              .formatted(name, Names.shown(text, listStart, end), ploidy));
+    }
+    return Math.clamp(copies, 0, ploidy);
+  }
+
+  /** Takes the list's next value, which is NaN for a dot. */
+  private double next(String name, int most) throws MalformedLine {
+    int start = from;
+    int valueEnd = Fields.partEnd(text, start, end, ',');
+    from = valueEnd + 1;
+    if (Fields.isAbsent(text, start, valueEnd)) {
+      return NONE;
+    }
+    double value = Decimals.parse(text, start, valueEnd);
+    if (!(value >= -SLACK && value <= most + SLACK)) {
+      throw new MalformedLine(
+          "%s '%s' is not a number from 0 to %d%s"
+              .formatted(
+                  name,
+                  Names.shown(text, start, valueEnd),
+                  most,
+                  name.equals("DS") && most == 1 ? ", as a haploid call needs" : ""));
+    }
+    return value;
+  }
+}
