@@ -1,93 +1,111 @@
 package roost.scan.stats;
 
-import java.util.Optional;
+import java.util.Arrays;
+import roost.scan.sums.Design;
+import roost.scan.sums.Layout;
+import roost.scan.sums.Panel;
+import roost.scan.sums.WeightedSums;
 
 /**
- * The logistic model without a genotype, fitted by Newton's method. With w = μ(1 − μ), it keeps the
- * covariates times √w and the residuals over √w, whose plain products are the score test's sums.
+ * The logistic model without a genotype, fitted on some slots by Newton's method. Immutable.
  *
  * <p>Where a group has no cases, as at a site that sent only controls, its μ tends to 0 and its
  * weight with it. That limit is the right fit, so it is no error.
  */
 public final class LogisticFit {
   private static final int MAX_STEPS = 100;
-  private static final double CONVERGED = 1e-10;
-  private static final double MIN_WEIGHT = 1e-16;
 
-  /** A log-likelihood this near 0 means that every sample is predicted for certain. */
-  private static final double SEPARATED = -1e-3;
+  /** Twice the log-likelihood that a further step would gain. */
+  private static final double CONVERGED = 1e-6;
 
-  private final Basis weighted;
-  private final double[] residuals;
+  /** The log odds of a level that has only cases. */
+  private static final double CERTAIN = 32;
 
-  private LogisticFit(Basis covariates, double[] isCase, double[] logOdds) {
-    double[] roots = new double[isCase.length];
-    residuals = new double[isCase.length];
-    for (int i = 0; i < isCase.length; i++) {
-      double ifCase = 1 / (1 + StrictMath.exp(-logOdds[i]));
-      double ifControl = 1 / (1 + StrictMath.exp(logOdds[i]));
-      roots[i] = Math.sqrt(Math.max(ifCase * ifControl, MIN_WEIGHT));
-      residuals[i] = (isCase[i] == 1 ? ifControl : -ifCase) / roots[i];
-    }
-    weighted = new Basis(roots);
-    for (int j = 1; j < covariates.size(); j++) {
-      double[] column = covariates.column(j).clone();
-      for (int i = 0; i < column.length; i++) {
-        column[i] *= roots[i];
+  private final Design design;
+  private final double[] coefficients;
+  private final double[] sums;
+
+  /**
+   * Fits the model.
+   *
+   * @param outcomes by slot: above 0 for a case. It is left with these slots' residuals
+   */
+  public static LogisticFit fit(Design design, int[] slots, double[] outcomes) {
+    return new LogisticFit(design, slots, outcomes);
+  }
+
+  private LogisticFit(Design design, int[] slots, double[] outcomes) {
+    this.design = design;
+    Layout layout = design.layout();
+    coefficients = levelLogOdds(design, slots, outcomes, 0);
+    sums = Layout.allocate(layout.sampleSums());
+    Panel panel = new Panel(design, false, 1, outcomes);
+    WeightedSums summer = new WeightedSums(design, 1);
+    Equations equations = new Equations(design);
+    double[] whitened = equations.newVector();
+    double[] step = equations.newVector();
+    double likelihood = setResiduals(slots, outcomes);
+    for (int steps = 0; ; steps++) {
+      Arrays.fill(sums, 0);
+      summer.addSamples(panel, slots, sums);
+      equations.factor(sums);
+      equations.whiten(sums, layout::residuals, whitened);
+      if (steps == MAX_STEPS || Equations.dot(whitened, whitened) < CONVERGED) {
+        return;
       }
-      // A column that only weightless samples tell from the others is rightly left out.
-      weighted.add(column);
+      equations.solve(whitened, step);
+      likelihood = climb(slots, outcomes, step, likelihood);
     }
   }
 
-  /** Empty if the covariates separate the cases from the controls. */
-  public static Optional<LogisticFit> of(Basis covariates, double[] isCase) {
-    double[] logOdds = new double[isCase.length];
-    double likelihood = logLikelihood(isCase, logOdds);
-    for (int steps = 0; steps < MAX_STEPS && likelihood < SEPARATED; steps++) {
-      LogisticFit fit = new LogisticFit(covariates, isCase, logOdds);
-      double[] step = fit.residuals.clone();
-      fit.weighted.removeFrom(step);
-      double gain = 0;
-      for (int i = 0; i < step.length; i++) {
-        double projected = fit.residuals[i] - step[i];
-        gain += projected * projected;
-        step[i] = projected / fit.weighted.column(0)[i];
-      }
-      if (gain < CONVERGED) {
-        return Optional.of(fit);
-      }
-      likelihood = climb(isCase, logOdds, step, likelihood);
+  /** Coefficients with no slopes, as if each level had some more cases and as many controls. */
+  static double[] levelLogOdds(Design design, int[] slots, double[] outcomes, double more) {
+    Layout layout = design.layout();
+    int[] counts = new int[2 * layout.levels()];
+    for (int slot : slots) {
+      counts[2 * design.level(slot) + (outcomes[slot] > 0 ? 1 : 0)]++;
     }
-    return Optional.empty();
+    double[] coefficients = new double[layout.slopes() + layout.levels()];
+    for (int level = 0; level < layout.levels(); level++) {
+      double odds = (counts[2 * level + 1] + more) / (counts[2 * level] + more);
+      coefficients[layout.slopes() + level] =
+          Double.isNaN(odds) ? 0 : Math.clamp(StrictMath.log(odds), -CERTAIN, CERTAIN);
+    }
+    return coefficients;
   }
 
   /** Takes the step, halved until the fit is no worse, and returns the new log-likelihood. */
-  private static double climb(double[] isCase, double[] logOdds, double[] step, double before) {
-    double[] start = logOdds.clone();
+  private double climb(int[] slots, double[] residuals, double[] step, double before) {
+    double[] start = coefficients.clone();
     double after = Double.NEGATIVE_INFINITY;
     for (double share = 1; share > 1e-9 && !(after >= before * (1 + 1e-9)); share /= 2) {
       for (int i = 0; i < start.length; i++) {
-        logOdds[i] = start[i] + share * step[i];
+        coefficients[i] = start[i] + share * step[i];
       }
-      after = logLikelihood(isCase, logOdds);
+      after = setResiduals(slots, residuals);
     }
     return after;
   }
 
-  private static double logLikelihood(double[] isCase, double[] logOdds) {
-    double sum = 0;
-    for (int i = 0; i < isCase.length; i++) {
-      sum -= StrictMath.log1p(StrictMath.exp(isCase[i] == 1 ? -logOdds[i] : logOdds[i]));
+  /** Keeps each residual's sign, and returns the log-likelihood. */
+  private double setResiduals(int[] slots, double[] residuals) {
+    LogSum likelihood = new LogSum();
+    for (int slot : slots) {
+      double residual = residual(slot, residuals[slot]);
+      residuals[slot] = residual;
+      likelihood.addLogOf(1 - Math.abs(residual));
     }
-    return sum;
+    return likelihood.value();
   }
 
-  public Basis weighted() {
-    return weighted;
+  /** The residual y − μ of a slot whose outcome is above 0 for a case. It is never 0 or ±1. */
+  double residual(int slot, double outcome) {
+    double sign = Math.copySign(1, outcome);
+    return sign / (1 + 0x1p-52 + Exponential.of(sign * design.predict(slot, coefficients)));
   }
 
-  double[] residuals() {
-    return residuals;
+  /** The sums over the fitted slots. Not to be changed. */
+  double[] sums() {
+    return sums;
   }
 }

@@ -1,4 +1,4 @@
-/** The sums that add across batches, and the tests that are made from them. */
+/** The tests of one variant against one phenotype, made from its sums. */
 @NullMarked
 package roost.scan.stats;
 

@@ -35,6 +35,7 @@ final class Adjustment {
   private final BitSet sample = new BitSet();
 
   private final List<String> notes = new ArrayList<>();
+  private int intercepts = 1;
 
   Adjustment(Covariates covariates, int[] usableRows) {
     this.covariates = covariates;
@@ -75,7 +76,9 @@ final class Adjustment {
         unseen--;
       }
     }
-    if (!covariate.equals(absorbed)) {
+    if (covariate.equals(absorbed)) {
+      intercepts = seen.cardinality();
+    } else {
       seen.stream().skip(1).forEach(level -> columns.set(covariate.firstColumn() + level - 1));
     }
     return seen.cardinality() > 1;
@@ -148,6 +151,10 @@ final class Adjustment {
       sum += left[i] * right[i];
     }
     return sum;
+  }
+
+  int rank() {
+    return intercepts + columns.cardinality();
   }
 
   List<String> notes() {

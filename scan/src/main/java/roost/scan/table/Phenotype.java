@@ -25,6 +25,7 @@ public final class Phenotype {
   private final double caseCode;
   private final boolean zeroIsMissing;
   private final BitSet usable;
+  private final int rank;
   private final List<String> notes = new ArrayList<>();
 
   Phenotype(Column column, Covariates covariates, ZeroOneTwo zeroOneTwo) throws BadInputException {
@@ -64,7 +65,7 @@ public final class Phenotype {
     }
     Adjustment adjustment = new Adjustment(covariates, rows);
     adjustment.checkNotCollinear(column);
-
+    rank = adjustment.rank();
     notes.addAll(adjustment.notes());
   }
 
@@ -129,6 +130,11 @@ public final class Phenotype {
       words[row / Long.SIZE] |= test.test(row) ? 1L << row : 0;
     }
     return BitSet.valueOf(words);
+  }
+
+  /** The intercept, and the covariate columns that vary in the usable rows. */
+  public int rank() {
+    return rank;
   }
 
   /** Lines for the summary. */

@@ -1,0 +1,19 @@
+package roost.scan.rows;
+
+/** Which rows to write. Each is judged on one phenotype's called samples. */
+public record RowFilters(double minMac, double minMaf, double maxMissing, double maxP) {
+  public static final RowFilters NONE = new RowFilters(0, 0, 1, 1);
+
+  public RowFilters {
+    require(minMac >= 0 && Double.isFinite(minMac), "--min-mac", "0 or more", minMac);
+    require(minMaf >= 0 && minMaf <= 0.5, "--min-maf", "from 0 to 0.5", minMaf);
+    require(maxMissing >= 0 && maxMissing <= 1, "--max-missing", "from 0 to 1", maxMissing);
+    require(maxP > 0 && maxP <= 1, "--max-p", "above 0 and at most 1", maxP);
+  }
+
+  private static void require(boolean met, String flag, String range, double value) {
+    if (!met) {
+      throw new IllegalArgumentException("%s must be %s, not %s.".formatted(flag, range, value));
+    }
+  }
+}

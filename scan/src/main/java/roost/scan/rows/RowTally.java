@@ -1,0 +1,116 @@
+package roost.scan.rows;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import roost.scan.stats.Result.Outcome;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+
+/** What became of each phenotype's rows. Each reducer makes one, and the finisher adds them. */
+public final class RowTally {
+  /** What is counted beside the outcomes of the tests. */
+  enum Count {
+    CALLS,
+    WRITTEN,
+    REDUNDANT_COVARIATES,
+    MIN_MAC,
+    MIN_MAF,
+    MAX_MISSING,
+    MAX_P
+  }
+
+  private static final int OUTCOMES = Outcome.values().length;
+  private static final int EACH = OUTCOMES + Count.values().length;
+
+  private static final List<Outcome> NA =
+      Arrays.stream(Outcome.values()).filter(outcome -> outcome != Outcome.TESTED).toList();
+
+  private final long[] counts;
+
+  public RowTally(int phenotypes) {
+    counts = new long[phenotypes * EACH];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // An EnumMap would box a number for each row.
+  private static int at(int phenotype, Outcome outcome) {
+    return phenotype * EACH + outcome.ordinal();
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static int at(int phenotype, Count count) {
+    return phenotype * EACH + OUTCOMES + count.ordinal();
+  }
+
+  void count(int phenotype, Outcome outcome) {
+    counts[at(phenotype, outcome)]++;
+  }
+
+  void count(int phenotype, Count count, long amount) {
+    counts[at(phenotype, count)] += amount;
+  }
+
+  public void write(ByteWriter out) {
+    for (long count : counts) {
+      out.putVarint(count);
+    }
+  }
+
+  /** Adds what another one wrote. */
+  public void add(ByteReader in) {
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] += in.getVarint();
+    }
+  }
+
+  /** The calls of the phenotype's usable samples, at all variants. */
+  public long calls(int phenotype) {
+    return counts[at(phenotype, Count.CALLS)];
+  }
+
+  /** For the summary, by label. After the first two, counts of 0 are left out. */
+  public Map<String, Long> counts(int phenotype) {
+    Map<String, Long> all = new LinkedHashMap<>();
+    NA.forEach(outcome -> all.put("NA rows: " + reason(outcome), counts[at(phenotype, outcome)]));
+    long notTested = all.values().stream().mapToLong(Long::longValue).sum();
+    all.put(
+        "Rows with redundant covariates left out",
+        counts[at(phenotype, Count.REDUNDANT_COVARIATES)]);
+    all.put("Rows left out by --max-missing", counts[at(phenotype, Count.MAX_MISSING)]);
+    all.put("Rows left out by --min-mac", counts[at(phenotype, Count.MIN_MAC)]);
+    all.put("Rows left out by --min-maf", counts[at(phenotype, Count.MIN_MAF)]);
+    all.put("Rows left out by --max-p", counts[at(phenotype, Count.MAX_P)]);
+    all.values().removeIf(count -> count == 0);
+    Map<String, Long> shown = new LinkedHashMap<>();
+    shown.put("Rows", counts[at(phenotype, Count.WRITTEN)]);
+    shown.put("NA rows", notTested);
+    shown.putAll(all);
+    return shown;
+  }
+
+  /** The reasons, if the phenotype has rows and none of them has statistics. */
+  public Optional<String> whyAllNa(int phenotype) {
+    String reasons =
+        NA.stream()
+            .filter(outcome -> counts[at(phenotype, outcome)] > 0)
+            .map(outcome -> "%s (%d)".formatted(reason(outcome), counts[at(phenotype, outcome)]))
+            .collect(Collectors.joining("; "));
+    return reasons.isEmpty() || counts[at(phenotype, Outcome.TESTED)] > 0
+        ? Optional.empty()
+        : Optional.of(reasons);
+  }
+
+  private static String reason(Outcome outcome) {
+    return switch (outcome) {
+      case TESTED -> "tested";
+      case REPEATED -> "repeated within a file";
+      case TOO_FEW_SAMPLES -> "too few called samples";
+      case NO_CASE_OR_CONTROL -> "no called case, or no called control";
+      case MONOMORPHIC -> "monomorphic";
+      case PERFECT_FIT -> "the phenotype is fully predicted";
+    };
+  }
+}

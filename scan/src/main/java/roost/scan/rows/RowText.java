@@ -1,0 +1,63 @@
+package roost.scan.rows;
+
+import java.util.EnumMap;
+import java.util.Map;
+import roost.api.Bytes;
+import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
+import roost.scan.text.ByteWriter;
+import roost.scan.text.SixDigits;
+
+/** Prints the lines of the tables. Not thread-safe. */
+final class RowText {
+  private static final Bytes NA = Bytes.of("NA");
+  private static final Bytes NO_STATISTICS = Bytes.of("NA\tNA\tNA\tNA");
+  private static final Bytes REDUNDANT = Bytes.of("REDUNDANT_COVARIATE");
+  private static final Map<Outcome, Bytes> NOTES = new EnumMap<>(Outcome.class);
+
+  static {
+    for (Outcome outcome : Outcome.values()) {
+      NOTES.put(outcome, Bytes.of(outcome.name()));
+    }
+    NOTES.put(Outcome.TESTED, Bytes.of("."));
+  }
+
+  private final ByteWriter text = new ByteWriter();
+
+  static Bytes header(Trait trait) {
+    return Bytes.of(
+        "#CHROM\tPOS\tID\tREF\tALT\tA1\tOBS_CT\tBETA\tSE\t%s_STAT\tP\tA1_FREQ\tMAC\tNOTE\n"
+            .formatted(trait.linear() ? "T" : "Z"));
+  }
+
+  /** Valid until the next row. */
+  Bytes row(
+      Bytes site, Trait trait, Alleles alleles, Outcome outcome, Result result, boolean redundant) {
+    text.clear().put(site).put('\t').putDecimal(alleles.samples()).put('\t');
+    if (outcome == Outcome.TESTED) {
+      double sign = alleles.countsRef() ? -1 : 1;
+      double scale = alleles.halved() ? 2 * trait.unit() : trait.unit();
+      SixDigits.print(sign * scale * result.beta(), text);
+      SixDigits.print(scale * result.standardError(), text.put('\t'));
+      SixDigits.print(sign * result.statistic(), text.put('\t'));
+      SixDigits.printFromLog10(result.log10P(), text.put('\t'));
+    } else {
+      text.put(NO_STATISTICS);
+    }
+    if (alleles.samples() == 0) {
+      text.put('\t').put(NA);
+    } else {
+      SixDigits.print(alleles.altFrequency(), text.put('\t'));
+    }
+    double minor = alleles.minorCount();
+    if (minor == (long) minor) {
+      text.put('\t').putDecimal((long) minor);
+    } else {
+      SixDigits.print(minor, text.put('\t'));
+    }
+    return text.put('\t')
+        .put(redundant ? REDUNDANT : NOTES.getOrDefault(outcome, NA))
+        .put('\n')
+        .view();
+  }
+}

@@ -1,0 +1,122 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import roost.api.Bytes;
+import roost.api.TaskContext;
+import roost.scan.sums.Calls;
+import roost.scan.sums.Design;
+import roost.scan.text.ByteReader;
+
+/**
+ * Turns one reducer's variants into its part of each phenotype's table. It gathers a block of
+ * variants, and tests that against one panel of phenotypes after another.
+ */
+public final class RowWriter {
+  /** With this much of genotypes for each phenotype, a panel's rows are used many times a visit. */
+  private static final long BLOCK_BYTES_PER_PHENOTYPE = 4 << 20;
+
+  private static final int MAX_BLOCK_VARIANTS = 4096;
+
+  private final Study study;
+  private final TaskContext context;
+  private final Budget budget;
+  private final RowTally tally;
+  private final List<Part> parts = new ArrayList<>();
+  private final CallsBuilder calls;
+  private final Map<Design, BlockTester> testers = new HashMap<>();
+  private final PanelStore.Buffer buffer = new PanelStore.Buffer();
+  private final List<Variant> block = new ArrayList<>();
+  private final long maxBlockBytes;
+  private long blockBytes;
+  private long tested;
+
+  /** Opens the parts. The first reducer's get the headers. */
+  public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
+    this.study = study;
+    this.context = context;
+    budget = new Budget(context.memory());
+    List<Trait> traits = study.traits();
+    tally = new RowTally(traits.size());
+    calls = new CallsBuilder(study.lists());
+    maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
+    RowText text = new RowText();
+    for (Trait trait : traits) {
+      Part part =
+          new Part(
+              trait,
+              filters,
+              tally,
+              text,
+              traits.size() == 1 ? context.output() : context.output(trait.name()));
+      if (context.task() == 0) {
+        part.writeHeader();
+      }
+      parts.add(part);
+    }
+  }
+
+  /**
+   * Reads one piece of the next variant. Its pieces may come in any order, and no usable sample may
+   * be in two of them.
+   *
+   * @param list its file's samples, as a place in the study's lists
+   * @param flipped whether its REF is the variant's ALT
+   */
+  public void add(int list, ByteReader piece, boolean flipped) {
+    calls.add(list, piece, flipped);
+  }
+
+  /**
+   * Ends the variant of the pieces so far.
+   *
+   * @param site the cells from CHROM to A1
+   * @param halved whether g counts half, as on Y and MT
+   */
+  public void endVariant(Bytes site, boolean halved) throws IOException {
+    Calls built = calls.build();
+    blockBytes += built.bytes();
+    hold(new Variant(copy(site), halved, built));
+  }
+
+  /** Adds a variant that a file repeats, and so has no pieces. */
+  public void repeatedVariant(Bytes site) throws IOException {
+    hold(new Variant(copy(site), false, null));
+  }
+
+  private static Bytes copy(Bytes bytes) {
+    return new Bytes().set(bytes.copy(), 0, bytes.length());
+  }
+
+  private void hold(Variant variant) throws IOException {
+    block.add(variant);
+    blockBytes += variant.site().length();
+    if (blockBytes >= maxBlockBytes || block.size() == MAX_BLOCK_VARIANTS) {
+      testBlock();
+    }
+  }
+
+  private void testBlock() throws IOException {
+    for (TraitGroup group : study.groups()) {
+      testers
+          .computeIfAbsent(group.design(), design -> new BlockTester(design, study.lists(), budget))
+          .test(block, group, group.panel(buffer), parts);
+      // A block may write no row for minutes, and this counts as progress.
+      context.status("Tested " + tested + " variants");
+    }
+    tested += block.size();
+    block.clear();
+    blockBytes = 0;
+  }
+
+  /** Writes the last rows. */
+  public RowTally finish() throws IOException {
+    if (!block.isEmpty()) {
+      testBlock();
+    }
+    return tally;
+  }
+}

@@ -1,0 +1,94 @@
+package roost.scan.rows;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.scan.stats.Basis;
+import roost.scan.sums.Design;
+import roost.scan.sums.SampleLists;
+import roost.scan.table.Covariates;
+import roost.scan.table.Table;
+
+/**
+ * Numbers the table's rows that are genotyped and have every covariate: by their level, and then as
+ * the table has them. No phenotype, and no order of files or columns, plays a part.
+ */
+final class Slots {
+  /** With fewer levels, indicators cost less than an intercept for each. */
+  private static final int LEAST_ABSORBED_LEVELS = 5;
+
+  private final Covariates covariates;
+  private final int[] rows;
+  private final char[] levels;
+  private final SampleLists lists;
+
+  Slots(Table table, List<int[]> sampleLists) {
+    covariates = table.covariates();
+    BitSet chosen = new BitSet(table.rows());
+    for (int[] list : sampleLists) {
+      for (int row : list) {
+        if (row != Table.NO_ROW) {
+          chosen.set(row);
+        }
+      }
+    }
+    chosen.and(covariates.complete());
+    Covariates.Factor factor = absorbed(covariates);
+    int[] levelOfRow = factor == null ? new int[table.rows()] : factor.levelOfRow();
+    rows =
+        chosen.stream()
+            .mapToLong(row -> (long) levelOfRow[row] << Integer.SIZE | row)
+            .sorted()
+            .mapToInt(key -> (int) key)
+            .toArray();
+    levels = new char[rows.length];
+    for (int slot = 1; slot < rows.length; slot++) {
+      boolean same = levelOfRow[rows[slot]] == levelOfRow[rows[slot - 1]];
+      levels[slot] = (char) (levels[slot - 1] + (same ? 0 : 1));
+    }
+    lists = new SampleLists(rows.length, slotsByColumn(sampleLists, table.rows()));
+  }
+
+  private List<int[]> slotsByColumn(List<int[]> sampleLists, int tableRows) {
+    int[] slotOfRow = new int[tableRows];
+    Arrays.fill(slotOfRow, rows.length);
+    for (int slot = 0; slot < rows.length; slot++) {
+      slotOfRow[rows[slot]] = slot;
+    }
+    return sampleLists.stream()
+        .map(list -> Arrays.stream(list).map(r -> r == Table.NO_ROW ? rows.length : slotOfRow[r]))
+        .map(IntStream::toArray)
+        .toList();
+  }
+
+  /** The categorical covariate that has intercepts in place of columns. */
+  static Covariates.@Nullable Factor absorbed(Covariates covariates) {
+    Covariates.Factor factor = covariates.largestFactor();
+    return factor != null && factor.levels() >= LEAST_ABSORBED_LEVELS ? factor : null;
+  }
+
+  /** The table's row for each slot. */
+  int[] rows() {
+    return rows;
+  }
+
+  SampleLists lists() {
+    return lists;
+  }
+
+  /** A design that is well conditioned in some slots. */
+  Design design(int[] slots) {
+    Covariates.Factor factor = absorbed(covariates);
+    int first = factor == null ? 0 : factor.firstColumn();
+    int end = factor == null ? 0 : first + factor.levels() - 1;
+    Basis basis = new Basis(levels, slots);
+    for (int column = 0; column < covariates.columns(); column++) {
+      if (column < first || column >= end) {
+        basis.add(covariates.column(column, rows));
+      }
+    }
+    return basis.design();
+  }
+}

@@ -1,0 +1,19 @@
+package roost.scan.rows;
+
+import java.util.List;
+import roost.scan.sums.Design;
+import roost.scan.sums.ListSums;
+import roost.scan.sums.Panel;
+
+/** The phenotypes that share a panel, in the order of its lanes. */
+record TraitGroup(
+    List<Trait> traits, Design design, PanelStore.Stored residuals, ListSums listSums) {
+  int width() {
+    return Panel.widthFor(traits.size());
+  }
+
+  /** Valid until the buffer's next use. */
+  Panel panel(PanelStore.Buffer buffer) {
+    return new Panel(design, traits.getFirst().linear(), width(), residuals.fetch(buffer));
+  }
+}

@@ -1,0 +1,84 @@
+package roost.scan.sums;
+
+import static roost.scan.sums.Products.FEATURES_AT_ONCE;
+import static roost.scan.sums.Products.roundUp;
+
+import java.util.Arrays;
+
+/**
+ * Where each sum is. A sample has a weight w, a residual r, a row x = (1, covariates) and a level.
+ * In a panel's array, sum s of phenotype p is at {@code s * width + p}.
+ *
+ * @param slopes the covariates in x
+ * @param levels how many intercepts the model has
+ */
+public record Layout(int slopes, int levels) {
+  /** Over samples: their number. */
+  public static final int COUNT = 0;
+
+  /** Over samples: Σr² for a linear phenotype, or else the cases. */
+  public static final int OUTCOME = 1;
+
+  /** Over samples: the lower triangle of the covariates' weighted products, row after row. */
+  public static final int TRIANGLE = 2;
+
+  /** Over carriers: Σg. */
+  public static final int COPIES = 0;
+
+  /** Over carriers: Σgr. */
+  public static final int SCORE = 1;
+
+  /** The length of x. */
+  public int columns() {
+    return slopes + 1;
+  }
+
+  int triangleStride() {
+    return roundUp(slopes * (slopes + 1) / 2, FEATURES_AT_ONCE);
+  }
+
+  int rowStride() {
+    return roundUp(columns(), FEATURES_AT_ONCE);
+  }
+
+  int carrierStride() {
+    return roundUp(columns() + 1, FEATURES_AT_ONCE);
+  }
+
+  /** Over a level's samples: Σwx. */
+  public int weights(int level) {
+    return TRIANGLE + triangleStride() + 2 * rowStride() * level;
+  }
+
+  /** Over a level's samples: Σrx. */
+  public int residuals(int level) {
+    return weights(level) + rowStride();
+  }
+
+  /** Over a level's carriers: Σgwx, and then Σg²w. */
+  public int carriers(int level) {
+    return SCORE + 1 + carrierStride() * level;
+  }
+
+  public int sampleSums() {
+    return weights(levels);
+  }
+
+  public int carrierSums() {
+    return carriers(levels);
+  }
+
+  /** An array for so many sums, with the room that vectors need after them. */
+  public static double[] allocate(int sums) {
+    return new double[Math.addExact(sums, Products.SLACK)];
+  }
+
+  /** The same, from an old array if that is long enough. */
+  public static double[] cleared(double[] old, int sums) {
+    if (old.length < sums + Products.SLACK) {
+      return allocate(sums);
+    }
+    Arrays.fill(old, 0, sums, 0);
+    return old;
+  }
+}

@@ -1,0 +1,104 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import roost.scan.table.Table;
+import roost.scan.table.TableOptions;
+
+/** A made-up table, and genotypes for some of its rows. NaN is a missing value or call. */
+final class Cohort {
+  final Random random;
+  final int samples;
+  final Map<String, double[]> columns = new LinkedHashMap<>();
+  final List<String> covariates = new ArrayList<>();
+  final List<String> categorical = new ArrayList<>();
+  final List<String> phenotypes = new ArrayList<>();
+
+  /** Each batch's rows, in the order of its columns. It lists a variant if it has a call. */
+  final List<int[]> batches = new ArrayList<>();
+
+  final List<double[]> variants = new ArrayList<>();
+
+  Cohort(int samples, long seed) {
+    this.samples = samples;
+    random = new Random(seed);
+  }
+
+  double[] draw(IntToDoubleFunction value) {
+    return IntStream.range(0, samples).mapToDouble(value).toArray();
+  }
+
+  double[] covariate(String name, IntToDoubleFunction value) {
+    covariates.add(name);
+    return columns.computeIfAbsent(name, _ -> draw(value));
+  }
+
+  double[] category(String name, IntToDoubleFunction level) {
+    categorical.add(name);
+    return covariate(name, level);
+  }
+
+  double[] phenotype(String name, IntToDoubleFunction value) {
+    phenotypes.add(name);
+    return columns.computeIfAbsent(name, _ -> draw(value));
+  }
+
+  /** Cuts the rows up to each bound into a batch, with its columns in any order. */
+  void batches(int... ends) {
+    int start = 0;
+    for (int end : ends) {
+      batches.add(random.ints(start, end).distinct().limit(end - start).toArray());
+      start = end;
+    }
+  }
+
+  double sometimesMissing(double share, double value) {
+    return random.nextDouble() < share ? Double.NaN : value;
+  }
+
+  double call(double frequency) {
+    return (random.nextDouble() < frequency ? 1 : 0) + (random.nextDouble() < frequency ? 1 : 0);
+  }
+
+  double isCase(double logOdds) {
+    return random.nextDouble() < 1 / (1 + Math.exp(-logOdds)) ? 1 : 0;
+  }
+
+  double logUniform(double low, double high) {
+    return low * Math.pow(high / low, random.nextDouble());
+  }
+
+  /** Adds a variant. Rows in no batch have no call. */
+  void variant(IntToDoubleFunction copies) {
+    double[] g = new double[samples];
+    Arrays.fill(g, Double.NaN);
+    batches.forEach(
+        batch -> Arrays.stream(batch).forEach(row -> g[row] = copies.applyAsDouble(row)));
+    variants.add(g);
+  }
+
+  Table table(Path folder, List<String> chosen) throws IOException {
+    StringBuilder text = new StringBuilder("IID\t" + String.join("\t", columns.keySet()) + "\n");
+    for (int row = 0; row < samples; row++) {
+      text.append('S').append(row);
+      for (double[] column : columns.values()) {
+        text.append('\t').append(column[row]);
+      }
+      text.append('\n');
+    }
+    Path file = Files.writeString(folder.resolve("table.tsv"), text);
+    TableOptions options =
+        new TableOptions(
+            "table", null, chosen, covariates, categorical, TableOptions.ZeroOneTwo.UNKNOWN, true);
+    return Table.read(List.of(file), options, folder, 1 << 30);
+  }
+}

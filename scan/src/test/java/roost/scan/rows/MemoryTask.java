@@ -1,0 +1,45 @@
+package roost.scan.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import roost.api.TaskContext;
+
+/** The little of a reducer's context that rows need, with its parts in memory. */
+final class MemoryTask {
+  private final Map<String, ByteArrayOutputStream> parts = new TreeMap<>();
+  private final Path folder;
+  private final long memory;
+
+  MemoryTask(Path folder, long memory) {
+    this.folder = folder;
+    this.memory = memory;
+  }
+
+  TaskContext context(int task) {
+    return (TaskContext)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {TaskContext.class},
+            (_, method, args) ->
+                switch (method.getName()) {
+                  case "task" -> task;
+                  case "memory" -> memory;
+                  case "workFolder" -> folder;
+                  case "status" -> null;
+                  case "output" ->
+                      parts.computeIfAbsent(
+                          args == null ? "" : (String) args[0], _ -> new ByteArrayOutputStream());
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+  }
+
+  /** What the tasks wrote, one after another, in a folder or in the only one. */
+  String text(String name) {
+    return parts.getOrDefault(name, parts.get("")).toString(UTF_8);
+  }
+}

@@ -1,0 +1,138 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import roost.api.Bytes;
+import roost.scan.genotype.GenotypeEncoder;
+import roost.scan.genotype.Genotypes;
+import roost.scan.table.Table;
+import roost.scan.text.ByteReader;
+import roost.scan.text.ByteWriter;
+
+/** Runs a cohort's variants through reducers, as pieces in any order, some of them flipped. */
+final class Reduction {
+  /** A line of a table. NA is NaN. */
+  record Row(
+      int variant,
+      int samples,
+      double beta,
+      double error,
+      double statistic,
+      double log10P,
+      double frequency,
+      double minorCount,
+      String note) {
+    static Row parse(String line) {
+      String[] cells = line.split("\t", -1);
+      String[] p = (cells[10] + "e0").split("e", -1);
+      return new Row(
+          Integer.parseInt(cells[1]),
+          Integer.parseInt(cells[6]),
+          number(cells[7]),
+          number(cells[8]),
+          number(cells[9]),
+          Math.log10(number(p[0])) + number(p[1]),
+          number(cells[11]),
+          number(cells[12]),
+          cells[13]);
+    }
+
+    private static double number(String cell) {
+      return cell.equals("NA") ? Double.NaN : Double.parseDouble(cell);
+    }
+  }
+
+  List<String> phenotypes;
+  RowFilters filters = RowFilters.NONE;
+  long memory = 1L << 30;
+  int reducers = 1;
+  long seed;
+  boolean halved;
+
+  private final Cohort cohort;
+  private final Path folder;
+  private MemoryTask task;
+  private RowTally tally;
+
+  Reduction(Cohort cohort, Path folder) {
+    this.cohort = cohort;
+    this.folder = folder;
+    phenotypes = cohort.phenotypes;
+  }
+
+  Reduction run() throws IOException {
+    Random random = new Random(seed);
+    List<int[]> lists = new ArrayList<>(cohort.batches);
+    Collections.shuffle(lists, random);
+    task = new MemoryTask(folder, memory);
+    Table table = cohort.table(folder, phenotypes);
+    Study.check(table, memory);
+    Study study = Study.build(table, lists, task.context(0));
+    tally = new RowTally(phenotypes.size());
+    int count = cohort.variants.size();
+    for (int reducer = 0; reducer < reducers; reducer++) {
+      RowWriter writer = new RowWriter(study, filters, task.context(reducer));
+      for (int i = count * reducer / reducers; i < count * (reducer + 1) / reducers; i++) {
+        addPieces(cohort.variants.get(i), lists, random, writer);
+        writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), halved);
+      }
+      ByteWriter note = new ByteWriter();
+      writer.finish().write(note);
+      tally.add(new ByteReader().open(note.view()));
+    }
+    return this;
+  }
+
+  private static void addPieces(double[] g, List<int[]> lists, Random random, RowWriter writer) {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, lists.size()).boxed().toList());
+    Collections.shuffle(order, random);
+    for (int list : order) {
+      boolean flipped = random.nextInt(8) == 0;
+      double[] copies =
+          Arrays.stream(lists.get(list)).mapToDouble(r -> flipped ? 2 - g[r] : g[r]).toArray();
+      if (!Arrays.stream(copies).allMatch(Double::isNaN)) {
+        writer.add(list, encode(copies), flipped);
+      }
+    }
+  }
+
+  private static ByteReader encode(double[] copies) {
+    Genotypes genotypes = new Genotypes();
+    genotypes.reset(copies.length);
+    for (int column = 0; column < copies.length; column++) {
+      if (Double.isNaN(copies[column])) {
+        genotypes.setMissing(column);
+      } else if (copies[column] == (int) copies[column]) {
+        genotypes.setCopies(column, (int) copies[column]);
+      } else {
+        genotypes.setDosages(copies);
+      }
+    }
+    ByteWriter piece = new ByteWriter();
+    new GenotypeEncoder().encode(genotypes, piece);
+    return new ByteReader().open(piece.view());
+  }
+
+  String text(String phenotype) {
+    return task.text(phenotype);
+  }
+
+  List<Row> rows(String phenotype) {
+    return text(phenotype).lines().skip(1).map(Row::parse).toList();
+  }
+
+  RowTally tally() {
+    return tally;
+  }
+
+  Map<String, Long> counts(String phenotype) {
+    return tally.counts(phenotypes.indexOf(phenotype));
+  }
+}

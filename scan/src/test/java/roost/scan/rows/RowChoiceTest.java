@@ -1,0 +1,127 @@
+package roost.scan.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import roost.api.BadInputException;
+import roost.scan.rows.Reduction.Row;
+
+/** Which rows are NA, which are left out, and which scans are refused. */
+class RowChoiceTest {
+  @TempDir Path folder;
+
+  private Cohort cohort;
+
+  /** Values and calls are digits, and a dot is missing. */
+  private Reduction reduction(String values, String... variants) {
+    cohort = new Cohort(values.length(), 1);
+    cohort.phenotype("Y", i -> digit(values, i));
+    cohort.batches(values.length());
+    for (String calls : variants) {
+      cohort.variant(i -> digit(calls, i));
+    }
+    return new Reduction(cohort, folder);
+  }
+
+  private static double digit(String digits, int at) {
+    return digits.charAt(at) == '.' ? Double.NaN : digits.charAt(at) - '0';
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "357946, 01..2., 3, TOO_FEW_SAMPLES, too few called samples",
+    "357946, ......, 0, TOO_FEW_SAMPLES, too few called samples",
+    "357946, 000000, 6, MONOMORPHIC, monomorphic",
+    "357946, 111.11, 5, MONOMORPHIC, monomorphic",
+    "357946, 000022, 6, MONOMORPHIC, monomorphic",
+    "357.46, 222122, 5, MONOMORPHIC, monomorphic",
+    "357946, 012.01, 5, PERFECT_FIT, the phenotype is fully predicted",
+    "111122, 0112.., 4, NO_CASE_OR_CONTROL, 'no called case, or no called control'",
+    "111122, 011201, 6, PERFECT_FIT, the phenotype is fully predicted",
+    "121212, 111111, 6, MONOMORPHIC, monomorphic"
+  })
+  void keepsARowWithoutStatistics(String values, String calls, int called, String note, String why)
+      throws IOException {
+    Reduction reduction = reduction(values, calls);
+    cohort.category("SITE", i -> i / 4);
+    Row row = reduction.run().rows("Y").getFirst();
+    assertThat(List.of(row.beta(), row.error(), row.statistic(), row.log10P()))
+        .containsOnly(Double.NaN);
+    assertThat(row.samples()).isEqualTo(called);
+    assertThat(row.note()).isEqualTo(note);
+    assertThat(reduction.counts("Y")).containsEntry("NA rows: " + why, 1L);
+    assertThat(reduction.tally().whyAllNa(0)).contains(why + " (1)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 0, 1, 1, --min-mac, 1 3 4",
+    "0, 0.125, 1, 1, --min-maf, 1 3 4",
+    "0, 0, 0.125, 1, --max-missing, 0 1 2 4 5",
+    "0, 0, 1, 0.01, --max-p, 4"
+  })
+  void filtersGoByThePhenotypesOwnSamples(
+      double mac, double maf, double missing, double p, String flag, String kept)
+      throws IOException {
+    Reduction reduction =
+        reduction(
+            "13245987.",
+            "000010002",
+            "00100100.",
+            ".22221220",
+            "1..000010",
+            "000012221",
+            "000000001");
+    reduction.filters = new RowFilters(mac, maf, missing, p);
+    List<String> found =
+        reduction.run().rows("Y").stream().map(row -> Integer.toString(row.variant())).toList();
+    assertThat(String.join(" ", found)).isEqualTo(kept);
+    assertThat(reduction.counts("Y"))
+        .containsEntry("Rows", (long) found.size())
+        .containsEntry("Rows left out by " + flag, 6L - found.size());
+    assertThat(reduction.tally().whyAllNa(0)).isEmpty();
+  }
+
+  @Test
+  void halvingDoublesTheEffectAndHalvesTheCount() throws IOException {
+    Row whole = reduction("135798", "020222").run().rows("Y").getFirst();
+    Reduction reduction = reduction("135798", "020222");
+    reduction.halved = true;
+    Row halved = reduction.run().rows("Y").getFirst();
+    assertThat(List.of(whole.beta(), whole.minorCount())).containsExactly(1.875, 4.0);
+    assertThat(List.of(halved.beta(), halved.minorCount())).containsExactly(3.75, 2.0);
+    assertThat(halved.log10P()).isEqualTo(whole.log10P());
+    assertThat(halved.frequency()).isEqualTo(0.666667);
+  }
+
+  @Test
+  void whatWouldNotFitIsRefusedByTheCheck() {
+    Cohort wide = new Cohort(3000, 1);
+    for (int i = 0; i < 30; i++) {
+      wide.covariate("C" + i, _ -> wide.random.nextGaussian());
+      wide.phenotype("Y" + i, _ -> wide.random.nextGaussian());
+    }
+    Reduction reduction = new Reduction(wide, folder);
+    reduction.memory = 1 << 19;
+    assertThatThrownBy(reduction::run)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("this one has 30");
+    reduction.phenotypes = List.of("Y0");
+    assertThatThrownBy(reduction::run)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("30 covariate columns for 3000 samples need 4 MiB");
+  }
+
+  @Test
+  void filtersNameTheFlagThatIsOutOfRange() {
+    assertThatThrownBy(() -> new RowFilters(0, 0.6, 1, 1)).hasMessageContaining("--min-maf");
+    assertThatThrownBy(() -> new RowFilters(0, 0, 1, Double.NaN)).hasMessageContaining("--max-p");
+  }
+}

@@ -1,0 +1,118 @@
+package roost.scan.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A row depends on its variant and its phenotype alone. Six digits would hide nearly any change in
+ * the order of a sum, so some phenotypes are almost fully explained, which brings the sums' last
+ * bits into print.
+ */
+class SameBytesTest {
+  @TempDir Path folder;
+
+  private static Cohort cohort(int batchSize) {
+    Cohort cohort = new Cohort(12 * batchSize, 1);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    for (int j = 0; j < 9; j++) {
+      cohort.covariate("PC" + j, _ -> cohort.random.nextGaussian());
+    }
+    cohort.category("SITE", _ -> cohort.random.nextInt(6));
+    for (int p = 0; p < 45; p++) {
+      double missing = p % 5 * 0.04 + p % 2 * 0.3;
+      boolean linear = p % 9 != 0;
+      cohort.phenotype(
+          "Y" + p,
+          i ->
+              cohort.sometimesMissing(
+                  missing,
+                  linear
+                      ? age[i] + 4e-6 * cohort.random.nextGaussian()
+                      : cohort.isCase(age[i] - (i < 4 * batchSize ? 0 : 2))));
+    }
+    cohort.batches(IntStream.rangeClosed(1, 12).map(batch -> batchSize * batch).toArray());
+    for (int variant = 0; variant < 60; variant++) {
+      double frequency = cohort.logUniform(0.002, 0.9);
+      int absent = variant % 3 == 0 ? 0 : variant % 3 == 1 ? 15 : cohort.random.nextInt(1 << 12);
+      int steps = variant % 5 == 0 ? 100 : 1;
+      cohort.variant(
+          i ->
+              cohort.sometimesMissing(
+                  (absent >> (i / batchSize) & 1) + 0.03,
+                  cohort.call(frequency) * (steps - cohort.random.nextInt(steps)) / steps));
+    }
+    return cohort;
+  }
+
+  private static String everything(Reduction reduction) {
+    return reduction.phenotypes.stream()
+        .sorted()
+        .map(reduction::text)
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void aloneOrWithAnyOtherPhenotypes() throws IOException {
+    Cohort cohort = cohort(200);
+    Reduction all = new Reduction(cohort, folder).run();
+    assertThat(all.rows("Y1")).filteredOn(row -> row.error() > 0).hasSizeGreaterThan(50);
+    for (List<String> chosen :
+        List.of(List.of("Y0"), List.of("Y1"), List.of("Y2", "Y9"), List.of("Y44", "Y10", "Y12"))) {
+      Reduction some = new Reduction(cohort, folder);
+      some.phenotypes = chosen;
+      some.run();
+      chosen.forEach(name -> assertThat(some.text(name)).isEqualTo(all.text(name)));
+    }
+  }
+
+  /** The least memory leaves one phenotype in a panel, and most panels in files. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 12, 1000})
+  void inAnyMemoryWithAnyReducersAndOrderOfPieces(int mebibytes) throws IOException {
+    Cohort cohort = cohort(800);
+    String expected = everything(new Reduction(cohort, folder).run());
+    Reduction other = new Reduction(cohort, folder);
+    other.memory = (long) mebibytes << 20;
+    other.reducers = 1 + mebibytes % 11;
+    other.seed = mebibytes;
+    other.phenotypes = new ArrayList<>(cohort.phenotypes);
+    Collections.shuffle(other.phenotypes, cohort.random);
+    assertThat(everything(other.run())).isEqualTo(expected);
+  }
+
+  /** The JVM is told to use vectors of 1, 2 and 4 doubles, whatever this processor has. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 16, 32})
+  void withVectorsOfAnyLength(int bytes) throws IOException, InterruptedException {
+    Process child =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-modules=jdk.incubator.vector",
+                "-XX:MaxVectorSize=" + bytes,
+                "-cp",
+                System.getProperty("java.class.path"),
+                SameBytesTest.class.getName(),
+                folder.toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String found = new String(child.getInputStream().readAllBytes(), UTF_8);
+    assertThat(child.waitFor()).isZero();
+    assertThat(found).isEqualTo(everything(new Reduction(cohort(200), folder).run()));
+  }
+
+  public static void main(String[] args) throws IOException {
+    System.out.print(everything(new Reduction(cohort(200), Path.of(args[0])).run()));
+  }
+}
