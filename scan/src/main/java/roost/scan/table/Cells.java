@@ -82,6 +82,12 @@ final class Cells extends CsvCallbackHandler<Cells> {
     return Decimals.parse(bytes, bounds[cell], bounds[cell + 1]);
   }
 
+  boolean isEmptyOrNa(int cell) {
+    int start = bounds[cell];
+    int length = bounds[cell + 1] - start;
+    return length == 0 || (length == 2 && bytes[start] == 'N' && bytes[start + 1] == 'A');
+  }
+
   /** Makes each word of the row's only cell a cell. */
   void splitOnWhiteSpace() {
     int start = bounds[firstOfRow];

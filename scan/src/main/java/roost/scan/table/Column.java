@@ -61,8 +61,12 @@ final class Column {
   void add(Block block, int slot) {
     try {
       for (int row = 0; row < block.rows() && fault == null; row++) {
-        double value = role == Role.CATEGORICAL ? Double.NaN : block.number(row, slot);
-        values.add(Double.isNaN(value) ? ofText(block, row) : ofNumber(value, block, row));
+        double value = role == Role.CATEGORICAL ? Block.OTHER : block.number(row, slot);
+        if (value == Block.OTHER) {
+          values.add(ofText(block, row));
+        } else {
+          values.add(Double.isNaN(value) ? value : ofNumber(value, block, row));
+        }
       }
     } catch (BadInputException e) {
       fault = e;
@@ -80,7 +84,9 @@ final class Column {
       }
       nearMissingCode = first(nearMissingCode, block, row);
     }
-    number = first(number, block, row);
+    if (number == null) {
+      number = first(null, block, row);
+    }
     return value;
   }
 

@@ -73,11 +73,7 @@ public final class Covariates {
     complete.set(0, rows);
     for (Column column : columns) {
       Values values = byTableRow.apply(column.values());
-      for (int row = 0; row < rows; row++) {
-        if (Double.isNaN(values.get(row))) {
-          complete.clear(row);
-        }
-      }
+      complete.and(values.present());
       add(new Covariate(column.name(), column.levels(), values, terms.size()));
       if (terms.size() > MAX_COLUMNS) {
         throw column

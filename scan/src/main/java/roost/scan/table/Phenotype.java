@@ -116,7 +116,7 @@ public final class Phenotype {
 
   /** A new set of the rows that have a value. */
   public BitSet present() {
-    return rowsWhere(row -> !Double.isNaN(value(row)));
+    return zeroIsMissing ? rowsWhere(row -> !Double.isNaN(value(row))) : values.present();
   }
 
   /** A new set of the cases among the rows that have a value. Empty for a linear phenotype. */

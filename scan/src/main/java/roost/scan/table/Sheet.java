@@ -2,11 +2,13 @@ package roost.scan.table;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import roost.api.BadInputException;
 
 /**
@@ -58,42 +60,62 @@ final class Sheet {
   }
 
   private void readPlainRows() throws IOException {
-    for (List<char[]> texts = nextTexts(); !texts.isEmpty(); texts = nextTexts()) {
-      List<Optional<Block>> parsed = texts.parallelStream().map(this::parsePlain).toList();
-      List<Block> blocks =
-          parsed.stream().takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList();
-      for (Block block : blocks) {
-        block.startsAfter(linesRead);
-        linesRead += block.cells().line() - 1;
-      }
-      add(blocks);
-      if (blocks.size() < texts.size()) {
+    List<Block> all =
+        Stream.generate(() -> new Block(text.newCells(), columns)).limit(BLOCKS_AT_ONCE).toList();
+    List<CharBuffer> texts = nextTexts(List.of());
+    while (!texts.isEmpty()) {
+      List<Block> blocks = parsePlain(texts, all);
+      ForkJoinTask<?> filling = ForkJoinTask.adapt(() -> fillColumns(blocks)).fork();
+      try {
+        addIds(blocks);
         text.unread(texts.subList(blocks.size(), texts.size()));
-        return;
+        texts = blocks.size() < texts.size() ? List.of() : nextTexts(texts);
+      } finally {
+        filling.join();
       }
     }
   }
 
-  private List<char[]> nextTexts() throws IOException {
-    List<char[]> texts = new ArrayList<>();
-    for (char[] block; texts.size() < BLOCKS_AT_ONCE && (block = text.nextBlock()) != null; ) {
-      texts.add(block);
+  private List<CharBuffer> nextTexts(List<CharBuffer> spares) throws IOException {
+    List<CharBuffer> texts = new ArrayList<>();
+    for (int i = 0; i < BLOCKS_AT_ONCE; i++) {
+      CharBuffer next = text.nextBlock(i < spares.size() ? spares.get(i).array() : new char[0]);
+      if (next == null) {
+        break;
+      }
+      texts.add(next);
     }
     return texts;
   }
 
-  private Optional<Block> parsePlain(char[] lines) {
-    Cells cells = text.newCells();
-    Block block = new Block(cells, columns);
+  /** Returns the blocks up to the first that is not plain. */
+  private List<Block> parsePlain(List<CharBuffer> texts, List<Block> blocks) {
+    List<Boolean> plain =
+        IntStream.range(0, texts.size())
+            .parallel()
+            .mapToObj(i -> parsePlain(texts.get(i), blocks.get(i)))
+            .toList();
+    List<Block> parsed =
+        blocks.subList(0, plain.contains(false) ? plain.indexOf(false) : plain.size());
+    for (Block block : parsed) {
+      block.startsAfter(linesRead);
+      linesRead += block.cells().line() - 1;
+    }
+    return parsed;
+  }
+
+  private boolean parsePlain(CharBuffer lines, Block block) {
+    block.clear();
+    Cells cells = block.cells();
     try {
       for (Iterator<Cells> rows = text.rowsOf(lines, cells); rows.hasNext(); block.addRow()) {
         if (rows.next().hasLineBreak() || !header.fits(cells)) {
-          return Optional.empty();
+          return false;
         }
       }
-      return Optional.of(block);
+      return true;
     } catch (CsvParseException _) {
-      return Optional.empty();
+      return false;
     }
   }
 
@@ -113,8 +135,7 @@ final class Sheet {
         block.addRow();
         if (cells.size() > TableText.BLOCK_CHARS) {
           addLast(block);
-          cells.clear();
-          block = new Block(cells, columns);
+          block.clear();
         }
       }
     } catch (CsvParseException e) {
@@ -130,10 +151,11 @@ final class Sheet {
 
   private void addLast(Block block) throws BadInputException {
     block.startsAfter(linesRead);
-    add(List.of(block));
+    addIds(List.of(block));
+    fillColumns(List.of(block));
   }
 
-  private void add(List<Block> blocks) throws BadInputException {
+  private void addIds(List<Block> blocks) throws BadInputException {
     int familyColumn = header.familyColumn();
     for (Block block : blocks) {
       for (int row = 0; row < block.rows(); row++) {
@@ -141,6 +163,9 @@ final class Sheet {
         ids.add(block.text(row, header.idColumn()), family, block.line(row));
       }
     }
+  }
+
+  private void fillColumns(List<Block> blocks) {
     IntStream.range(0, columns.size())
         .parallel()
         .forEach(slot -> blocks.forEach(block -> columns.get(slot).add(block, slot)));

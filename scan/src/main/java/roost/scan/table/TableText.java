@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -41,7 +42,7 @@ final class TableText implements Closeable {
   private final TableFile file;
   private final BufferedReader in;
   private final boolean decoded;
-  private final Deque<char[]> unread = new ArrayDeque<>();
+  private final Deque<CharBuffer> unread = new ArrayDeque<>();
   private char[] partLine = {};
   private char separator;
   private long linesRead;
@@ -111,40 +112,50 @@ final class TableText implements Closeable {
     return linesRead;
   }
 
-  /** Whole lines, or null at the end. The cut may fall inside quotes. */
-  char @Nullable [] nextBlock() throws IOException {
+  /**
+   * Whole lines, or null at the end. The cut may fall inside quotes.
+   *
+   * @param spare is used for them if it has room
+   */
+  @Nullable CharBuffer nextBlock(char[] spare) throws IOException {
     if (!unread.isEmpty()) {
       return unread.removeFirst();
     }
-    char[] block = partLine;
-    int length = block.length;
+    int length = partLine.length;
+    int goal = BLOCK_CHARS * (length / BLOCK_CHARS + 1);
+    char[] block = spare.length < goal ? new char[goal] : spare;
+    System.arraycopy(partLine, 0, block, 0, length);
     int end = 0;
-    while (end == 0) {
-      block = Arrays.copyOf(block, length + BLOCK_CHARS);
-      for (int count = 0; count >= 0 && length < block.length; length += Math.max(count, 0)) {
-        count = in.read(block, length, block.length - length);
+    for (; end == 0; goal *= 2) {
+      block = block.length < goal ? Arrays.copyOf(block, goal) : block;
+      for (int count = 0; count >= 0 && length < goal; length += Math.max(count, 0)) {
+        count = in.read(block, length, goal - length);
       }
       if (length == 0) {
         return null;
       }
-      end = length < block.length ? length : afterLastLine(block);
+      end = length < goal ? length : afterLastLine(block, length);
     }
     partLine = Arrays.copyOfRange(block, end, length);
     for (int at = 0; separator == ' ' && at < end; at++) {
       block[at] = block[at] == '\t' ? ' ' : block[at];
     }
-    return Arrays.copyOf(block, end);
+    return CharBuffer.wrap(block, 0, end);
   }
 
-  private static int afterLastLine(char[] text) {
-    int end = text[text.length - 1] == '\r' ? text.length - 1 : text.length; // An LF may follow.
+  private static int afterLastLine(char[] text, int length) {
+    int end = text[length - 1] == '\r' ? length - 1 : length; // An LF may follow.
     while (end > 0 && text[end - 1] != '\n' && text[end - 1] != '\r') {
       end--;
     }
     return end;
   }
 
-  void unread(List<char[]> blocks) {
+  private static Reader readerOf(CharBuffer block) {
+    return new CharArrayReader(block.array(), 0, block.limit());
+  }
+
+  void unread(List<CharBuffer> blocks) {
     blocks.reversed().forEach(unread::addFirst);
   }
 
@@ -153,8 +164,8 @@ final class TableText implements Closeable {
   }
 
   /** Adds a row to the cells at each step. Text after a closing quote, as in "Big" Jim, is kept. */
-  Iterator<Cells> rowsOf(char[] block, Cells cells) {
-    return parser(cells, new CharArrayReader(block), false);
+  Iterator<Cells> rowsOf(CharBuffer block, Cells cells) {
+    return parser(cells, readerOf(block), false);
   }
 
   /**
@@ -187,6 +198,7 @@ final class TableText implements Closeable {
 
   private final class Remainder extends Reader {
     private Reader block = Reader.nullReader();
+    private final char[] spare = new char[BLOCK_CHARS];
     private boolean ended;
 
     @Override
@@ -195,9 +207,9 @@ final class TableText implements Closeable {
       if (count >= 0 || ended) {
         return count;
       }
-      char[] next = nextBlock();
+      CharBuffer next = nextBlock(spare);
       ended = next == null;
-      block = next == null ? new StringReader(END_MARK) : new CharArrayReader(next);
+      block = next == null ? new StringReader(END_MARK) : readerOf(next);
       return block.read(buffer, offset, length);
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -54,6 +55,19 @@ final class Values {
   double get(int row) {
     int run = row / RUN_ROWS;
     return run < runs.size() ? runs.get(run).get(row % RUN_ROWS) : lastRun[row % RUN_ROWS];
+  }
+
+  /** A new set of the rows that are not NaN. */
+  BitSet present() {
+    long[] words = new long[Math.ceilDiv(size, Long.SIZE)];
+    for (int row = 0; row < size; ) {
+      Run run = row / RUN_ROWS < runs.size() ? runs.get(row / RUN_ROWS) : null;
+      for (int index = 0; index < RUN_ROWS && row < size; index++, row++) {
+        double value = run == null ? lastRun[index] : run.get(index);
+        words[row / Long.SIZE] |= Double.isNaN(value) ? 0 : 1L << row;
+      }
+    }
+    return BitSet.valueOf(words);
   }
 
   private Run packLastRun() {
