@@ -42,6 +42,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [The seeded simulation](simulation.md)
 - [Starting JVMs faster](start-up.md)
 - [Running users' shell commands](streaming-processes.md)
+- [Reading the table](table-reading.md)
 - [One sort for both sides of the shuffle](task-sort.md)
 - [Splitting compressed text](text-splits.md)
 - [Transport: JDK sockets, one connection for each conversation](transport.md)
