@@ -93,6 +93,38 @@ class JobsTest {
   }
 
   @Test
+  void whatWasGatheredLivesAsLongAsTheJobAndIsNoPartOfItsOutput() throws IOException {
+    long job = log.submit(spec().setHasGatherer(true)).getId();
+    record(job, result(Phase.GATHER, 0, 1, "part-0"));
+    record(job, result(REDUCE, 0, 1, "part-0"));
+    assertThat(log.liveBytes()).isEqualTo(2 * 108);
+
+    succeed(job, 5, 1);
+    log.reap(3);
+
+    assertThat(log.paths()).containsExactly("/o/", "/o/out/", "/o/out/part-0");
+    assertThat(log.liveBytes()).isEqualTo(108);
+  }
+
+  @Test
+  void gatheringAgainDropsTheResultsThatReadTheEarlierFile() throws IOException {
+    long job = log.submit(spec().setHasGatherer(true)).getId();
+    record(job, result(Phase.GATHER, 0, 1, "part-0"));
+    record(job, result(REDUCE, 0, 1, "part-0"));
+
+    record(job, result(Phase.GATHER, 0, 2, "part-0"));
+    log.reap(3);
+    assertThat(records.results(job)).hasSize(1);
+    assertThat(log.liveBytes()).isEqualTo(108);
+
+    record(job, result(REDUCE, 0, 1, "part-0"));
+    assertRefused(INVALID, "its gatherer", () -> succeed(job, 5, 1));
+    log.cancel(job);
+    log.reap(3);
+    assertThat(log.liveBytes()).isZero();
+  }
+
+  @Test
   void successNeedsEveryPartFromOneSetOfMapsAndTheFinisher() throws IOException {
     long job = log.submit(spec().setHasFinisher(true)).getId();
     record(job, result(REDUCE, 0, 1, "part-0"));

@@ -35,4 +35,5 @@ const dateAndTime = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", ti
 export const moment = (millis) => dateAndTime.format(Number(millis));
 
 /** @param {{phase: import("./types.js").Phase, task: number}} attempt */
-export const taskName = ({ phase, task }) => (phase === "FINISH" ? "finisher" : `${phase.toLowerCase()} ${task}`);
+export const taskName = ({ phase, task }) =>
+  phase === "FINISH" ? "finisher" : phase === "GATHER" ? "gatherer" : `${phase.toLowerCase()} ${task}`;

@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { badge, bar, h, link, name, quiet, section, table, tile } from "./dom.js";
 import { bytes, count, duration, moment, percent, taskName } from "./format.js";
-import { elapsed, locality, STATES } from "./jobs.js";
+import { elapsed, locality, STATES, shareDone, timeLeft } from "./jobs.js";
 import { timelineOf } from "./timeline.js";
 
 /** @import { AttemptLog, Job, Report } from "./types.js" */
@@ -16,7 +16,13 @@ export async function jobView(id) {
     to !== "" && [` · ${label} `, link("files", { path: to }, name(to))];
   const heading = [
     h("h1", {}, `Job ${job.id}`, ": ", name(spec.name), badge(STATES[job.state])),
-    quiet(`Submitted ${moment(job.submittedMillis)}`, path("Input", spec.input), path("Output", spec.output)),
+    quiet(
+      `Submitted ${moment(job.submittedMillis)}`,
+      spec.submitter !== "" && [" by ", name(spec.submitter)],
+      path("Input", spec.input),
+      path("Output", spec.output),
+      spec.args.length > 0 && [" · Arguments ", name(spec.args.join(" "))],
+    ),
   ];
   if (!report) return [...heading, quiet("The scheduler has no report on it just now.")];
   // Sections that come and go have a place of their own, so that the others stay as they are.
@@ -52,15 +58,20 @@ export async function jobView(id) {
 /** @param {Job} job @param {Report} report */
 function tiles(job, report) {
   const { local, rack, remote, total } = locality(job);
-  const progress = (/** @type {string} */ title, /** @type {number} */ done, /** @type {number} */ all, note = "") =>
-    tile(title, `${count(done)} of ${count(all)}`, bar(done, all, `${title} done`), note);
+  const progress = (/** @type {"Maps" | "Reduces"} */ title, note = "") => {
+    const [done, all] = title === "Maps" ? [report.mapsDone, report.maps] : [report.reducesDone, report.reduces];
+    const share = shareDone(job, title);
+    const left = report.reducing === (title === "Reduces") ? timeLeft(report) : "";
+    const outlook = share > 0 && share < 1 && h("div", {}, `${percent(share, 1)} done${left}`);
+    return tile(title, `${count(done)} of ${count(all)}`, bar(share, 1, `${title} done`), outlook, note);
+  };
   const attempts = `Attempts: ${count(report.attemptsRunning)} running, ${count(report.attemptsFailed)} failed`;
   return h(
     "div",
     { class: "tiles" },
     tile("Time", duration(elapsed(job)), h("div", {}, `Planning: ${duration(report.planSeconds * 1000)}`), attempts),
-    progress("Maps", report.mapsDone, report.maps, report.mapsRerun ? `${count(report.mapsRerun)} ran again` : ""),
-    progress("Reduces", report.reducesDone, report.reduces),
+    progress("Maps", report.mapsRerun ? `${count(report.mapsRerun)} ran again` : ""),
+    progress("Reduces"),
     total
       ? tile(
           `Input read: ${bytes(total)}`,
@@ -98,7 +109,7 @@ function bytesTable(job, { usage }) {
     "Input from the task's own machine": local,
     "Input from the same rack": rack,
     "Input from another rack": remote,
-    "Input whose decoded form was reused": usage?.reusedInput,
+    "Input whose kept map output was reused": usage?.reusedInput,
     Shuffle: usage?.shuffleBytes,
     "Shuffle across racks": usage?.crossRackShuffle,
     "References across racks": usage?.crossRackReference,

@@ -5,7 +5,7 @@ import { badge, bar, h, link, name, quiet, section, table } from "./dom.js";
 import { count, duration, moment, percent } from "./format.js";
 
 /** @import { State } from "./dom.js" */
-/** @import { Job } from "./types.js" */
+/** @import { Job, Report } from "./types.js" */
 
 /** @type {Record<Job["state"], State>} */
 export const STATES = {
@@ -27,6 +27,17 @@ export function locality(job) {
   const [local, rack, remote] = [input?.local, input?.rack, input?.remote].map((value) => Number(value ?? 0));
   return { local, rack, remote, total: local + rack + remote };
 }
+
+/** By bytes, from 0 to 1. @param {Job} job @param {"Maps" | "Reduces"} phase */
+export function shareDone({ state, report }, phase) {
+  const [tasks, share] = phase === "Maps" ? [report?.maps, report?.mapShare] : [report?.reduces, report?.reduceShare];
+  if (!tasks) return 0;
+  return state === "SUCCEEDED" ? 1 : (share ?? 0);
+}
+
+/** Of the phase that a running job is in. @param {Report} report */
+export const timeLeft = ({ secondsLeft }) =>
+  secondsLeft === undefined ? "" : `, about ${duration(Math.ceil(secondsLeft) * 1000)} left`;
 
 export async function jobsView() {
   const jobs = (await get("jobs")).jobs.toReversed();
@@ -64,7 +75,7 @@ function jobRow(job) {
     moment(job.submittedMillis),
     duration(elapsed(job)),
     [
-      bar(mapsDone + reducesDone, maps + reduces, "Tasks done"),
+      bar(maps * shareDone(job, "Maps") + reduces * shareDone(job, "Reduces"), maps + reduces, "Tasks done"),
       `${count(mapsDone + reducesDone)}/${count(maps + reduces)}`,
     ],
     total > 0 && percent(local, total),

@@ -12,7 +12,7 @@ import { elapsed } from "./jobs.js";
 /** @import { Job } from "./types.js" */
 
 const MOST_LISTED = 10;
-const KEY = { map: "Map", reduce: "Reduce", other: "Sample, finisher", bad: "Failed, lost", idle: "Stopped" };
+const KEY = { map: "Map", reduce: "Reduce", other: "Sample, gatherer, finisher", bad: "Failed, lost", idle: "Stopped" };
 
 /** @type {Record<Attempt["outcome"], import("./dom.js").State[1]>} */
 const TONES = { running: "busy", succeeded: "good", failed: "bad", lost: "bad", stopped: "quiet", unknown: "quiet" };

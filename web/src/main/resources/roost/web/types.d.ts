@@ -1,7 +1,7 @@
 // The fields that the page reads of the messages in wire/src/main/protobuf, in protobuf's JSON form.
 
 type Int64 = string;
-export type Phase = "SAMPLE" | "MAP" | "REDUCE" | "FINISH";
+export type Phase = "SAMPLE" | "MAP" | "GATHER" | "REDUCE" | "FINISH";
 type WorkerInfo = { name: string; rack: string; address: string; silent: boolean };
 
 export type Member = {
@@ -59,6 +59,10 @@ export type Report = {
   reduces: number;
   mapsDone: number;
   reducesDone: number;
+  mapShare: number;
+  reduceShare: number;
+  reducing: boolean;
+  secondsLeft?: number;
   mapsRerun: number;
   attemptsRunning: number;
   attemptsFailed: number;
@@ -73,7 +77,7 @@ export type Report = {
 
 export type Job = {
   id: Int64;
-  spec: { name: string; input: string; output: string };
+  spec: { name: string; input: string; output: string; args: string[]; submitter: string };
   state: "RUNNING" | "SUCCEEDED" | "FAILED" | "CANCELLED";
   submittedMillis: Int64;
   endedMillis: Int64;

@@ -57,7 +57,10 @@ public final class JobCommand {
       throws IOException {
     try (RoostClient client = connection.open()) {
       JobRecord job = new JobClient(client).status(id);
-      System.out.println(json ? JobJson.of(job) : Terminal.printable(JobText.describe(job)));
+      System.out.println(
+          json
+              ? JobJson.of(job)
+              : Terminal.printable(JobText.describe(job) + "\n" + JobText.request(job)));
     }
   }
 

@@ -17,6 +17,11 @@ final class JobJson {
     json.addProperty("id", Long.toString(job.getId()));
     json.addProperty("name", job.getSpec().getName());
     json.addProperty("state", JobText.state(job));
+    json.addProperty("submitter", job.getSpec().getSubmitter());
+    JsonArray arguments = new JsonArray();
+    job.getSpec().getArgsList().forEach(arguments::add);
+    json.add("arguments", arguments);
+    json.addProperty("input", job.getSpec().getInput());
     json.addProperty("output", job.getSpec().getOutput());
     json.addProperty("seconds", JobText.seconds(job));
     json.addProperty("plan_seconds", report.getPlanSeconds());
@@ -24,6 +29,10 @@ final class JobJson {
     json.addProperty("reduces", report.getReduces());
     json.addProperty("maps_done", report.getMapsDone());
     json.addProperty("reduces_done", report.getReducesDone());
+    json.addProperty("map_share", report.getMapShare());
+    json.addProperty("reduce_share", report.getReduceShare());
+    json.addProperty(
+        "phase_seconds_left", report.hasSecondsLeft() ? report.getSecondsLeft() : null);
     json.addProperty("maps_rerun", report.getMapsRerun());
     json.addProperty("attempts_failed", report.getAttemptsFailed());
     json.addProperty("metadata_calls", usage.getMetadataCalls());

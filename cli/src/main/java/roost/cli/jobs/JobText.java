@@ -1,5 +1,6 @@
 package roost.cli.jobs;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -7,6 +8,7 @@ import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.Locality;
 
@@ -28,7 +30,7 @@ final class JobText {
   static String progress(JobRecord job) {
     JobReport report = job.getReport();
     String waiting = report.getWaitingCount() == 0 ? "" : "; " + report.getWaiting(0);
-    return "Job " + job.getId() + ": " + tasks(report) + waiting;
+    return "Job " + job.getId() + ": " + tasks(report) + outlook(job) + waiting;
   }
 
   static String describe(JobRecord job) {
@@ -45,6 +47,7 @@ final class JobText {
             + tenths(seconds(job))
             + " s: "
             + tasks(report)
+            + outlook(job)
             + ".");
     Locality input = report.getUsage().getInput();
     double total = (double) input.getLocal() + input.getRack() + input.getRemote();
@@ -62,7 +65,7 @@ final class JobText {
     }
     long reused = report.getUsage().getReusedInput();
     if (reused > 0) {
-      lines.add("Reused what earlier jobs decoded from " + tenths(reused / 1e6) + " MB.");
+      lines.add("Reused what earlier jobs kept of " + tenths(reused / 1e6) + " MB.");
     }
     report.getWaitingList().forEach(reason -> lines.add("Waiting: " + reason));
     report.getStatusesList().forEach(status -> lines.add("Running: " + status));
@@ -76,6 +79,40 @@ final class JobText {
       }
     }
     return String.join("\n", lines);
+  }
+
+  /** Who asked for what. */
+  static String request(JobRecord job) {
+    JobSpec spec = job.getSpec();
+    String by = spec.getSubmitter().isEmpty() ? "" : " by " + spec.getSubmitter();
+    List<String> lines = new ArrayList<>();
+    lines.add("Submitted" + by + " at " + Instant.ofEpochSecond(job.getSubmittedMillis() / 1000));
+    lines.add("Input: " + spec.getInput());
+    lines.add("Output: " + spec.getOutput());
+    lines.add("Arguments: " + String.join(" ", spec.getArgsList()));
+    lines.removeIf(line -> line.endsWith(": "));
+    return String.join("\n", lines);
+  }
+
+  /** How far a running job's phase has come. */
+  private static String outlook(JobRecord job) {
+    JobReport report = job.getReport();
+    if (job.getState() != JobState.RUNNING || report.getMaps() == 0) {
+      return "";
+    }
+    double share = report.getReducing() ? report.getReduceShare() : report.getMapShare();
+    String done =
+        (report.getReducing() ? "; reduces " : "; maps ") + (int) (100 * share) + "% done";
+    return report.hasSecondsLeft()
+        ? done + ", about " + roughly(report.getSecondsLeft()) + " left"
+        : done;
+  }
+
+  private static String roughly(double seconds) {
+    if (seconds < 100) {
+      return (long) Math.ceil(seconds) + " s";
+    }
+    return seconds < 6000 ? Math.round(seconds / 60) + " min" : tenths(seconds / 3600) + " h";
   }
 
   static String attempt(AttemptId id) {

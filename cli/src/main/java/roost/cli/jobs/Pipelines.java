@@ -2,13 +2,14 @@ package roost.cli.jobs;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.ZipFile;
 import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.TreeSet;
-import java.util.zip.ZipFile;
+
 /** What must be settled about a pipeline before its job is submitted. */
 final class Pipelines {
   private Pipelines() {}

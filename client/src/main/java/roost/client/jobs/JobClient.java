@@ -47,9 +47,12 @@ public final class JobClient {
     }
   }
 
-  private static Command.Builder submission(JobSpec spec, List<NamedFile> attachments) {
+  private Command.Builder submission(JobSpec spec, List<NamedFile> attachments) {
+    String user = System.getProperty("user.name");
+    JobSpec.Builder signed =
+        spec.toBuilder().setSubmitter(user + " (" + client.meta().rpc().identity() + ")");
     return Command.newBuilder()
-        .setSubmitJob(SubmitJob.newBuilder().setSpec(spec).addAllAttachments(attachments));
+        .setSubmitJob(SubmitJob.newBuilder().setSpec(signed).addAllAttachments(attachments));
   }
 
   public JobRecord status(long job) throws IOException {

@@ -31,6 +31,8 @@ final class Job {
   final Recorder recorder;
   final Tally tally;
   final Chronicle chronicle;
+  final Space space;
+  final Forecast forecast = new Forecast();
   private final Context context;
   private final Roster roster;
   private JobRecord record;
@@ -59,6 +61,7 @@ final class Job {
             crew,
             each -> new Stage(context, roster, timeline, each, this::placeOf, this::canStart));
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record);
+    space = new Space(context, roster, tasks, shuffle, tally);
     recorder = new Recorder(context, this);
   }
 
@@ -116,6 +119,11 @@ final class Job {
   boolean partsDone() {
     return tasks.parts().complete()
         && (plan.reduces() == 0 || reducedEarlier || digest().isPresent());
+  }
+
+  /** The maps until they have all been done once, and then the tasks that write the parts. */
+  Stage mainStage() {
+    return digest().isPresent() || reducedEarlier ? tasks.parts() : tasks.maps;
   }
 
   /** Whether its maps adopt kept output, so that their costs say little of their lengths. */
@@ -213,6 +221,8 @@ final class Job {
     shuffle.houseHomeless();
     advance();
     shuffle.announceSetup();
+    space.tick();
+    forecast.follow(mainStage(), context.now());
     chronicle.logIfDue(() -> tally.progress(Reports.of(this)));
   }
 

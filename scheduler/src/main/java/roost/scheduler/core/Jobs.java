@@ -2,6 +2,8 @@ package roost.scheduler.core;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -9,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
@@ -121,6 +124,19 @@ final class Jobs {
         && job.tasks.maps.tasks.stream()
             .map(job::placeOf)
             .allMatch(holders -> roster.findAll(holders).size() == holders.size());
+  }
+
+  /** Only the job that holds most may fail for it. The others wait for what it gives back. */
+  void failTheOneThatFillsTheDisks() {
+    if (planned.values().stream().noneMatch(job -> job.space.isStuck())) {
+      return;
+    }
+    Job largest =
+        Collections.max(planned.values(), Comparator.comparingLong(job -> job.space.heldBytes()));
+    if (largest.space.isOverdue()) {
+      planned.values().forEach(job -> job.space.spare());
+      update(largest.id, job -> job.fail(ErrorCode.NO_SPACE, Reports.outOfSpace(job.space)));
+    }
   }
 
   /** Applies a step to a job if it is planned, and lets the job move on. */

@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import roost.wire.proto.Remove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,8 @@ final class Reports {
             .setMaps(job.tasks.maps.tasks.size())
             .setReduces(job.tasks.reduces.tasks.size())
             .setMapsDone(job.partsDone() ? job.tasks.maps.tasks.size() : job.tasks.maps.done())
+            .setMapShare(job.partsDone() ? 1 : job.tasks.maps.shareDone())
+            .setReduceShare(job.tasks.reduces.shareDone())
             .setReducesDone(job.tasks.reduces.done())
             .setAttemptsRunning(job.tasks.attemptsRunning())
             .addAllCounters(job.counters());
@@ -42,7 +45,9 @@ final class Reports {
             .limit(MOST_LINES)
             .map(each -> line(each.task + " on " + each.worker.name() + ": " + each.status()))
             .toList();
-    return of(job).addAllWaiting(waiting(job, roster)).addAllStatuses(statuses).build();
+    JobReport.Builder report = of(job).setReducing(job.mainStage().equals(job.tasks.reduces));
+    job.forecast.secondsLeft(job.mainStage()).ifPresent(report::setSecondsLeft);
+    return report.addAllWaiting(waiting(job, roster)).addAllStatuses(statuses).build();
   }
 
   private static List<String> waiting(Job job, Roster roster) {
@@ -53,6 +58,10 @@ final class Reports {
       return List.of("Workers are attaching to a new scheduler");
     }
     List<String> reasons = new ArrayList<>();
+    if (job.space.isStuck()) {
+      reasons.add(
+          line("The disks are full. Remove files or add workers. " + job.space.complaint()));
+    }
     for (Stage stage : job.tasks.stages) {
       int forSlots = 0;
       for (Site site : stage.backlog.sites()) {
@@ -104,6 +113,15 @@ final class Reports {
             ? ""
             : "\nIts input: " + task.input.label())
         + (messageOf(last).contains(log) ? "" : "\nThe end of its log:\n" + log);
+  }
+
+  static String outOfSpace(Space space) {
+    return """
+        The disks ran out of space, and this job had taken about %,d MiB of them, with all copies. \
+        It wrote no output, and gives that space back. Remove files, add workers or give it less \
+        input, and submit it again. Last: %s\
+        """
+        .formatted(space.heldBytes() >> 20, space.complaint());
   }
 
   static String messageOf(AttemptEnded ended) {

@@ -134,6 +134,13 @@ final class Roster {
     return inNameOrder.values();
   }
 
+  /** The size of the live workers' disks. Workers on one host may share theirs. */
+  long diskBytes() {
+    Map<String, Long> byHost = new HashMap<>();
+    live().forEach(worker -> byHost.merge(worker.host(), worker.diskBytes, Math::max));
+    return byHost.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   void setDraining(Set<String> names) {
     draining = names;
     wakeAll();

@@ -17,7 +17,7 @@ import roost.wire.proto.WorkerEvent;
  * workers are told to forget all others.
  */
 public final class SchedulerCore {
-  private static final int TICKS_PER_REFILING = 10;
+  private static final int TICKS_PER_SECOND = 10;
 
   private final Context context;
   private final Roster roster;
@@ -118,7 +118,10 @@ public final class SchedulerCore {
               event.getReady().getJob(),
               worker,
               job -> job.shuffle.ready(worker, event.getReady()));
-      case OUT_OF_SPACE -> {}
+      case OUT_OF_SPACE ->
+          jobs.update(
+              event.getOutOfSpace().getJob(),
+              job -> job.space.homeIsFull(worker, event.getOutOfSpace().getHeldBytes()));
       case KEPT ->
           jobs.update(
               event.getKept().getJob(), job -> job.shuffle.keptAnswered(worker, event.getKept()));
@@ -132,10 +135,13 @@ public final class SchedulerCore {
     for (Job job : jobs.planned()) {
       job.doWithout(lost);
       jobs.startIfGathered(job);
-      if ((ticks + job.id) % TICKS_PER_REFILING == 0) {
+      if ((ticks + job.id) % TICKS_PER_SECOND == 0) {
         job.tasks.stages.forEach(stage -> stage.backlog.refile());
       }
       job.tick();
+    }
+    if (ticks % TICKS_PER_SECOND == 0) {
+      jobs.failTheOneThatFillsTheDisks();
     }
     // What these passed up before may be theirs by now, as attempts have progressed.
     roster.live().stream().filter(worker -> worker.hasRoom(Lane.SLOT)).forEach(roster::wake);

@@ -41,6 +41,7 @@ final class ShuffleTracker {
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
   private final Set<Long> damaged = new HashSet<>();
 
+  private final Set<Integer> movedForSpace = new HashSet<>();
   private JobRecord record;
   private Overlaps overlaps = Overlaps.NONE;
   private Homes homes;
@@ -214,8 +215,23 @@ final class ShuffleTracker {
     evict(worker);
   }
 
-  /** Takes a worker's partitions away. {@link #houseHomeless} finds them other homes. */
-  void evict(Worker worker) {
+  /**
+   * Moves a full home's partitions to workers that have room. Returns false if there are none, or
+   * if a partition has filled another home before, and so is probably too large for any.
+   */
+  boolean moveOffFull(Worker home, Set<Worker> full) {
+    List<Integer> partitions = homes.partitionsOn(home).stream().filter(this::isNeeded).toList();
+    List<Worker> others = crew.inService().stream().filter(each -> !full.contains(each)).toList();
+    if (others.isEmpty() || partitions.stream().anyMatch(movedForSpace::contains)) {
+      return false;
+    }
+    movedForSpace.addAll(partitions);
+    evict(home);
+    homes.house(partitions, others);
+    return true;
+  }
+
+  private void evict(Worker worker) {
     List<Integer> partitions = homes.partitionsOn(worker);
     homes.vacate(worker);
     setupChanged |= !partitions.isEmpty();

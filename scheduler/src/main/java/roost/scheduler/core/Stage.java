@@ -46,6 +46,7 @@ final class Stage {
   final List<Task> tasks;
   final Backlog backlog;
   final Counters counters = new Counters();
+  private final double totalCost;
   private final Context context;
   private final Roster roster;
   private final Chronicle chronicle;
@@ -59,6 +60,7 @@ final class Stage {
   private boolean open;
   private long openedAt;
   private int done;
+  private double doneCost;
   private long noteBytes;
   private final Pace pace = new Pace();
   private final Pace readingPace = new Pace();
@@ -75,6 +77,7 @@ final class Stage {
     this.roster = roster;
     this.chronicle = chronicle;
     this.tasks = tasks;
+    this.totalCost = tasks.stream().mapToDouble(task -> task.cost).sum();
     this.backlog = new Backlog(roster, holdersOf, worker -> worker.costLeftIn(this));
   }
 
@@ -103,6 +106,20 @@ final class Stage {
 
   int done() {
     return done;
+  }
+
+  /** By bytes, from 0 to 1. A running task counts as far as its best attempt has come. */
+  double shareDone() {
+    double begun =
+        running.stream()
+            .map(attempt -> attempt.task)
+            .distinct()
+            .mapToDouble(
+                task ->
+                    task.cost
+                        - task.attempts.stream().mapToDouble(Attempt::costLeft).min().orElse(0))
+            .sum();
+    return complete() ? 1 : (doneCost + begun) / totalCost;
   }
 
   long noteBytes() {
@@ -209,6 +226,7 @@ final class Stage {
     task.result = result;
     task.wasDone = true;
     done++;
+    doneCost += (double) task.cost;
     noteBytes += result.getNote().size();
     counters.add(result.getCountersList());
     backlog.remove(task);
@@ -223,6 +241,7 @@ final class Stage {
       noteBytes -= task.result.getNote().size();
       task.result = null;
       done--;
+      doneCost -= (double) task.cost;
       requeue(task);
     }
   }

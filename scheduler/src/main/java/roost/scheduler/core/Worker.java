@@ -32,6 +32,7 @@ final class Worker {
   boolean live;
 
   long incarnation;
+  long diskBytes;
 
   Worker(WorkerInfo info) {
     this.info = info;
@@ -42,6 +43,7 @@ final class Worker {
     info = attach.getWorker();
     slots = Math.max(1, attach.getSlots());
     incarnation = attach.getIncarnation();
+    diskBytes = attach.getDiskBytes();
     live = true;
   }
 
@@ -67,6 +69,10 @@ final class Worker {
 
   String rack() {
     return info.getRack();
+  }
+
+  String host() {
+    return info.getAddress().substring(0, info.getAddress().lastIndexOf(':') + 1);
   }
 
   int slots() {

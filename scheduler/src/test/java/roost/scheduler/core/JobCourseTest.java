@@ -129,6 +129,26 @@ class JobCourseTest {
   }
 
   @Test
+  void theShareDoneAndTheTimeLeftComeFromBytesBeforeAnyTaskHasEnded() {
+    script.submit(spec().setMaps(1).setReduces(2));
+    script.finishAll(MAP);
+    for (int second = 1; second <= 25; second++) {
+      float fraction = second / 100f;
+      script.running(REDUCE).forEach(run -> script.progress(run, fraction));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    JobReport report = script.core.report(JOB);
+    assertThat(report.getReducing()).isTrue();
+    assertThat(report.getReducesDone()).isZero();
+    assertThat(report.getReduceShare()).isBetween(0.249, 0.251);
+    assertThat(report.getSecondsLeft()).isBetween(74.0, 77.0);
+
+    script.pass(Duration.ofMinutes(1));
+    assertThat(script.core.report(JOB).hasSecondsLeft()).isFalse();
+  }
+
+  @Test
   void resultsThatArriveDuringACommandShareTheNext() {
     script.submit(spec().setMaps(3).setReduces(0));
     script.finishAll(MAP);

@@ -12,10 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script.Run;
-import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.TaskResult;
-import roost.wire.proto.WorkerEvent;
 
 class PlacementTest {
   private final Script script = new Script("a1", "a2", "a3", "b1", "c1");
@@ -131,7 +129,7 @@ class PlacementTest {
     script.submit(spec().setMaps(3).setReduces(0));
     Run slow = script.runs.getFirst();
     script.pass(Duration.ofSeconds(5));
-    progress(slow, 0.2f);
+    script.progress(slow, 0.2f);
     script.runs.stream().skip(1).toList().forEach(script::finish);
     script.pass(Event.Tick.INTERVAL);
 
@@ -153,7 +151,7 @@ class PlacementTest {
     script.submit(spec().setMaps(3).setReduces(0));
     script.pass(Duration.ofSeconds(5));
     script.runs.stream().skip(1).toList().forEach(script::finish);
-    progress(script.only(MAP), 0.6f);
+    script.progress(script.only(MAP), 0.6f);
 
     script.pass(Duration.ofSeconds(2));
 
@@ -169,12 +167,5 @@ class PlacementTest {
     script.pass(Duration.ofMillis(900));
 
     assertThat(script.runs).hasSize(1);
-  }
-
-  private void progress(Run run, float fraction) {
-    script.say(
-        run.worker(),
-        WorkerEvent.newBuilder()
-            .setProgress(AttemptProgress.newBuilder().setAttempt(run.id()).setFraction(fraction)));
   }
 }

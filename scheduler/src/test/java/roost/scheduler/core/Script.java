@@ -19,6 +19,7 @@ import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Command;
 import roost.wire.proto.Counter;
 import roost.wire.proto.GroupLocation;
@@ -43,6 +44,7 @@ import roost.wire.proto.WorkerInfo;
 final class Script {
   static final long EPOCH = 5;
   static final long JOB = 1;
+  static final long DISK_BYTES = 1L << 30;
   private static final NamedFile BIG = Inputs.file("/in/big", Inputs.extent(1, 1, 0, 1L << 30));
 
   record Run(String worker, Launch launch) {
@@ -78,12 +80,13 @@ final class Script {
     return WorkerInfo.newBuilder()
         .setName(name)
         .setMachine(name)
+        .setAddress(name + ":1")
         .setRack(name.substring(0, 1))
         .build();
   }
 
   static Attach.Builder hello(String name) {
-    return Attach.newBuilder().setWorker(info(name)).setSlots(1);
+    return Attach.newBuilder().setWorker(info(name)).setSlots(1).setDiskBytes(DISK_BYTES);
   }
 
   private GroupLocation locate(int group) {
@@ -262,6 +265,17 @@ final class Script {
     AttemptFailure.Builder failure =
         AttemptFailure.newBuilder().setBlame(blame).setMessage(message);
     end(run, AttemptEnded.newBuilder().setFailure(failure).setLog("last words"));
+  }
+
+  void failForSpace(Run run, long writtenBytes) {
+    AttemptFailure.Builder failure =
+        AttemptFailure.newBuilder().setBlame(AttemptFailure.Blame.SPACE).setMessage("no room");
+    end(run, AttemptEnded.newBuilder().setFailure(failure.setWrittenBytes(writtenBytes)));
+  }
+
+  void progress(Run run, float fraction) {
+    AttemptProgress.Builder progress = AttemptProgress.newBuilder().setAttempt(run.id());
+    say(run.worker, WorkerEvent.newBuilder().setProgress(progress.setFraction(fraction)));
   }
 
   private void end(Run run, AttemptEnded.Builder ended) {

@@ -43,6 +43,11 @@ public final class Rpc implements AutoCloseable {
     this.tls = tls;
   }
 
+  /** Whom its calls are made as. */
+  public String identity() {
+    return credential.identity();
+  }
+
   public <Q extends Message, R extends Message> R call(
       String address, Method<Q, R> method, Q request, Duration timeout) throws RoostException {
     try (Exchange exchange = open(address, method, request, timeout)) {

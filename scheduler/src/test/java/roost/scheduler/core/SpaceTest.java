@@ -1,0 +1,122 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.DISK_BYTES;
+import static roost.scheduler.core.Script.JOB;
+import static roost.wire.proto.Phase.MAP;
+import static roost.wire.proto.Phase.REDUCE;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.scheduler.Inputs;
+import roost.scheduler.core.Script.Run;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobState;
+import roost.wire.proto.ShuffleOutOfSpace;
+import roost.wire.proto.WorkerEvent;
+
+class SpaceTest {
+  private final Script script = new Script("a1", "a2", "b1");
+
+  @Test
+  void aJobWhoseOutputFillsTheDisksFailsSoonAndSaysWhy() {
+    script.submit(spec().setMaps(6).setReduces(0));
+
+    eachSecond(
+        15, () -> script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 4)));
+
+    JobReport report = script.proposed.remove().getEndJob().getReport();
+    assertThat(report.getErrorCode()).isEqualTo(ErrorCode.NO_SPACE);
+    assertThat(report.getError()).contains("ran out of space", "no room");
+    assertThat(script.runs).isEmpty();
+  }
+
+  @Test
+  void onDisksThatOthersHaveFilledItWaitsSaysSoAndGoesOnLater() {
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    eachSecond(1800, () -> script.running(MAP).forEach(run -> script.failForSpace(run, 1 << 20)));
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
+
+    script.pass(Duration.ofSeconds(7));
+    script.finishAll(MAP);
+    script.commitResults();
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aJobThatHoldsALittleDoesNotWaitForEver() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    Runnable failAll =
+        () -> script.running(MAP).forEach(r -> script.failForSpace(r, DISK_BYTES / 100));
+
+    eachSecond(500, failAll);
+    assertThat(script.proposed).isEmpty();
+    eachSecond(150, failAll);
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void ofTwoJobsOnlyTheOneThatHoldsMoreFails() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    script.submit(
+        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+
+    eachSecond(
+        60,
+        () ->
+            script
+                .running(MAP)
+                .forEach(r -> script.failForSpace(r, r.id().getJob() * DISK_BYTES / 8)));
+
+    assertThat(script.proposed)
+        .extracting(command -> command.getEndJob().getJob())
+        .containsExactly(2L);
+  }
+
+  @Test
+  void aShuffleThatFillsEveryHomeFailsItsJob() {
+    script.submit(spec().setMaps(6).setReduces(3));
+
+    eachSecond(15, () -> List.of("a1", "a2", "b1").forEach(this::isFull));
+
+    assertThat(script.proposed.remove().getEndJob().getReport().getError())
+        .contains("no room for the job's shuffle");
+  }
+
+  @Test
+  void oneFullHomeOnlyLosesItsPartitions() {
+    script.submit(spec().setMaps(3).setReduces(3));
+
+    eachSecond(15, () -> isFull("a2"));
+    script.finishAll(MAP);
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.running(REDUCE)).extracting(Run::worker).containsOnly("a1", "b1");
+  }
+
+  @Test
+  void aPartitionThatFillsASecondHomeIsNotPassedOnAgain() {
+    script.submit(spec().setMaps(3).setReduces(1));
+
+    eachSecond(20, () -> isFull(script.setupOf("a1").getHomes(0).getWorker().getName()));
+
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  private void isFull(String home) {
+    ShuffleOutOfSpace.Builder full = ShuffleOutOfSpace.newBuilder().setJob(JOB);
+    script.say(home, WorkerEvent.newBuilder().setOutOfSpace(full.setHeldBytes(DISK_BYTES / 2)));
+  }
+
+  private void eachSecond(int seconds, Runnable step) {
+    for (int second = 0; second < seconds; second++) {
+      step.run();
+      script.pass(Duration.ofSeconds(1));
+    }
+  }
+}
