@@ -27,6 +27,7 @@ public record WorkerConfig(
     List<String> metaAddresses,
     Security security,
     int slots,
+    WorkerMemory memory,
     Throttle.Limits limits,
     @Nullable Path uplinkFile,
     List<String> runnerCommand,
@@ -41,10 +42,15 @@ public record WorkerConfig(
     runnerCommand = List.copyOf(runnerCommand);
   }
 
+  /** The shuffle's whole budget, in this JVM's heap. */
+  public long shuffleBytes() {
+    return memory.shuffleBytes();
+  }
+
   /** Leaves the secret out. */
   @Override
   public String toString() {
-    return "worker %s in rack %s on machine %s: folders %s, address %s, %d slots, %s"
-        .formatted(name, rack, machine, folders, listen, slots, limits);
+    return "worker %s in rack %s on machine %s: folders %s, address %s, %d slots, %s, %s"
+        .formatted(name, rack, machine, folders, listen, slots, memory, limits);
   }
 }

@@ -43,7 +43,6 @@ import roost.worker.staging.StagingCache;
 /** A worker: the block store, the shuffle and the task agent behind one port and one throttle. */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
-  private static final double SHUFFLE_SHARE_OF_HEAP = 0.4;
   private static final int IDLE_SECONDS_BEFORE_KEEPING = 2;
   private static final int IDLE_SECONDS_BEFORE_SHRINKING = 60;
   private static final Duration PATIENCE_WITH_A_PART = Duration.ofSeconds(2);
@@ -103,7 +102,7 @@ public final class WorkerNode implements AutoCloseable {
     parts.push(store::close);
 
     Path scratch = folder.scratch(0);
-    long shuffleBytes = (long) (Runtime.getRuntime().maxMemory() * SHUFFLE_SHARE_OF_HEAP);
+    long shuffleBytes = config.shuffleBytes();
     Shuffle shuffle = new Shuffle(self, folder.scratches("shuffle"), shuffleBytes, rpc, throttle);
     shuffle.serveOn(server);
     StagingCache cache =

@@ -14,7 +14,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import roost.cli.nodes.ClusterSettings;
+import roost.cli.nodes.MemoryOptions;
+import roost.worker.WorkerMemory;
 
 /**
  * What a local cluster consists of, as kept in its folder.
@@ -22,16 +25,28 @@ import roost.cli.nodes.ClusterSettings;
  * @param metaArguments the settings that its metadata nodes start with
  * @param workerArguments the throttles that its workers start with
  * @param extraDisks how many disks each worker has beside its first
+ * @param memoryBytes of each worker, if the user gave it
+ * @param shuffleBytes of each worker, if the user gave it
  */
 record Layout(
     int version,
     List<Node> nodes,
     List<String> metaArguments,
     List<String> workerArguments,
-    int extraDisks) {
+    int extraDisks,
+    @Nullable Long memoryBytes,
+    @Nullable Long shuffleBytes) {
   private static final int VERSION = 1;
   // Below the range from which the kernel picks ports for outgoing connections.
   private static final int FIRST_PORT = 21_000;
+
+  /** What a metadata node of a local cluster usually takes. */
+  private static final long META_BYTES = 512 << 20;
+
+  /**
+   * Memory is taken only when used, so many mostly idle workers may be promised more than there is.
+   */
+  private static final long LEAST_SHARE_BYTES = 2L << 30;
 
   record Node(String name, String role, String rack, String address) {
     boolean isMeta() {
@@ -53,7 +68,7 @@ record Layout(
     for (int rack = 1; rack <= racks; rack++) {
       workers.addAll(Collections.nCopies(workersPerRack, "r" + rack));
     }
-    return new Layout(VERSION, nodes, List.of(), List.of(), 0).withWorkersIn(workers);
+    return new Layout(VERSION, nodes, List.of(), List.of(), 0, null, null).withWorkersIn(workers);
   }
 
   /** Adds a worker for each mention of a rack. */
@@ -66,7 +81,8 @@ record Layout(
       int port = freePort(host, Integer.parseInt(last.substring(host.length() + 1)) + 1);
       more.add(new Node(rack + "w" + number, "worker", rack, host + ":" + port));
     }
-    return new Layout(version, more, metaArguments, workerArguments, extraDisks);
+    return new Layout(
+        version, more, metaArguments, workerArguments, extraDisks, memoryBytes, shuffleBytes);
   }
 
   private static int freePort(String host, int from) throws IOException {
@@ -101,11 +117,30 @@ record Layout(
   }
 
   Layout withArguments(List<String> meta, List<String> worker) {
-    return new Layout(version, nodes, meta, worker, extraDisks);
+    return new Layout(version, nodes, meta, worker, extraDisks, memoryBytes, shuffleBytes);
   }
 
   Layout withDisks(int disks) {
-    return new Layout(version, nodes, metaArguments, workerArguments, disks - 1);
+    return new Layout(
+        version, nodes, metaArguments, workerArguments, disks - 1, memoryBytes, shuffleBytes);
+  }
+
+  /** What is not given stays as it was. */
+  Layout withMemory(MemoryOptions given) {
+    return new Layout(
+        version,
+        nodes,
+        metaArguments,
+        workerArguments,
+        extraDisks,
+        given.totalBytes == null ? memoryBytes : given.totalBytes,
+        given.shuffleBytes == null ? shuffleBytes : given.shuffleBytes);
+  }
+
+  WorkerMemory workerMemory() {
+    long share = (WorkerMemory.ofMachine() - metas().size() * META_BYTES) / workers().size();
+    return WorkerMemory.of(
+        memoryBytes == null ? Math.max(share, LEAST_SHARE_BYTES) : memoryBytes, shuffleBytes);
   }
 
   List<Node> metas() {

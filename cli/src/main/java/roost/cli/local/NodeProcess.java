@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import roost.cli.Jvm;
-import roost.cli.Main;
 import roost.cli.nodes.Foreground;
+import roost.worker.WorkerMemory;
 import roost.worker.runners.Confinement;
 
 /** The process of one node of a local cluster. */
@@ -59,8 +59,13 @@ final class NodeProcess {
     List<String> command = new ArrayList<>(List.of("setsid"));
     // Sized for the whole machine, each JVM's thread pools would add up to thousands of threads.
     String cores = "-XX:ActiveProcessorCount=" + (node.isMeta() ? metaCores : slots);
-    command.addAll(Jvm.command(node.role(), List.of(cores), Main.class));
-    command.addAll(List.of(node.role(), "--name", node.name(), "--dir", folder().toString()));
+    List<String> options = new ArrayList<>(List.of(cores));
+    WorkerMemory memory = layout.workerMemory();
+    if (!node.isMeta()) {
+      options.addAll(memory.workerOptions());
+    }
+    command.addAll(Jvm.command(node.role(), options));
+    command.addAll(List.of("--name", node.name(), "--dir", folder().toString()));
     command.add("--conf=" + cluster.clientFile());
     command.add("--log-dir=" + cluster.logs());
     if (node.isMeta()) {
@@ -72,6 +77,8 @@ final class NodeProcess {
       }
       command.addAll(List.of("--rack=" + node.rack(), "--machine=" + node.name()));
       command.addAll(List.of("--address=" + node.address(), "--slots=" + slots));
+      command.add("--memory=" + memory.totalBytes());
+      command.add("--shuffle-memory=" + memory.shuffleBytes());
       command.add("--confine=" + confine);
       command.add("--uplink-file=" + cluster.run().resolve(node.rack() + ".uplink"));
     }
@@ -83,7 +90,6 @@ final class NodeProcess {
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log));
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     launched = builder.start();
     Files.writeString(pidFile(), launched.pid() + "\n");
   }

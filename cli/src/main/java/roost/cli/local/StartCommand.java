@@ -19,6 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import roost.cli.nodes.ClusterSettings;
+import roost.cli.nodes.MemoryOptions;
 import roost.cli.nodes.ThrottleOptions;
 import roost.client.ClientConfig;
 import roost.web.WebAddresses;
@@ -39,6 +40,7 @@ final class StartCommand implements Callable<Integer> {
 
   @Spec @Nullable CommandSpec spec;
   @Mixin ClusterSettings settings = new ClusterSettings();
+  @Mixin MemoryOptions memory = new MemoryOptions();
   @Mixin ThrottleOptions throttles = new ThrottleOptions();
 
   @Option(names = "--dir", required = true, description = "The cluster's folder.")
@@ -102,7 +104,7 @@ final class StartCommand implements Callable<Integer> {
     if (rackCount < 1 || perRack < 1 || (long) rackCount * perRack > MOST_WORKERS) {
       throw new IllegalArgumentException("A local cluster has 1 to " + MOST_WORKERS + " workers");
     }
-    Layout layout = withDisks(Layout.create(rackCount, perRack));
+    Layout layout = withMemory(withDisks(Layout.create(rackCount, perRack)));
     List<String> addresses = layout.metas().stream().map(Layout.Node::address).toList();
     new ClientConfig(addresses, HexFormat.of().formatHex(Nonces.next())).save(folder.clientFile());
     layout.withArguments(settings.arguments(), throttles.arguments()).save(folder.layout());
@@ -118,7 +120,7 @@ final class StartCommand implements Callable<Integer> {
               .formatted(dir, old.racks(), perRack));
     }
     Layout layout =
-        withDisks(old)
+        withMemory(withDisks(old))
             .withArguments(
                 overlay(old.metaArguments(), settings.arguments()),
                 overlay(old.workerArguments(), throttles.arguments()));
@@ -131,6 +133,13 @@ final class StartCommand implements Callable<Integer> {
       }
       layout.save(folder.layout());
     }
+  }
+
+  /** Fails on sizes that no worker could start with, before they are saved. */
+  private Layout withMemory(Layout layout) {
+    Layout changed = layout.withMemory(memory);
+    var _ = changed.workerMemory();
+    return changed;
   }
 
   private Layout withDisks(Layout layout) {

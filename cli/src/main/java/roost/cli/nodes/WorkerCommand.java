@@ -3,7 +3,9 @@ package roost.cli.nodes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -11,8 +13,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.Jvm;
-import roost.cli.SizeConverter;
 import roost.worker.WorkerConfig;
+import roost.worker.WorkerMemory;
 import roost.worker.WorkerNode;
 import roost.worker.runners.Confinement;
 
@@ -25,6 +27,7 @@ import roost.worker.runners.Confinement;
         "%nExample:%n  roost worker --conf node.conf --dir /data/roost --rack r7 --address host42:7100")
 public final class WorkerCommand implements Callable<Integer> {
   @Mixin ConfOption conf = new ConfOption();
+  @Mixin MemoryOptions memory = new MemoryOptions();
   @Mixin ThrottleOptions throttles = new ThrottleOptions();
   @Mixin LogOptions log = new LogOptions();
 
@@ -63,13 +66,6 @@ public final class WorkerCommand implements Callable<Integer> {
   int slots = Runtime.getRuntime().availableProcessors();
 
   @Option(
-      names = "--task-memory",
-      paramLabel = "SIZE",
-      converter = SizeConverter.class,
-      description = "The most heap that a runner may take for each slot. Default: 1g.")
-  long taskMemory = 1L << 30;
-
-  @Option(
       names = "--uplink-file",
       paramLabel = "FILE",
       description = "With --uplink-mib-s: the budget that the rack's workers on this host share.")
@@ -90,14 +86,19 @@ public final class WorkerCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--uplink-mib-s needs --uplink-file");
     }
     NodeFile file = NodeFile.load(conf.file());
+    WorkerMemory shares =
+        WorkerMemory.of(
+            Objects.requireNonNullElseGet(memory.totalBytes, WorkerMemory::ofMachine),
+            memory.shuffleBytes);
+    Jvm.requireOptions(shares.workerOptions());
     String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
     String nodeName = name == null ? machineLabel : name;
     Confinement confinement =
         new Confinement(confine, file.secretFolders(), Jvm.installation(), uplinkFile);
     confinement.check(dirs);
     log.start(nodeName);
-    List<String> runnerOptions =
-        List.of("-Xmx" + taskMemory * slots, "-XX:ActiveProcessorCount=" + Math.max(2, slots));
+    List<String> runnerOptions = new ArrayList<>(shares.runnerOptions());
+    runnerOptions.add("-XX:ActiveProcessorCount=" + Math.max(2, slots));
     WorkerNode node =
         WorkerNode.start(
             new WorkerConfig(
@@ -110,9 +111,10 @@ public final class WorkerCommand implements Callable<Integer> {
                 file.cluster().metaAddresses(),
                 file.security(),
                 slots,
+                shares,
                 throttles.limits(),
                 uplinkFile,
-                Jvm.command("runner", runnerOptions, WarmRunner.class),
+                Jvm.command("runner", runnerOptions),
                 confinement));
     Foreground.announce(nodeName);
     throw node.stopped().join();
