@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>roost-formats</artifactId>
-  <description>Plain, gzip and BGZF text as job input</description>
+  <description>Plain and compressed text as job input</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,21 @@
       <groupId>com.fulcrumgenomics</groupId>
       <artifactId>jlibdeflate</artifactId>
       <version>0.1.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.tukaani</groupId>
+      <artifactId>xz</artifactId>
+      <version>1.12</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-28</version>
     </dependency>
   </dependencies>
 </project>

@@ -55,17 +55,23 @@ public final class LineChunks implements AutoCloseable {
     open(split, split.start(), split.end());
   }
 
+  /** The same, and also decodes bzip2, xz and zstd. Refuses other compression that it knows. */
+  public void openAnyCompression(Split split) throws IOException {
+    open(split, split.start(), Math.min(split.end(), split.fileSize()), USUAL_CAPACITY, true);
+  }
+
   /** Starts on the lines of another range of the same file. */
   public void open(Split split, long from, long to) throws IOException {
-    open(split, from, Math.min(to, split.fileSize()), USUAL_CAPACITY);
+    open(split, from, Math.min(to, split.fileSize()), USUAL_CAPACITY, false);
   }
 
   /** Starts at the top of the split's file, in small reads, for a caller that wants a header. */
   public void openTop(Split split) throws IOException {
-    open(split, 0, split.fileSize(), TextSource.MIN_ROOM);
+    open(split, 0, split.fileSize(), TextSource.MIN_ROOM, false);
   }
 
-  private void open(Split split, long from, long to, int bytesPerRead) throws IOException {
+  private void open(Split split, long from, long to, int bytesPerRead, boolean anyCompression)
+      throws IOException {
     readBytes = bytesPerRead;
     path = split.path();
     start = 0;
@@ -74,7 +80,7 @@ public final class LineChunks implements AutoCloseable {
     atFileStart = from == 0;
     inForeignLine = !atFileStart;
     newlineAdded = false;
-    source = opener.open(split, from, to, text, readBytes);
+    source = opener.open(split, from, to, text, readBytes, anyCompression);
   }
 
   /** Moves to the next chunk, which overwrites the last. */
@@ -180,6 +186,7 @@ public final class LineChunks implements AutoCloseable {
     }
     closed = true;
     source = null;
+    opener.endFile();
     if (capacity() > USUAL_CAPACITY || !IDLE.offer(this)) {
       opener.close();
     }

@@ -2,6 +2,7 @@ package roost.formats;
 
 import com.fulcrumgenomics.jlibdeflate.LibdeflateDecompressor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 import roost.api.Split;
@@ -13,21 +14,30 @@ final class SourceOpener implements AutoCloseable {
   private byte[] window = {};
   private byte[] scratch = {};
   private @Nullable Inflater inflater;
+  private @Nullable StreamSource stream;
   private @Nullable LibdeflateDecompressor decompressor;
 
   /**
    * Opens a range of the file, or returns null if it can own no line.
    *
    * @param text where the caller's first read will go, so that a small file is read only once
+   * @param anyCompression if false, compression other than gzip is not looked for
    */
-  @Nullable TextSource open(Split split, long start, long end, byte[] text, int room)
+  @Nullable TextSource open(
+      Split split, long start, long end, byte[] text, int room, boolean anyCompression)
       throws IOException {
+    endFile();
     if (start >= end) {
       return null;
     }
     long wanted = start == 0 ? Math.max(SNIFF_BYTES, Math.min(end, room)) : SNIFF_BYTES;
     int head = split.read(0, text, 0, (int) Math.min(wanted, split.fileSize()));
     if (head < 2 || text[0] != 0x1F || text[1] != (byte) 0x8B) {
+      Compression other = anyCompression ? Compression.ofFile(text, head) : null;
+      if (other != null) {
+        stream = start == 0 ? new StreamSource(split, other) : null;
+        return stream;
+      }
       return new PlainSource(split, start, end, start == 0 ? head : 0);
     }
     if (window.length == 0) {
@@ -53,6 +63,15 @@ final class SourceOpener implements AutoCloseable {
         start,
         splittable ? end : stored.size(),
         scratch);
+  }
+
+  /** Frees what a decoder holds for the last file. */
+  void endFile() {
+    try (StreamSource _ = stream) {
+      stream = null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

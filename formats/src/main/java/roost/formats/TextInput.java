@@ -10,8 +10,8 @@ public final class TextInput {
   private TextInput() {}
 
   /**
-   * Each line of plain, gzip or BGZF text, without its LF or CRLF. The kind of file is told from
-   * its content. The last line needs no newline.
+   * Each line of plain, gzip, BGZF, bzip2, xz or zstd text, without its LF or CRLF. The kind of
+   * file is told from its content. The last line needs no newline.
    */
   public static InputFormat<Bytes> lines() {
     return TextInput::readLines;
@@ -20,7 +20,7 @@ public final class TextInput {
   private static void readLines(Split split, InputFormat.Sink<Bytes> lines) throws IOException {
     try (LineChunks chunks = LineChunks.borrow()) {
       Bytes line = new Bytes();
-      chunks.open(split);
+      chunks.openAnyCompression(split);
       while (chunks.next()) {
         byte[] text = chunks.array();
         int start = chunks.start();

@@ -78,7 +78,7 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
 
   private void feed(Split split, RunningCommand target) throws IOException {
     if (target.wantsInput()) {
-      lines.open(split);
+      lines.openAnyCompression(split);
       while (target.wantsInput() && lines.next()) {
         target.stdin().write(lines.array(), lines.start(), lines.end() - lines.start());
       }

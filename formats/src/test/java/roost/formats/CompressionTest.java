@@ -1,0 +1,128 @@
+package roost.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static roost.formats.Compress.join;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZInputStream;
+import org.tukaani.xz.XZOutputStream;
+import roost.api.BadInputException;
+
+class CompressionTest {
+  private static byte[] compress(String format, String text) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (OutputStream out =
+        switch (format) {
+          case "bzip2" -> new BZip2CompressorOutputStream(file, 1);
+          case "xz" -> new XZOutputStream(file, new LZMA2Options(0));
+          default -> new ZstdOutputStream(file).setChecksum(true);
+        }) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return file.toByteArray();
+  }
+
+  private static List<String> lines(byte[] file, int splitBytes) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (int start = 0; start < file.length; start += splitBytes) {
+      TextInput.lines()
+          .read(
+              new MemorySplit(
+                  "/in/data", 0, file, start, Math.min(file.length, start + splitBytes)),
+              line -> lines.add(line.toString()));
+    }
+    return lines;
+  }
+
+  private static void assertRefused(byte[] file, String... words) {
+    assertThatThrownBy(() -> lines(file, 20))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("/in/data")
+        .hasMessageContainingAll(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bzip2", "xz", "zstd"})
+  void givesEachLineOfEveryStreamOnce(String format) throws IOException {
+    byte[] file = join(compress(format, "a\nb"), compress(format, ""), compress(format, "c\nd"));
+    for (int splitBytes : new int[] {1, 7, file.length}) {
+      assertThat(lines(file, splitBytes)).containsExactly("a", "bc", "d");
+    }
+    assertThat(lines(compress(format, ""), 5)).isEmpty();
+    List<String> many = IntStream.range(0, 200_000).mapToObj(i -> "" + i * 7919).toList();
+    assertThat(lines(compress(format, String.join("\n", many)), 100_000)).isEqualTo(many);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bzip2", "xz", "zstd"})
+  void refusesAFileThatIsCutDamagedOrFollowedByOtherBytes(String format) throws IOException {
+    byte[] stream = compress(format, "one\ntwo\nthree\n");
+    byte[] file = join(stream, stream);
+    for (int length = 10; length < file.length; length++) {
+      if (length != stream.length) {
+        assertRefused(Arrays.copyOf(file, length), format, "damaged or cut short");
+      }
+    }
+    assertRefused(join(stream, "four\nfive\nsix\n".getBytes(UTF_8)), format);
+    stream[stream.length / 2] ^= 1;
+    assertRefused(stream, format);
+  }
+
+  @Test
+  void skipsTheFrameThatPzstdStartsWith() throws IOException {
+    byte[] skipped = HexFormat.of().parseHex("502a4d180400000011000000");
+    assertThat(lines(join(skipped, compress("zstd", "a\n")), 9)).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "504b03040a00, zip",
+    "04224d186440, LZ4",
+    "1f9d9061, .Z",
+    "5d00008000ffffffffffffffff, LZMA"
+  })
+  void namesCompressionThatItCannotDecode(String start, String format) {
+    assertRefused(HexFormat.of().parseHex(start), format, "--whole-files");
+  }
+
+  @Test
+  void textThatStartsLikeBzip2IsText() throws IOException {
+    assertThat(lines("BZh9 is a word\n".getBytes(UTF_8), 4)).containsExactly("BZh9 is a word");
+  }
+
+  @Test
+  void aFailedReadIsNoBadInput() {
+    IOException failure = new IOException("no copy can be reached");
+    InputStream stored =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            throw failure;
+          }
+
+          @Override
+          public int read(byte[] into, int offset, int length) throws IOException {
+            throw failure;
+          }
+        };
+    assertThatThrownBy(() -> new DecodedStream(stored, XZInputStream::new, "/in/data", "xz").read())
+        .isSameAs(failure);
+  }
+}
