@@ -55,7 +55,7 @@ final class Browser implements AutoCloseable {
         .map(folder -> Path.of(folder, program))
         .filter(Files::isExecutable)
         .findFirst()
-        .orElseThrow(() -> new AssertionError("This test needs " + program + ". See .ci/run"));
+        .orElseThrow(() -> new AssertionError("This test needs " + program + ". Run bin/test"));
   }
 
   void open(String url) {
