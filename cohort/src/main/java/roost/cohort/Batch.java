@@ -2,21 +2,33 @@ package roost.cohort;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /** Consecutive samples that share their files. */
 record Batch(int index, int firstSample, int samples) {
-  static List<Batch> of(Shape shape, long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
+  /** Cuts the samples from {@code from} up to {@code to} into batches. */
+  static List<Batch> cut(Kind kind, int firstIndex, int from, int to, RandomGenerator random) {
     List<Batch> batches = new ArrayList<>();
-    for (int first = 0; first < shape.samples(); first += batches.getLast().samples) {
-      int drawn = random.nextInt(shape.smallestBatch(), shape.largestBatch() + 1);
-      batches.add(new Batch(batches.size(), first, Math.min(drawn, shape.samples() - first)));
+    for (int first = from; first < to; first = batches.getLast().end()) {
+      int drawn = random.nextInt(kind.smallestBatch(), kind.largestBatch() + 1);
+      batches.add(new Batch(firstIndex + batches.size(), first, Math.min(drawn, to - first)));
     }
     return batches;
   }
 
   static String sampleName(int sample) {
     return "K" + (1_000_000 + sample);
+  }
+
+  static int sampleNamed(String name) {
+    return Integer.parseInt(name.substring(1)) - 1_000_000;
+  }
+
+  int end() {
+    return firstSample + samples;
+  }
+
+  String folder() {
+    return CohortWriter.GENOTYPES + "/batch" + index;
   }
 }

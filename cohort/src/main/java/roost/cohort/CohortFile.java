@@ -4,9 +4,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /** A genotype file whose bytes are made on demand, on any thread. */
 public final class CohortFile {
+  private static final int CALLS_PER_SLICE = 1 << 19;
+
   private final String name;
   private final FilePlan.Piece piece;
   private final VcfText text;
@@ -24,23 +27,38 @@ public final class CohortFile {
 
   /** A measure of its size. */
   public long calls() {
-    return (long) (piece.to() - piece.from()) * piece.batch().samples();
+    return text.calls(piece.to() - piece.from());
+  }
+
+  /** About how many bytes it stores. */
+  public long storedBytes() {
+    return Math.round(calls() * piece.encoding().storedBytesPerCall(text.kind()));
   }
 
   public byte[] bytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
     try {
-      writeAndClose(bytes);
+      writeTo(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
   }
 
-  void writeAndClose(OutputStream raw) throws IOException {
-    try (raw;
-        OutputStream out = piece.encoding() == Encoding.PLAIN ? raw : new BgzfOutput(raw)) {
-      text.write(piece.from(), piece.to(), piece.encoding() == Encoding.BGZIP_WITH_DEPTH, out);
-    }
+  public void writeTo(OutputStream out) throws IOException {
+    int lines = Math.max(1, CALLS_PER_SLICE / piece.batch().samples());
+    Slices.write(
+        Math.ceilDiv(piece.to() - piece.from(), lines),
+        slice -> slice(piece.from() + slice * lines, lines),
+        out);
+  }
+
+  private ByteBuffer slice(int from, int lines) {
+    int to = Math.min(piece.to(), from + lines);
+    boolean withDepth = piece.encoding() == Encoding.BGZIP_WITH_DEPTH;
+    ByteBuffer plain = text.lines(from, to, from == piece.from(), withDepth);
+    return piece.encoding() == Encoding.PLAIN
+        ? plain
+        : ByteBuffer.wrap(Bgzf.compress(plain, to == piece.to()));
   }
 }

@@ -2,21 +2,31 @@ package roost.cohort;
 
 /** How a file is stored. */
 enum Encoding {
-  PLAIN(".vcf", 0.5, 4),
-  BGZIP_WITH_DEPTH(".vcf.gz", 0.4, 2.2),
-  BGZIP(".vcf.gz", 0.1, 0.17);
+  PLAIN(".vcf"),
+  BGZIP_WITH_DEPTH(".vcf.gz"),
+  BGZIP(".vcf.gz");
 
   final String suffix;
 
-  /** Of a mixed cohort's stored bytes. */
-  final double share;
-
-  /** Measured on the night shape. */
-  final double storedBytesPerCall;
-
-  Encoding(String suffix, double share, double storedBytesPerCall) {
+  Encoding(String suffix) {
     this.suffix = suffix;
-    this.share = share;
-    this.storedBytesPerCall = storedBytesPerCall;
+  }
+
+  /** Of a cohort's stored bytes. */
+  double share(Kind kind) {
+    return switch (this) {
+      case PLAIN -> kind.mixed() ? 0.5 : 1;
+      case BGZIP_WITH_DEPTH -> kind.mixed() ? 0.4 : 0;
+      case BGZIP -> kind.mixed() ? 0.1 : 0;
+    };
+  }
+
+  /** As measured. */
+  double storedBytesPerCall(Kind kind) {
+    return switch (this) {
+      case PLAIN -> 4;
+      case BGZIP_WITH_DEPTH -> kind.sequenced() ? 2.05 : 2.15;
+      case BGZIP -> kind.sequenced() ? 0.06 : 0.19;
+    };
   }
 }

@@ -1,21 +1,25 @@
 package roost.cohort;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.math3.special.Erf;
 
 /**
- * Cuts each batch's variants into files. Stored sizes follow Zipf's law above a floor of 64 KiB, or
- * of most of the mean where that is less.
+ * Cuts each batch's variants into files. Stored sizes are skewed above a floor of 64 KiB, or of
+ * most of the mean where that is less.
  */
 final class FilePlan {
-  private static final double SKEW = 1.1;
+  private static final double ZIPF_EXPONENT = 1.1;
+
+  /** With a mean of 13 MB, one file in 10,000 then reaches 2 GB. */
+  private static final double LOG_NORMAL_SIGMA = 1.8;
+
+  private static final double LARGEST_BYTES = 2e9;
   private static final double FLOOR_BYTES = 64 << 10;
   private static final int SITE_COLUMNS_IN_CALLS = 8;
   private static final Encoding[] ENCODINGS = Encoding.values();
@@ -29,14 +33,16 @@ final class FilePlan {
   /** One batch's files, in arrays, since there may be tens of millions in all. */
   private static final class Shelf {
     final Batch batch;
+    final double callsPerVariant;
     int files;
     double lines;
     float[] wishedLines = new float[16];
     byte[] encodings = new byte[16];
     int[] ends = {};
 
-    Shelf(Batch batch) {
+    Shelf(Shape shape, Batch batch) {
       this.batch = batch;
+      callsPerVariant = callsPerVariant(shape, batch);
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -85,77 +91,107 @@ final class FilePlan {
     }
   }
 
+  private final Kind kind;
   private final List<Shelf> shelves;
   private final int variants;
-  private final boolean scattered;
 
-  private FilePlan(List<Shelf> shelves, int variants, boolean scattered) {
-    this.shelves = shelves;
-    this.variants = variants;
-    this.scattered = scattered;
+  /** Plans the files that the recipe's night adds. */
+  FilePlan(Recipe recipe) {
+    Shape shape = recipe.shape();
+    kind = shape.kind();
+    variants = recipe.variants();
+    shelves = recipe.batches().added().stream().map(batch -> new Shelf(shape, batch)).toList();
+    double samples = shelves.stream().mapToInt(shelf -> shelf.batch.samples()).sum();
+    long files = Math.round(shape.files() * samples / shape.samples());
+    deal((int) Math.clamp(files, shelves.size(), (long) shelves.size() * variants));
+    Random random = new Random(recipe.seed());
+    for (Shelf shelf : shelves) {
+      shelf.shuffle(random);
+      shelf.cut(variants);
+    }
   }
 
-  int variants() {
-    return variants;
+  /** The number of variants with which these batches store the shape's bytes. */
+  static int variantsToFill(Shape shape, List<Batch> batches) {
+    double header = batches.stream().mapToInt(VcfText::headerBytes).average().orElseThrow();
+    double headers = header * shape.files() * Encoding.PLAIN.share(shape.kind());
+    double calls = batches.stream().mapToDouble(batch -> callsPerVariant(shape, batch)).sum();
+    long variants = Math.round((shape.bytes() - headers) * callsPerByte(shape.kind()) / calls);
+    return Math.toIntExact(Math.max(variants, Math.ceilDiv(shape.files(), batches.size())));
   }
 
   /** Batch by batch, in the order of their numbers. */
   Stream<Piece> pieces() {
     return shelves.stream()
-        .flatMap(shelf -> IntStream.range(0, shelf.files).mapToObj(n -> shelf.piece(n, scattered)));
+        .flatMap(
+            shelf ->
+                IntStream.range(0, shelf.files).mapToObj(n -> shelf.piece(n, kind.scattered())));
   }
 
-  static FilePlan of(Shape shape, List<Batch> batches, long seed) {
-    if (shape.files() < batches.size()) {
-      throw new IllegalArgumentException(
-          "The cohort has " + batches.size() + " batches, and each needs a file");
-    }
-    List<Shelf> shelves = batches.stream().map(Shelf::new).toList();
-    deal(shape, shelves);
-    int mostFiles = shelves.stream().mapToInt(shelf -> shelf.files).max().orElseThrow();
-    double calls = shelves.stream().mapToDouble(s -> s.lines * s.batch.samples()).sum();
-    int variants = Math.max(mostFiles, Math.toIntExact(Math.round(calls / shape.samples())));
-    Random random = new Random(seed);
-    for (Shelf shelf : shelves) {
-      shelf.shuffle(random);
-      shelf.cut(variants);
-    }
-    return new FilePlan(shelves, variants, shape.scattered());
+  static double callsPerVariant(Shape shape, Batch batch) {
+    double listed =
+        Genome.listsOnlyItsOwnSites(shape.kind(), batch)
+            ? Spectrum.polymorphicShare(batch.samples(), shape.samples())
+            : 1;
+    return listed * (batch.samples() + SITE_COLUMNS_IN_CALLS);
   }
 
-  /** Largest file first, each to the batch with the fewest lines so far. */
-  private static void deal(Shape shape, List<Shelf> shelves) {
-    PriorityQueue<Shelf> shortest =
-        new PriorityQueue<>(
-            Comparator.comparingDouble((Shelf shelf) -> shelf.lines)
-                .thenComparingInt(shelf -> shelf.batch.index()));
-    shortest.addAll(shelves);
-    IntToDoubleFunction weight = rank -> StrictMath.pow(rank, -SKEW);
-    double weights = 0;
-    for (int rank = 1; rank <= shape.files(); rank++) {
-      weights += weight.applyAsDouble(rank);
+  private static double callsPerByte(Kind kind) {
+    return Stream.of(ENCODINGS).mapToDouble(e -> e.share(kind) / e.storedBytesPerCall(kind)).sum();
+  }
+
+  /**
+   * Largest file first, each to the batch with the most room. What doesn't fit there enlarges the
+   * later files.
+   */
+  @SuppressWarnings("EnumOrdinal")
+  private void deal(int files) {
+    Comparator<Shelf> byRoom =
+        Comparator.comparingDouble((Shelf s) -> (s.lines - variants) * s.callsPerVariant)
+            .thenComparingInt(shelf -> shelf.batch.index());
+    PriorityQueue<Shelf> roomiest = new PriorityQueue<>(byRoom);
+    roomiest.addAll(shelves);
+    int empty = shelves.size();
+    double calls = shelves.stream().mapToDouble(shelf -> shelf.callsPerVariant).sum() * variants;
+    double bytes = calls / callsPerByte(kind);
+    double floor = Math.min(FLOOR_BYTES, 0.8 * bytes / files);
+    double weights = IntStream.range(0, files).mapToDouble(rank -> weight(rank, files)).sum();
+    double[] stored = new double[ENCODINGS.length];
+    for (int rank = 0; rank < files; rank++) {
+      double weight = weight(rank, files);
+      double spare = Math.max(0, bytes - floor * (files - rank));
+      double size = Math.min(LARGEST_BYTES, floor + spare * weight / Math.max(weight, weights));
+      weights -= weight;
+      if (empty == files - rank) {
+        roomiest.removeIf(shelf -> shelf.files > 0);
+      }
+      Shelf shelf = roomiest.remove();
+      empty -= shelf.files == 0 ? 1 : 0;
+      Encoding encoding = furthestBehind(stored, size);
+      double lineBytes = encoding.storedBytesPerCall(kind) * shelf.callsPerVariant;
+      double room = Math.max(floor / lineBytes, variants - shelf.lines);
+      double lines = Math.max(1, Math.min(size / lineBytes, room));
+      shelf.add(encoding, (float) lines);
+      stored[encoding.ordinal()] += lines * lineBytes;
+      bytes -= lines * lineBytes;
+      if (shelf.files < variants) {
+        roomiest.add(shelf);
+      }
     }
-    double floor = Math.min(FLOOR_BYTES, 0.8 * shape.bytes() / shape.files());
-    double[] stored = new double[Encoding.values().length];
-    for (int rank = 1; rank <= shape.files(); rank++) {
-      double size =
-          floor + (shape.bytes() - floor * shape.files()) * weight.applyAsDouble(rank) / weights;
-      Encoding encoding = shape.mixed() ? furthestBehind(stored, size) : Encoding.PLAIN;
-      Shelf shelf = shortest.remove();
-      double header = encoding == Encoding.PLAIN ? VcfText.headerBytes(shelf.batch) : 0;
-      double line = encoding.storedBytesPerCall * (shelf.batch.samples() + SITE_COLUMNS_IN_CALLS);
-      shelf.add(encoding, (float) Math.max(1, (size - header) / line));
-      shortest.add(shelf);
+  }
+
+  private double weight(int rank, int files) {
+    if (!kind.realSizes()) {
+      return StrictMath.pow(rank + 1, -ZIPF_EXPONENT);
     }
+    double quantile = Math.sqrt(2) * Erf.erfInv(1 - (2 * rank + 1.0) / files);
+    return StrictMath.exp(LOG_NORMAL_SIGMA * quantile);
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private static Encoding furthestBehind(double[] stored, double size) {
-    Encoding behind =
-        Collections.min(
-            List.of(Encoding.values()),
-            Comparator.comparingDouble(e -> (stored[e.ordinal()] + size) / e.share));
-    stored[behind.ordinal()] += size;
-    return behind;
+  private Encoding furthestBehind(double[] stored, double size) {
+    return Stream.of(ENCODINGS)
+        .min(Comparator.comparingDouble(e -> (stored[e.ordinal()] + size) / e.share(kind)))
+        .orElseThrow();
   }
 }

@@ -1,23 +1,41 @@
 package roost.cohort;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
-/** Every site and call of a cohort, as a function of the seed, so that none has to be kept. */
-record Genome(long seed, int variants, double missing) {
+/**
+ * Every site and call of a cohort, as a function of the seed, so that none has to be kept.
+ *
+ * @param samples those of the first night
+ */
+record Genome(long seed, int variants, int samples, Kind kind) {
   static final byte MISSING = 3;
 
   private static final int CONTIGS = 22;
-  private static final double RAREST = 0.001;
-  private static final double COMMONEST = 0.5;
   private static final int DRAW_BITS = 21;
   private static final int DRAW_MASK = (1 << DRAW_BITS) - 1;
   private static final String BASES = "ACGT";
 
+  /** Up to this many copies are dealt out one by one, so that a singleton has exactly one. */
+  private static final int DEALT_COPIES = 16;
+
+  private static final int SITE_STREAM = -1;
+  private static final int CARRIER_STREAM = -2;
+
   /** A variant. They are numbered in the order of a scan's output. */
-  record Site(int contig, int position, String id, char ref, char alt, double frequency) {}
+  record Site(int contig, int position, String id, char ref, char alt, double frequency) {
+    /** The first five columns of a VCF record and of a scan's row. */
+    String columns() {
+      return contig + "\t" + position + "\t" + id + "\t" + ref + "\t" + alt;
+    }
+  }
+
+  static boolean listsOnlyItsOwnSites(Kind kind, Batch batch) {
+    return kind == Kind.GENOMES && batch.index() % 2 == 1;
+  }
 
   Site site(int variant) {
-    SplittableRandom random = random(variant, -1);
+    SplittableRandom random = random(variant, SITE_STREAM);
     int perContig = Math.ceilDiv(variants, CONTIGS);
     int ref = random.nextInt(4);
     return new Site(
@@ -26,23 +44,83 @@ record Genome(long seed, int variants, double missing) {
         "v" + variant,
         BASES.charAt(ref),
         BASES.charAt((ref + random.nextInt(1, 4)) % 4),
-        RAREST * StrictMath.pow(COMMONEST / RAREST, random.nextDouble()));
+        kind.sequenced()
+            ? Spectrum.sequenced(random.nextDouble(), samples)
+            : Spectrum.array(random.nextDouble()));
   }
 
-  /** Fills in the batch's copies of ALT, or MISSING, at the places of its samples. */
-  void calls(int variant, Site site, Batch batch, byte[] bySample) {
+  /** Each sample's copies of ALT. MISSING also where its batch is withdrawn or lacks the site. */
+  byte[] calls(int variant, Night night) {
+    Site site = site(variant);
+    byte[] all = new byte[night.samples()];
+    Arrays.fill(all, MISSING);
+    for (Batch batch : night.present()) {
+      byte[] calls = new byte[batch.samples()];
+      if (fill(variant, site, batch, calls)) {
+        System.arraycopy(calls, 0, all, batch.firstSample(), calls.length);
+      }
+    }
+    return all;
+  }
+
+  /** Fills in the batch's copies of ALT, or MISSING. Returns whether the batch lists the site. */
+  boolean fill(int variant, Site site, Batch batch, byte[] calls) {
     SplittableRandom random = random(variant, batch.index());
+    if (!kind.sequenced()) {
+      drawEach(site, random, calls);
+      return true;
+    }
+    Arrays.fill(calls, (byte) 0);
+    if (!addCarriers(variant, site, batch, random, calls) && listsOnlyItsOwnSites(kind, batch)) {
+      return false;
+    }
+    double logCalled = StrictMath.log1p(-kind.missingCalls());
+    for (long i = gap(random, logCalled); i < calls.length; i += 1 + gap(random, logCalled)) {
+      calls[(int) i] = MISSING;
+    }
+    return true;
+  }
+
+  private void drawEach(Site site, SplittableRandom random, byte[] calls) {
     long alt = Math.round(site.frequency() * DRAW_MASK);
-    long absent = Math.round(missing * DRAW_MASK);
-    for (int i = batch.firstSample(); i < batch.firstSample() + batch.samples(); i++) {
+    long absent = Math.round(kind.missingCalls() * DRAW_MASK);
+    for (int i = 0; i < calls.length; i++) {
       long draws = random.nextLong();
       int copies =
           ((draws & DRAW_MASK) < alt ? 1 : 0) + ((draws >> DRAW_BITS & DRAW_MASK) < alt ? 1 : 0);
-      bySample[i] = (draws >> (2 * DRAW_BITS) & DRAW_MASK) < absent ? MISSING : (byte) copies;
+      calls[i] = (draws >> (2 * DRAW_BITS) & DRAW_MASK) < absent ? MISSING : (byte) copies;
     }
   }
 
-  private SplittableRandom random(int variant, int stream) {
+  private boolean addCarriers(
+      int variant, Site site, Batch batch, SplittableRandom random, byte[] calls) {
+    boolean any = false;
+    long copies = Math.round(site.frequency() * 2 * samples);
+    if (copies <= DEALT_COPIES && batch.firstSample() < samples) {
+      SplittableRandom dealer = random(variant, CARRIER_STREAM);
+      for (int copy = 0; copy < copies; copy++) {
+        int i = dealer.nextInt(samples) - batch.firstSample();
+        if (i >= 0 && i < calls.length) {
+          calls[i] = (byte) Math.min(2, calls[i] + 1);
+          any = true;
+        }
+      }
+      return any;
+    }
+    double logRef = StrictMath.log1p(-site.frequency());
+    for (long i = gap(random, logRef); i < 2L * calls.length; i += 1 + gap(random, logRef)) {
+      calls[(int) (i / 2)]++;
+      any = true;
+    }
+    return any;
+  }
+
+  /** The number of misses before the next hit. */
+  private static long gap(SplittableRandom random, double logOfMissChance) {
+    return (long) (StrictMath.log(1 - random.nextDouble()) / logOfMissChance);
+  }
+
+  SplittableRandom random(int variant, int stream) {
     long salt = new SplittableRandom(seed).nextLong();
     return new SplittableRandom(salt ^ ((long) variant << 24) + stream).split();
   }

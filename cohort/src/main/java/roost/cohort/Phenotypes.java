@@ -1,70 +1,142 @@
 package roost.cohort;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
-import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.apache.commons.math3.analysis.solvers.BrentSolver;
 
-/** Writes a cohort's table: a trait made of noise, the covariates and three variants. */
+/** Writes a cohort's table. Each phenotype is made of noise, the covariates and three variants. */
 final class Phenotypes {
   private static final int CAUSAL_VARIANTS = 3;
   private static final double COMMON = 0.1;
-  private static final double MISSING = 0.02;
+  private static final int CELLS_PER_SLICE = 1 << 17;
+  private static final int DECIMALS = 100_000;
   // Far from -9, which a table may use for "missing".
   private static final double MEAN = 170;
 
-  private Phenotypes() {}
+  private final Recipe recipe;
+  private final Traits traits;
+  private final int covariates;
+
+  /** For each sample: the linear phenotypes' mean, and the chance of being a case. */
+  private final double[] means;
+
+  private final double[] risks;
+
+  Phenotypes(Recipe recipe) {
+    this.recipe = recipe;
+    traits = recipe.shape().traits();
+    covariates = recipe.shape().kind().covariates;
+    double[] genetic = geneticEffects(recipe);
+    // A case says less than a measurement, so the variants need a larger effect to stand out.
+    double boost = 0.7 / Math.sqrt(traits.caseRate() * (1 - traits.caseRate()));
+    double oddsPerEffect = Math.min(boost, Math.sqrt(recipe.shape().samples()) / 24);
+    means = new double[genetic.length];
+    double[] logOdds = new double[genetic.length];
+    for (int sample = 0; sample < means.length; sample++) {
+      double fromCovariates = 0;
+      for (int i = 1; i <= covariates; i++) {
+        fromCovariates += deviation(sample, i) / i;
+      }
+      means[sample] = MEAN + genetic[sample] + fromCovariates;
+      logOdds[sample] = oddsPerEffect * genetic[sample] + fromCovariates / 2;
+    }
+    double intercept =
+        new BrentSolver()
+            .solve(
+                100, a -> risks(logOdds, a).average().orElseThrow() - traits.caseRate(), -50, 50);
+    risks = risks(logOdds, intercept).toArray();
+  }
 
   /** The rows are shuffled, as nothing says that a table follows the order of the batches. */
-  static void write(Recipe recipe, List<Batch> batches, Path file) throws IOException {
-    Shape shape = recipe.shape();
-    double[] effects = geneticEffects(recipe, batches);
-    Random random = new Random(recipe.seed());
-    List<String> rows = new ArrayList<>();
-    for (int sample = 0; sample < shape.samples(); sample++) {
-      double trait = MEAN + effects[sample] + random.nextGaussian();
-      StringBuilder covariates = new StringBuilder();
-      for (int i = 1; i <= shape.covariates(); i++) {
-        double deviation = random.nextGaussian();
-        trait += deviation / i;
-        covariates.append('\t').append(cell(10.0 * i + deviation));
-      }
-      String traitCell = random.nextDouble() < MISSING ? "NA" : cell(trait);
-      rows.add(Batch.sampleName(sample) + "\t" + traitCell + covariates);
+  void write(Path file) throws IOException {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, means.length).boxed().toList());
+    Collections.shuffle(order, new SplittableRandom(recipe.seed()));
+    List<String> columns = new ArrayList<>(List.of("#IID"));
+    columns.addAll(traits.names());
+    columns.addAll(recipe.shape().covariateNames());
+    int rows = Math.ceilDiv(CELLS_PER_SLICE, columns.size());
+    try (OutputStream out = Files.newOutputStream(file)) {
+      out.write((String.join("\t", columns) + "\n").getBytes(US_ASCII));
+      Slices.write(
+          Math.ceilDiv(order.size(), rows),
+          slice -> rows(order.subList(slice * rows, Math.min(order.size(), (slice + 1) * rows))),
+          out);
     }
-    Collections.shuffle(rows, random);
-    List<String> columns = new ArrayList<>(List.of("#IID", Shape.PHENOTYPE));
-    columns.addAll(shape.covariateNames());
-    rows.addFirst(String.join("\t", columns));
-    Files.write(file, rows);
+  }
+
+  private ByteBuffer rows(List<Integer> samples) {
+    StringBuilder text = new StringBuilder();
+    for (int sample : samples) {
+      text.append(Batch.sampleName(sample));
+      SplittableRandom linear = random(sample, -1);
+      for (int i = 0; i < traits.linear(); i++) {
+        if (linear.nextDouble() < traits.missing()) {
+          text.append("\tNA");
+        } else {
+          appendCell(text, means[sample] + linear.nextGaussian());
+        }
+      }
+      SplittableRandom cases = random(sample, -2);
+      for (int i = 0; i < traits.caseControl(); i++) {
+        boolean missing = cases.nextDouble() < traits.missing();
+        text.append(missing ? "\tNA" : cases.nextDouble() < risks[sample] ? "\t2" : "\t1");
+      }
+      for (int i = 1; i <= covariates; i++) {
+        appendCell(text, 10.0 * i + deviation(sample, i));
+      }
+      text.append('\n');
+    }
+    return ByteBuffer.wrap(text.toString().getBytes(US_ASCII));
+  }
+
+  private double deviation(int sample, int covariate) {
+    return random(sample, covariate).nextGaussian();
+  }
+
+  private SplittableRandom random(int sample, int stream) {
+    long salt = new SplittableRandom(~recipe.seed()).nextLong();
+    return new SplittableRandom(salt ^ ((long) sample << 16) + stream).split();
+  }
+
+  private static DoubleStream risks(double[] logOdds, double intercept) {
+    return Arrays.stream(logOdds).map(x -> 1 / (1 + StrictMath.exp(-intercept - x)));
   }
 
   /** Scaled so that the hits stand out about equally at any number of samples. */
-  private static double[] geneticEffects(Recipe recipe, List<Batch> batches) {
+  private static double[] geneticEffects(Recipe recipe) {
     Genome genome = recipe.genome();
-    int samples = recipe.shape().samples();
-    double[] effects = new double[samples];
-    byte[] calls = new byte[samples];
+    Night night = recipe.batches();
+    double scale = 1 / Math.sqrt(recipe.shape().samples());
+    double[] effects = new double[night.samples()];
     for (int k = 1; k <= CAUSAL_VARIANTS; k++) {
       int variant = (int) ((long) recipe.variants() * k / (CAUSAL_VARIANTS + 1));
       while (variant < recipe.variants() - 1 && genome.site(variant).frequency() < COMMON) {
         variant++;
       }
-      for (Batch batch : batches) {
-        genome.calls(variant, genome.site(variant), batch, calls);
-      }
-      for (int i = 0; i < samples; i++) {
-        effects[i] += calls[i] == Genome.MISSING ? 0 : calls[i] * (12 + 4 * k) / Math.sqrt(samples);
+      byte[] calls = genome.calls(variant, night);
+      for (int i = 0; i < effects.length; i++) {
+        effects[i] += calls[i] == Genome.MISSING ? 0 : calls[i] * (12 + 4 * k) * scale;
       }
     }
     return effects;
   }
 
-  private static String cell(double value) {
-    return String.format(Locale.ROOT, "%.5f", value);
+  /** Five decimals of a positive value. A table may have a billion, so no formatter is used. */
+  private static void appendCell(StringBuilder text, double value) {
+    long units = Math.round(value * DECIMALS);
+    int point = text.append('\t').append(units / DECIMALS).length();
+    text.append(DECIMALS + units % DECIMALS).setCharAt(point, '.');
   }
 }

@@ -4,23 +4,53 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 
-/** What a cohort was made from, kept beside it so that its calls can be made again. */
-record Recipe(Shape shape, long seed, int variants) {
-  static final String TABLE = "pheno.tsv";
+/**
+ * What a cohort was made from, kept beside it so that its calls can be made again.
+ *
+ * @param night 1 for the first
+ */
+public record Recipe(Shape shape, long seed, int night, int variants) {
   private static final String FILE = "cohort.properties";
 
+  public static Recipe of(Shape shape, long seed, int night) {
+    if (night < 1) {
+      throw new IllegalArgumentException("Nights count from 1");
+    }
+    List<Batch> batches = Night.of(shape, seed, 1).present();
+    if (shape.files() < batches.size()) {
+      throw new IllegalArgumentException(
+          "The cohort has " + batches.size() + " batches, and each needs a file");
+    }
+    return new Recipe(shape, seed, night, FilePlan.variantsToFill(shape, batches));
+  }
+
   Genome genome() {
-    return new Genome(seed, variants, shape.missing());
+    return new Genome(seed, variants, shape.samples(), shape.kind());
+  }
+
+  Night batches() {
+    return Night.of(shape, seed, night);
   }
 
   void save(Path cohort) throws IOException {
-    Files.writeString(
+    Traits traits = shape.traits();
+    Files.write(
         cohort.resolve(FILE),
-        "shape=%s\nbytes=%s\nfiles=%s\nsamples=%s\nseed=%s\nvariants=%s\n"
-            .formatted(
-                shape.name(), shape.bytes(), shape.files(), shape.samples(), seed, variants));
+        List.of(
+            "shape=" + shape.name(),
+            "bytes=" + shape.bytes(),
+            "files=" + shape.files(),
+            "samples=" + shape.samples(),
+            "seed=" + seed,
+            "night=" + night,
+            "variants=" + variants,
+            "linear=" + traits.linear(),
+            "case-control=" + traits.caseControl(),
+            "pheno-missing=" + traits.missing(),
+            "case-rate=" + traits.caseRate()));
   }
 
   static Recipe load(Path cohort) throws IOException {
@@ -28,13 +58,21 @@ record Recipe(Shape shape, long seed, int variants) {
     try (Reader in = Files.newBufferedReader(cohort.resolve(FILE))) {
       saved.load(in);
     }
+    Traits traits =
+        new Traits(
+            Integer.parseInt(saved.getProperty("linear", "1")),
+            Integer.parseInt(saved.getProperty("case-control", "0")),
+            Double.parseDouble(saved.getProperty("pheno-missing", "0.02")),
+            Double.parseDouble(saved.getProperty("case-rate", "0.01")));
     Shape shape =
-        Shape.named(saved.getProperty("shape", ""))
-            .sized(
-                number(saved, "bytes"),
-                (int) number(saved, "files"),
-                (int) number(saved, "samples"));
-    return new Recipe(shape, number(saved, "seed"), (int) number(saved, "variants"));
+        new Shape(
+            saved.getProperty("shape", ""),
+            number(saved, "bytes"),
+            (int) number(saved, "files"),
+            (int) number(saved, "samples"),
+            traits);
+    int night = Integer.parseInt(saved.getProperty("night", "1"));
+    return new Recipe(shape, number(saved, "seed"), night, (int) number(saved, "variants"));
   }
 
   private static long number(Properties saved, String key) {

@@ -4,50 +4,71 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Checks every row of a generated cohort's scan. It makes the calls again from the seed rather than
- * read the files, so it shares not even a parser with the scan.
+ * Checks a generated cohort's scan: that every row is there, in order, and that rows' statistics
+ * agree with a fit of its own. It makes the calls again from the seed rather than read the files,
+ * so it shares not even a parser with the scan.
  */
 public final class ScanChecker {
-  static final String HEADER = "#CHROM\tPOS\tID\tREF\tALT\tA1\tOBS_CT\tBETA\tSE\tT_STAT\tP";
-  private static final double TOLERANCE = 2e-5;
+  /** The rows of all phenotypes, and how many variants were fitted again for them. */
+  public record Checked(long rows, long refitted) {}
 
+  private static final int PHENOTYPES_AT_ONCE = 64;
+
+  private final Path cohort;
   private final Recipe recipe;
-  private final List<Batch> batches;
-  private final ReferenceFit model;
+  private final Genome genome;
+  private final Night night;
+  private final int refits;
+  private final double maxP;
 
-  ScanChecker(Path cohort) throws IOException {
+  /**
+   * Reads the cohort's recipe.
+   *
+   * @param refits for each phenotype: a quarter are its best hits, and the others are drawn
+   * @param maxP the scan's {@code --max-p}, or infinity
+   */
+  public ScanChecker(Path cohort, int refits, double maxP) throws IOException {
+    this.cohort = cohort;
+    this.refits = refits;
+    this.maxP = maxP;
     recipe = Recipe.load(cohort);
-    batches = Batch.of(recipe.shape(), recipe.seed());
-    model = new ReferenceFit(recipe.shape(), cohort.resolve(Recipe.TABLE));
+    genome = recipe.genome();
+    night = recipe.batches();
   }
 
-  /** Returns the number of rows, or throws with the first that is wrong, absent or out of order. */
-  public static int check(Path cohort, Path result) throws IOException {
-    ScanChecker checker = new ScanChecker(cohort);
-    List<String> table = table(result);
-    if (table.isEmpty() || !table.getFirst().startsWith(HEADER)) {
-      throw new IOException("The parts in " + result + " don't start with a scan's header");
+  /**
+   * Throws with the first row that is wrong, absent or out of order.
+   *
+   * @param wanted the phenotypes to check, or none for all of the cohort's
+   */
+  public Checked check(Path result, List<String> wanted) throws IOException {
+    List<String> names = wanted.isEmpty() ? recipe.shape().traits().names() : wanted;
+    long rows = 0;
+    long refitted = 0;
+    for (int first = 0; first < names.size(); first += PHENOTYPES_AT_ONCE) {
+      List<String> some = names.subList(first, Math.min(names.size(), first + PHENOTYPES_AT_ONCE));
+      Table table = Table.read(cohort, recipe, some);
+      for (int i = 0; i < some.size(); i++) {
+        Path own = result.resolve(some.get(i));
+        Path folder = names.size() == 1 && !Files.exists(own) ? result : own;
+        Checked checked = check(folder, some.get(i), table.design(), table.phenotypes()[i]);
+        rows += checked.rows();
+        refitted += checked.refitted();
+      }
     }
-    int variants = checker.recipe.variants();
-    if (table.size() - 1 != variants) {
-      throw new IOException("The scan has " + (table.size() - 1) + " rows, not " + variants);
-    }
-    Optional<String> wrong =
-        IntStream.range(0, variants)
-            .parallel()
-            .filter(variant -> !agree(checker.expected(variant), table.get(variant + 1)))
-            .mapToObj(v -> "Wrong row: " + table.get(v + 1) + "\nExpected:  " + checker.expected(v))
-            .findFirst();
-    if (wrong.isPresent()) {
-      throw new IOException(wrong.get());
-    }
-    return variants;
+    return new Checked(rows, refitted);
   }
 
   /** The lines of a folder's parts, in name order. */
@@ -63,45 +84,115 @@ public final class ScanChecker {
     return lines;
   }
 
-  String expected(int variant) {
-    Genome genome = recipe.genome();
+  static String header(boolean caseControl) {
+    return "#CHROM\tPOS\tID\tREF\tALT\tA1\tOBS_CT\tBETA\tSE\t%s_STAT\tP"
+        .formatted(caseControl ? "Z" : "T");
+  }
+
+  private Checked check(Path folder, String name, double[][] design, double[] phenotype)
+      throws IOException {
+    boolean caseControl = Traits.isCaseControl(name);
+    NavigableMap<Integer, Row> rows = rows(folder, caseControl);
+    List<Integer> chosen = choose(rows, name);
+    Optional<String> wrong =
+        chosen.parallelStream()
+            .flatMap(
+                variant -> {
+                  Called called = Called.of(design, phenotype, genome.calls(variant, night));
+                  Reference fit = caseControl ? CaseControlFit.of(called) : LinearFit.of(called);
+                  Row row = rows.get(variant);
+                  return row == null
+                      ? absence(variant, fit).stream()
+                      : counts(row, called)
+                          .or(() -> fit.objection(row))
+                          .map(expected -> "Wrong row: " + row + "\nExpected " + expected)
+                          .stream();
+                })
+            .findFirst();
+    if (wrong.isPresent()) {
+      throw new IOException(name + ": " + wrong.get());
+    }
+    return new Checked(rows.size(), chosen.size());
+  }
+
+  private NavigableMap<Integer, Row> rows(Path folder, boolean caseControl) throws IOException {
+    List<String> lines = table(folder);
+    if (lines.isEmpty() || !lines.getFirst().startsWith(header(caseControl))) {
+      throw new IOException("The parts in " + folder + " don't start with this scan's header");
+    }
+    if (Double.isInfinite(maxP) && lines.size() - 1 != recipe.variants()) {
+      throw new IOException(
+          "The scan has " + (lines.size() - 1) + " rows, not " + recipe.variants());
+    }
+    List<String> header = List.of(lines.getFirst().split("\t", -1));
+    NavigableMap<Integer, Row> rows = new TreeMap<>();
+    int variant = 0;
+    for (String line : lines.subList(1, lines.size())) {
+      while (variant < recipe.variants() && !line.startsWith(start(variant))) {
+        variant++;
+      }
+      Row row = new Row(header, List.of(line.split("\t", -1)));
+      if (variant == recipe.variants() || row.cells().size() != header.size()) {
+        throw new IOException("Wrong row, or one out of order, in " + folder + ": " + line);
+      }
+      if (Double.isFinite(maxP) && !(row.log10P() <= Math.log10(maxP) + 1e-5)) {
+        throw new IOException("Wrong row, with P above " + maxP + ", in " + folder + ": " + line);
+      }
+      rows.put(variant++, row);
+    }
+    return rows;
+  }
+
+  private String start(int variant) {
     Genome.Site site = genome.site(variant);
-    byte[] calls = new byte[recipe.shape().samples()];
-    batches.forEach(batch -> genome.calls(variant, site, batch, calls));
-    ReferenceFit.Result fit = model.fit(calls);
-    StringBuilder row = new StringBuilder().append(site.contig());
-    Stream.of(site.position(), site.id(), site.ref(), site.alt(), site.alt(), fit.samples())
-        .forEach(cell -> row.append('\t').append(cell));
-    for (double value : new double[] {fit.beta(), fit.error(), fit.beta() / fit.error(), fit.p()}) {
-      row.append('\t').append(Double.isNaN(value) ? "NA" : Double.toString(value));
-    }
-    return row.toString();
+    return site.columns() + "\t" + site.alt() + "\t";
   }
 
-  private static boolean agree(String expected, String actual) {
-    List<String> want = List.of(expected.split("\t", -1));
-    List<String> got = List.of(actual.split("\t", -1));
-    int exact = want.contains("NA") ? want.size() : 7;
-    if (got.size() < want.size() || !got.subList(0, exact).equals(want.subList(0, exact))) {
-      return false;
+  private List<Integer> choose(NavigableMap<Integer, Row> rows, String name) {
+    if (refits >= recipe.variants()) {
+      return IntStream.range(0, recipe.variants()).boxed().toList();
     }
-    if (exact == want.size()) {
-      return true;
+    Set<Integer> chosen = new TreeSet<>();
+    rows.entrySet().stream()
+        .filter(entry -> !entry.getValue().isNa())
+        .map(entry -> new Hit(entry.getKey(), entry.getValue().log10P()))
+        .sorted(Comparator.comparingDouble(Hit::log10P))
+        .limit(refits / 4)
+        .forEach(hit -> chosen.add(hit.variant()));
+    SplittableRandom random = new SplittableRandom(recipe.seed() + name.hashCode());
+    while (chosen.size() < refits) {
+      chosen.add(random.nextInt(recipe.variants()));
     }
-    double[] a = statistics(want);
-    double[] b = statistics(got);
-    double[] least = {a[1], 0, 1, 1};
-    return IntStream.range(0, 4)
-        .allMatch(i -> Math.abs(a[i] - b[i]) <= TOLERANCE * Math.max(Math.abs(a[i]), least[i]));
+    return List.copyOf(chosen);
   }
 
-  /** BETA, SE, T_STAT and the logarithm of P. */
-  private static double[] statistics(List<String> row) {
-    double[] values =
-        row.subList(7, 11).stream()
-            .mapToDouble(cell -> cell.equals("NA") ? Double.NaN : Double.parseDouble(cell))
-            .toArray();
-    values[3] = Math.log10(values[3]);
-    return values;
+  private record Hit(int variant, double log10P) {}
+
+  private Optional<String> absence(int variant, Reference fit) {
+    return fit.greatestLog10P() <= Math.log10(maxP)
+        ? Optional.of("No row for " + genome.site(variant).id() + ", whose P is below " + maxP)
+        : Optional.empty();
+  }
+
+  /** Checks the columns that need no fit. Those after P are optional. */
+  private static Optional<String> counts(Row row, Called called) {
+    List<String> header = row.header();
+    double frequency = called.altCopies() / (2.0 * called.size());
+    if (row.value("OBS_CT") != called.size()) {
+      return Optional.of("OBS_CT " + called.size());
+    }
+    if (header.contains("A1_FREQ")
+        && Math.abs(row.value("A1_FREQ") - frequency) > 1e-5 * frequency) {
+      return Optional.of("A1_FREQ " + frequency);
+    }
+    if (header.contains("MAC") && row.value("MAC") != called.minorCopies()) {
+      return Optional.of("MAC " + called.minorCopies());
+    }
+    if (header.contains("NOTE")
+        && row.isNa()
+        && row.cells().get(header.indexOf("NOTE")).equals(".")) {
+      return Optional.of("a NOTE that says why the row is NA");
+    }
+    return Optional.empty();
   }
 }

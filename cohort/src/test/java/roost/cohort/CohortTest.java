@@ -2,17 +2,20 @@ package roost.cohort;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,81 +23,136 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CohortTest {
-  private static final Shape SHAPE = Shape.named("demo").sized(2_000_000, 40, 1_500);
+  private static final Part WHOLE = new Part(1, 1);
 
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(strings = {"demo", "full"})
-  void everySampleHasEveryVariantOnce(String name) throws IOException {
-    Shape shape = Shape.named(name).sized(2_000_000, 400, 1_500);
-    CohortWriter.Written written = CohortWriter.write(shape, 3, dir);
+  @ValueSource(strings = {"demo", "night", "regions", "full"})
+  void everySampleHasEveryVariantOnce(String name) {
+    Recipe recipe = Recipe.of(Shape.of(name, 4_000_000L, 200, 1_500, Traits.ONE), 3, 1);
+    List<CohortFile> files = files(recipe, WHOLE);
 
-    Map<String, Integer> callsByVariant = new HashMap<>();
-    for (Path file : files(dir)) {
-      for (String line : text(file).lines().filter(line -> !line.startsWith("#")).toList()) {
-        String[] cells = line.split("\t", -1);
-        callsByVariant.merge(cells[2], cells.length - 9, Integer::sum);
+    assertThat(files).hasSize(200);
+    assertThat(callsByVariant(files)).hasSize(recipe.variants());
+    assertThat(callsByVariant(files).values()).containsOnly(1_500);
+  }
+
+  @Test
+  void genomesHaveMostlyRareVariantsThatHalfOfTheBatchesDontList() {
+    Recipe recipe = Recipe.of(Shape.of("genomes", 20_000_000L, null, 20_000, Traits.ONE), 3, 1);
+    Map<String, Integer> listed = callsByVariant(files(recipe, WHOLE));
+    Night night = recipe.batches();
+    double[] copies = new double[recipe.variants()];
+    for (int variant = 0; variant < copies.length; variant++) {
+      for (byte call : recipe.genome().calls(variant, night)) {
+        copies[variant] += call == Genome.MISSING ? 0 : call;
       }
     }
-    assertThat(files(dir)).hasSize(shape.files());
-    assertThat(callsByVariant).hasSize(written.variants());
-    assertThat(callsByVariant.values()).containsOnly(shape.samples());
+
+    assertThat(share(copies, 1)).isCloseTo(0.5, within(0.04));
+    assertThat(share(copies, 400)).isCloseTo(0.97, within(0.015));
+    assertThat(listed).hasSize(recipe.variants());
+    assertThat(listed.values().stream().mapToInt(calls -> calls).average().orElseThrow())
+        .isBetween(8_000.0, 15_000.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"night", "genomes"})
+  void aLargeCohortHasTheBriefsSizes(String name) {
+    Recipe recipe = Recipe.of(Shape.of(name, 60_000_000_000L, null, null, Traits.ONE), 3, 1);
+    List<CohortFile> files = files(recipe, WHOLE);
+    var sizes = files.stream().mapToLong(CohortFile::storedBytes).summaryStatistics();
+    long plain =
+        files.stream()
+            .filter(f -> f.name().endsWith(".vcf"))
+            .mapToLong(CohortFile::storedBytes)
+            .sum();
+
+    assertThat(sizes.getAverage()).isCloseTo(13e6, within(0.5e6));
+    assertThat(sizes.getMin()).isBetween(30_000L, 200_000L);
+    assertThat(sizes.getMax()).isBetween(300_000_000L, 2_100_000_000L);
+    assertThat((double) plain / sizes.getSum()).isCloseTo(0.5, within(0.03));
+  }
+
+  @Test
+  void thePartsMakeUpTheWhole() {
+    Recipe recipe = Recipe.of(Shape.named("night"), 3, 1);
+    List<String> names = new ArrayList<>();
+    for (int part = 0; part <= 5; part++) {
+      files(recipe, new Part(part, 5)).forEach(file -> names.add(file.name()));
+    }
+    assertThat(names)
+        .containsExactlyInAnyOrderElementsOf(
+            files(recipe, WHOLE).stream().map(CohortFile::name).toList());
+  }
+
+  @Test
+  void aLaterNightAddsAndWithdrawsBatches() throws IOException {
+    Shape shape = Shape.of("night", 20_000_000L, null, 100_000, Traits.ONE);
+    Recipe second = Recipe.of(shape, 3, 2);
+    CohortWriter.writeTable(second, dir);
+
+    assertThat(callsByVariant(files(second, WHOLE)).values()).containsOnly(2_000);
+    assertThat(second.batches().withdrawn().stream().mapToInt(Batch::samples).sum())
+        .isBetween(800, 1_000);
+    assertThat(Files.readAllLines(dir.resolve("withdrawn.txt")))
+        .isNotEmpty()
+        .allMatch(
+            f ->
+                files(Recipe.of(shape, 3, 1), WHOLE).stream()
+                    .anyMatch(file -> file.name().startsWith(f + "/")));
+  }
+
+  @Test
+  void phenotypesHaveTheChosenSharesMissingAndOfCases() throws IOException {
+    Traits traits = new Traits(1, 1, 0.3, 0.05);
+    Recipe recipe = Recipe.of(Shape.of("demo", 9_000_000L, null, 40_000, traits), 3, 1);
+    CohortWriter.writeTable(recipe, dir);
+    double[][] columns = Table.read(dir, recipe, traits.names()).phenotypes();
+
+    assertThat(share(columns[0], 1_000)).isCloseTo(0.7, within(0.01));
+    assertThat(share(columns[1], 1) / share(columns[1], 2)).isCloseTo(0.95, within(0.005));
   }
 
   @Test
   void theSeedDecidesTheCohort() throws IOException {
-    assertThat(wholeText("a", 3)).isEqualTo(wholeText("b", 3)).isNotEqualTo(wholeText("c", 4));
+    assertThat(wholeText(3)).isEqualTo(wholeText(3)).isNotEqualTo(wholeText(4));
   }
 
-  @Test
-  void theCheckerRefusesAWrongAbsentOrMisplacedRow() throws IOException {
-    int variants = CohortWriter.write(SHAPE, 3, dir).variants();
-    ScanChecker checker = new ScanChecker(dir);
-    List<String> right = new ArrayList<>(List.of(ScanChecker.HEADER));
-    for (int variant = 0; variant < variants; variant++) {
-      right.add(checker.expected(variant));
+  private String wholeText(long seed) throws IOException {
+    Recipe recipe = Recipe.of(Shape.of("demo", 2_000_000L, 40, 1_500, Traits.ONE), seed, 1);
+    CohortWriter.writeTable(recipe, dir);
+    return Files.readString(dir.resolve(CohortWriter.TABLE))
+        + files(recipe, WHOLE).stream().map(CohortTest::text).collect(Collectors.joining());
+  }
+
+  private static double share(double[] values, double atMost) {
+    return (double) IntStream.range(0, values.length).filter(i -> values[i] <= atMost).count()
+        / values.length;
+  }
+
+  private static List<CohortFile> files(Recipe recipe, Part part) {
+    return CohortWriter.files(recipe, part, false).toList();
+  }
+
+  private static Map<String, Integer> callsByVariant(List<CohortFile> files) {
+    Map<String, Integer> calls = new HashMap<>();
+    for (CohortFile file : files) {
+      for (String line : text(file).lines().filter(line -> !line.startsWith("#")).toList()) {
+        String[] cells = line.split("\t", -1);
+        calls.merge(cells[2], cells.length - 9, Integer::sum);
+      }
     }
-    assertThat(check(right)).isEqualTo(variants);
-
-    for (int column = 6; column <= 10; column++) {
-      String[] cells = right.get(5).split("\t", -1);
-      cells[column] = Double.toString(Double.parseDouble(cells[column]) * 1.001 + 1e-4);
-      List<String> wrong = new ArrayList<>(right);
-      wrong.set(5, String.join("\t", cells));
-      assertThatThrownBy(() -> check(wrong)).hasMessageContaining("Wrong row");
-    }
-    assertThatThrownBy(() -> check(right.subList(0, variants))).hasMessageContaining("rows, not");
-    right.add(right.remove(1));
-    assertThatThrownBy(() -> check(right)).hasMessageContaining("Wrong row");
+    return calls;
   }
 
-  private int check(List<String> table) throws IOException {
-    Path result = Files.createDirectories(dir.resolve("result"));
-    Files.write(result.resolve("part-00000"), table);
-    return ScanChecker.check(dir, result);
-  }
-
-  private String wholeText(String name, long seed) throws IOException {
-    Path cohort = dir.resolve(name);
-    CohortWriter.write(SHAPE, seed, cohort);
-    StringBuilder all = new StringBuilder(Files.readString(cohort.resolve(Recipe.TABLE)));
-    for (Path file : files(cohort)) {
-      all.append(text(file));
-    }
-    return all.toString();
-  }
-
-  private static List<Path> files(Path cohort) throws IOException {
-    try (Stream<Path> paths = Files.walk(cohort.resolve("vcf"))) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
-    }
-  }
-
-  private static String text(Path file) throws IOException {
-    try (InputStream raw = Files.newInputStream(file);
-        InputStream in = file.toString().endsWith(".gz") ? new GZIPInputStream(raw) : raw) {
+  private static String text(CohortFile file) {
+    InputStream raw = new ByteArrayInputStream(file.bytes());
+    try (InputStream in = file.name().endsWith(".gz") ? new GZIPInputStream(raw) : raw) {
       return new String(in.readAllBytes(), US_ASCII);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

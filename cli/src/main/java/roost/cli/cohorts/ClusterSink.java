@@ -10,27 +10,36 @@ import java.util.stream.Stream;
 import roost.client.MemoryFile;
 import roost.client.Progress;
 import roost.client.RoostClient;
+import roost.client.RoostOutputStream;
 import roost.cohort.CohortFile;
-import roost.cohort.CohortWriter;
 
 /** Puts a cohort's files into a cluster, while all cores make the next ones. */
-record ClusterSink(RoostClient client, String path, Progress progress)
-    implements CohortWriter.Sink {
+record ClusterSink(RoostClient client, String path, Progress progress) {
   private static final int FILES_AHEAD = 32 << 10;
   private static final long CALLS_AHEAD = 64 << 20;
+  private static final long LARGEST_IN_MEMORY = 128 << 20;
 
-  @Override
-  public long write(Stream<CohortFile> files) throws IOException {
-    client.put(new Maker(files.iterator()), path, progress);
-    return progress.bytesFound();
+  /** Files that are too large for memory are streamed, after the others. */
+  void write(Stream<CohortFile> files) throws IOException {
+    List<CohortFile> large = new ArrayList<>();
+    client.put(new Maker(files.iterator(), large), path, progress);
+    for (CohortFile file : large) {
+      RoostOutputStream out = client.create(path + "/" + file.name());
+      file.writeTo(out);
+      // Not in a finally block: closing would save a file that is cut short.
+      out.close();
+      progress.addFound(1, client.stat(path + "/" + file.name()).size());
+    }
   }
 
   private static final class Maker implements Iterator<MemoryFile> {
     private final Iterator<CohortFile> wanted;
+    private final List<CohortFile> large;
     private Iterator<MemoryFile> made = List.<MemoryFile>of().iterator();
     private CompletableFuture<List<MemoryFile>> ahead;
 
-    Maker(Iterator<CohortFile> wanted) {
+    Maker(Iterator<CohortFile> wanted, List<CohortFile> large) {
+      this.large = large;
       this.wanted = wanted;
       ahead = CompletableFuture.supplyAsync(this::makeMore);
     }
@@ -53,8 +62,13 @@ record ClusterSink(RoostClient client, String path, Progress progress)
       List<CohortFile> files = new ArrayList<>();
       for (long calls = 0;
           wanted.hasNext() && files.size() < FILES_AHEAD && calls < CALLS_AHEAD; ) {
-        files.add(wanted.next());
-        calls += files.getLast().calls();
+        CohortFile file = wanted.next();
+        if (file.storedBytes() > LARGEST_IN_MEMORY) {
+          large.add(file);
+        } else {
+          files.add(file);
+          calls += file.calls();
+        }
       }
       return files.parallelStream()
           .map(file -> new MemoryFile(file.name(), ByteBuffer.wrap(file.bytes())))

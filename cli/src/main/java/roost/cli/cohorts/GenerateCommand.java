@@ -2,8 +2,8 @@ package roost.cli.cohorts;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,8 +13,12 @@ import roost.cli.Connection;
 import roost.cli.SizeConverter;
 import roost.cli.files.TransferProgress;
 import roost.client.RoostClient;
+import roost.cohort.CohortFile;
 import roost.cohort.CohortWriter;
+import roost.cohort.Part;
+import roost.cohort.Recipe;
 import roost.cohort.Shape;
+import roost.cohort.Traits;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -22,12 +26,14 @@ import roost.wire.proto.ErrorCode;
 @Command(
     name = "generate",
     description = "Write a made-up cohort: DIR/vcf, DIR/pheno.tsv and DIR/cohort.properties.",
-    footer = "%nExample:%n  roost generate /tmp/cohort --shape night --bytes 2g --seed 7")
+    footer = "%nExample:%n  roost generate /tmp/cohort --shape night --bytes 8g --seed 7")
 public final class GenerateCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "A local folder to make.")
   Path dir = Path.of("");
 
-  @Option(names = "--shape", description = "demo, small, many, night or full. Default: demo.")
+  @Option(
+      names = "--shape",
+      description = "demo, small, many, night, genomes, regions or full. Default: demo.")
   String shape = "demo";
 
   @Option(names = "--seed", description = "The same seed gives the same files. Default: 1.")
@@ -46,47 +52,94 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--samples", paramLabel = "N", description = "In place of the shape's number.")
   @Nullable Integer samples;
 
+  @Option(
+      names = "--linear",
+      paramLabel = "N",
+      description = "Linear phenotypes, PHENO1 and on. Default: 1.")
+  int linear = Traits.ONE.linear();
+
+  @Option(
+      names = "--case-control",
+      paramLabel = "N",
+      description = "Case/control phenotypes, CASE1 and on. Default: 0.")
+  int caseControl = Traits.ONE.caseControl();
+
+  @Option(
+      names = "--pheno-missing",
+      paramLabel = "SHARE",
+      description = "The share of samples that each phenotype lacks. Default: 0.03.")
+  double phenoMissing = Traits.ONE.missing();
+
+  @Option(
+      names = "--case-rate",
+      paramLabel = "SHARE",
+      description = "The share of cases. Default: 0.01.")
+  double caseRate = Traits.ONE.caseRate();
+
+  @Option(
+      names = "--night",
+      paramLabel = "N",
+      description =
+          "Write only what night N adds: 2%% more samples, and a new table. DIR/withdrawn.txt names"
+              + " the folders to remove. Give the first night's shape, size and seed.")
+  int night = 1;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Write only part I of the genotype files, from 1 to N. Part 0 is all else.")
+  @Nullable String part;
+
   @Option(names = "--flat", description = "Put all genotype files in one folder.")
   boolean flat;
 
   @Option(
       names = "--put",
       paramLabel = "PATH",
-      description = "Write PATH/vcf and PATH/pheno.tsv in a cluster. DIR gets no genotype files.")
+      description =
+          "Write PATH/vcf and PATH/pheno.tsv (phenoN.tsv on night N) in a cluster."
+              + " DIR gets no genotype files.")
   @Nullable String put;
 
   @Mixin Connection connection = new Connection();
 
   @Override
   public Integer call() throws IOException {
-    Shape base = Shape.named(shape);
-    Shape sized =
-        base.sized(
-            Objects.requireNonNullElse(bytes, base.bytes()),
-            Objects.requireNonNullElse(files, base.files()),
-            Objects.requireNonNullElse(samples, base.samples()));
-    CohortWriter.Written written =
-        put == null
-            ? CohortWriter.write(sized, seed, dir, flat, CohortWriter.localSink(dir))
-            : writeToCluster(sized, put);
+    if (flat && night > 1) {
+      throw new IllegalArgumentException("A later night withdraws folders, so it can't be --flat");
+    }
+    Traits traits = new Traits(linear, caseControl, phenoMissing, caseRate);
+    Recipe recipe = Recipe.of(Shape.of(shape, bytes, files, samples, traits), seed, night);
+    Part share = Part.parse(part == null ? "1/1" : part);
+    boolean withTable = part == null || share.number() == 0;
+    CohortWriter.prepare(dir);
+    if (withTable) {
+      CohortWriter.writeTable(recipe, dir);
+    }
+    Stream<CohortFile> genotypes = CohortWriter.files(recipe, share, flat);
+    long written =
+        put == null ? CohortWriter.write(genotypes, dir) : put(genotypes, withTable, put);
     System.err.printf(
-        "Wrote %,d bytes in %,d files: %,d samples, %,d variants.%n",
-        written.bytes(), sized.files(), sized.samples(), written.variants());
-    System.out.println(String.join(" ", sized.scanArguments()));
+        "Wrote %,d bytes of genotypes. The cohort starts with %,d files, %,d samples and %,d variants.%n",
+        written, recipe.shape().files(), recipe.shape().samples(), recipe.variants());
+    System.out.println(String.join(" ", recipe.shape().scanArguments()));
     return 0;
   }
 
-  private CohortWriter.Written writeToCluster(Shape sized, String path) throws IOException {
+  private long put(Stream<CohortFile> genotypes, boolean withTable, String path)
+      throws IOException {
     try (RoostClient client = connection.open();
         TransferProgress progress = new TransferProgress()) {
-      if (client.exists(path)) {
+      if (part == null && night == 1 && client.exists(path)) {
         throw new RoostException(
             ErrorCode.ALREADY_EXISTS, path + " exists. Give --put a path that is free.");
       }
-      CohortWriter.Written written =
-          CohortWriter.write(sized, seed, dir, flat, new ClusterSink(client, path, progress));
-      client.put(dir.resolve(CohortWriter.TABLE), path + "/" + CohortWriter.TABLE);
-      return written;
+      new ClusterSink(client, path, progress).write(genotypes);
+      if (withTable) {
+        String name = night == 1 ? CohortWriter.TABLE : "pheno" + night + ".tsv";
+        client.put(dir.resolve(CohortWriter.TABLE), path + "/" + name);
+      }
+      return progress.bytesFound();
     }
   }
 }

@@ -2,16 +2,18 @@ package roost.cli.cohorts;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cohort.ScanChecker;
 
 /** {@code roost verify}. */
 @Command(
     name = "verify",
-    description =
-        "Check every row of a made-up cohort's scan, with code that the scan doesn't use.",
+    description = "Check a made-up cohort's scan, with code that the scan doesn't use.",
     footer = "%nExample:%n  roost get /out /tmp/out && roost verify /tmp/cohort /tmp/out")
 public final class VerifyCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "COHORT", description = "The folder that generate wrote.")
@@ -23,9 +25,37 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "A local copy of the scan's output.")
   Path result = Path.of("");
 
+  @Option(
+      names = "--pheno-name",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The phenotypes to check. Default: all of the cohort's.")
+  List<String> phenotypes = new ArrayList<>();
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      description =
+          "Fit only N rows of each phenotype again: its best hits, and a random sample. The others"
+              + " must still be there, in order. Default: all.")
+  int rows = Integer.MAX_VALUE;
+
+  @Option(names = "--max-p", paramLabel = "P", description = "The scan's --max-p, if it had one.")
+  double maxP = Double.POSITIVE_INFINITY;
+
   @Override
   public Integer call() throws IOException {
-    System.out.printf("All %,d rows are right.%n", ScanChecker.check(cohort, result));
+    if (rows < 1) {
+      throw new IllegalArgumentException("--rows must be 1 or more");
+    }
+    ScanChecker.Checked checked = new ScanChecker(cohort, rows, maxP).check(result, phenotypes);
+    if (rows == Integer.MAX_VALUE) {
+      System.out.printf("All %,d rows are right.%n", checked.rows());
+    } else {
+      System.out.printf(
+          "%,d rows are in order, and the %,d that were fitted again are right.%n",
+          checked.rows(), checked.refitted());
+    }
     return 0;
   }
 }

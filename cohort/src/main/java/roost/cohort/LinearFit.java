@@ -1,0 +1,73 @@
+package roost.cohort;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.commons.math3.linear.DecompositionSolver;
+import org.apache.commons.math3.linear.QRDecomposition;
+import org.apache.commons.math3.linear.RealMatrix;
+import org.apache.commons.math3.linear.RealVector;
+import org.apache.commons.math3.special.Beta;
+
+/**
+ * Textbook least squares of a phenotype on the intercept, the covariates and one variant together,
+ * by inverting the whole normal matrix.
+ */
+record LinearFit(double beta, double error, double log10P) implements Reference {
+  private static final double SINGULAR = 1e-7;
+  private static final double TOLERANCE = 2e-5;
+
+  static Reference of(Called called) {
+    int samples = called.size();
+    int variant = called.width();
+    int trait = variant + 1;
+    int freedom = samples - trait;
+    if (freedom < 1) {
+      return NA;
+    }
+    double mean = Arrays.stream(called.y()).sum() / samples;
+    Products sums = new Products(trait + 1);
+    double[] row = new double[trait + 1];
+    for (int i = 0; i < samples; i++) {
+      System.arraycopy(called.x()[i], 0, row, 0, variant);
+      row[variant] = called.g()[i];
+      row[trait] = called.y()[i] - mean;
+      sums.add(row, 1);
+    }
+    RealMatrix products = sums.matrix();
+    int[] predictors = IntStream.range(0, trait).toArray();
+    DecompositionSolver normal =
+        new QRDecomposition(products.getSubMatrix(predictors, predictors), SINGULAR).getSolver();
+    if (!normal.isNonSingular()) {
+      return NA;
+    }
+    RealMatrix inverse = normal.getInverse();
+    RealVector withTrait = products.getColumnVector(trait).getSubVector(0, trait);
+    RealVector betas = inverse.operate(withTrait);
+    double residual = products.getEntry(trait, trait) - betas.dotProduct(withTrait);
+    double beta = betas.getEntry(variant);
+    double error = Math.sqrt(residual / freedom * inverse.getEntry(variant, variant));
+    double t = beta / error;
+    double p = Beta.regularizedBeta(freedom / (freedom + t * t), freedom / 2.0, 0.5);
+    return new LinearFit(beta, error, Math.log10(p));
+  }
+
+  @Override
+  public Optional<String> objection(Row row) {
+    boolean right =
+        near(row.value("BETA"), beta, error)
+            && near(row.value("SE"), error, 0)
+            && near(row.statistic(), beta / error, 1)
+            && near(row.log10P(), log10P, 1);
+    return right ? Optional.empty() : Optional.of(toString());
+  }
+
+  @Override
+  public double greatestLog10P() {
+    return log10P + TOLERANCE * Math.max(1, -log10P);
+  }
+
+  private static boolean near(double found, double expected, double leastScale) {
+    return Math.abs(found - expected) <= TOLERANCE * Math.max(Math.abs(expected), leastScale);
+  }
+}

@@ -1,0 +1,131 @@
+package roost.cohort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScanCheckerTest {
+  private static final double EVERY_ROW = Double.POSITIVE_INFINITY;
+
+  @TempDir Path dir;
+
+  @Test
+  void refusesAWrongAbsentOrMisplacedRow() throws IOException {
+    List<String> right = rightTable();
+    int variants = right.size() - 1;
+    assertThat(check(right, EVERY_ROW)).isEqualTo(variants);
+
+    for (int column = 6; column <= 10; column++) {
+      String[] cells = right.get(5).split("\t", -1);
+      cells[column] = Double.toString(Double.parseDouble(cells[column]) * 1.001 + 1e-4);
+      List<String> wrong = new ArrayList<>(right);
+      wrong.set(5, String.join("\t", cells));
+      assertThatThrownBy(() -> check(wrong, EVERY_ROW)).hasMessageContaining("Wrong row");
+    }
+    assertThatThrownBy(() -> check(right.subList(0, variants), EVERY_ROW))
+        .hasMessageContaining("rows, not");
+    right.add(right.remove(1));
+    assertThatThrownBy(() -> check(right, EVERY_ROW)).hasMessageContaining("Wrong row");
+  }
+
+  @Test
+  void withMaxPWantsExactlyTheRowsBelowIt() throws IOException {
+    List<String> all = rightTable();
+    List<String> hits = new ArrayList<>(all);
+    hits.removeIf(row -> !row.startsWith("#") && !(Row.number(row.split("\t", -1)[10]) <= 0.05));
+
+    assertThat(check(hits, 0.05)).isEqualTo(hits.size() - 1);
+    assertThatThrownBy(() -> check(all, 0.05)).hasMessageContaining("P above");
+    hits.remove(1);
+    assertThatThrownBy(() -> check(hits, 0.05)).hasMessageContaining("No row for");
+  }
+
+  @Test
+  void withoutCovariatesTheCaseControlFitHasClosedForms() {
+    // Of 8 carriers 3 are cases, and of 992 others 17.
+    CaseControlFit fit = twoByTwo(3, 5, 17, 975);
+    double z = (3 - 8 * 0.02) / Math.sqrt(0.02 * 0.98 * 8 * 992 / 1000);
+    double p =
+        1 - Math.pow(0.98, 8) - 8 * 0.02 * Math.pow(0.98, 7) - 28 * 0.0004 * Math.pow(0.98, 6);
+    // Firth's fit adds a half to each cell.
+    double beta = Math.log(3.5 / 5.5 / (17.5 / 975.5));
+    double error = fit.firth(0).error();
+
+    assertThat(fit.z()).isCloseTo(z, within(1e-5));
+    assertThat(fit.firth(0).beta()).isCloseTo(beta, within(0.005));
+    assertThat(error).isCloseTo(Math.sqrt(81 / (8 * 3.5 * 5.5) + 1 / 17.2), within(0.01));
+    assertThat(fit.objection(row(beta, error, z, p))).isEmpty();
+    assertThat(fit.objection(row(beta, error, 1.02 * z, p))).get().asString().contains("Z_STAT");
+    assertThat(fit.objection(row(beta, error, z, Math.pow(10, Tails.normal(z)))))
+        .get()
+        .asString()
+        .contains("P from");
+    assertThat(fit.objection(row(beta + 0.3, error, z, p))).get().asString().contains("Firth");
+    assertThat(fit.objection(row(beta, 1.2 * error, z, p))).get().asString().contains("Firth");
+  }
+
+  @Test
+  void theSaddlepointIsCloseToTheExactTail() {
+    double[] weights = new double[400];
+    double[] means = new double[400];
+    Arrays.fill(weights, 1);
+    Arrays.fill(means, 0.01);
+    Tails tails = new Tails(weights, means);
+
+    // Half a step back, a smooth tail exceeds one on whole numbers by this factor of its tilt.
+    double tilt = Math.log(19.5 / 380.5 * 99);
+    double excess = Math.log10(Math.sinh(tilt / 2) / (tilt / 2));
+
+    assertThat(tails.saddlepoint(15.5, 0)).isCloseTo(tails.exact(16, 16) + excess, within(0.01));
+  }
+
+  private static CaseControlFit twoByTwo(int... cells) {
+    int samples = Arrays.stream(cells).sum();
+    Called called = new Called(new double[samples][], new double[samples], new double[samples]);
+    Arrays.fill(called.x(), new double[] {1});
+    for (int cell = 0, from = 0; cell < 4; from += cells[cell++]) {
+      Arrays.fill(called.g(), from, from + cells[cell], cell < 2 ? 1 : 0);
+      Arrays.fill(called.y(), from, from + cells[cell], cell % 2 == 0 ? 2 : 1);
+    }
+    return (CaseControlFit) CaseControlFit.of(called);
+  }
+
+  private static Row row(double beta, double error, double z, double p) {
+    String line = "1\t1\tv0\tA\tC\tC\t1000\t" + beta + "\t" + error + "\t" + z + "\t" + p;
+    return new Row(
+        List.of(ScanChecker.header(true).split("\t", -1)), List.of(line.split("\t", -1)));
+  }
+
+  private List<String> rightTable() throws IOException {
+    Recipe recipe = Recipe.of(Shape.of("demo", 2_000_000L, 40, 1_500, Traits.ONE), 3, 1);
+    CohortWriter.writeTable(recipe, dir);
+    Table table = Table.read(dir, recipe, Traits.ONE.names());
+    List<String> lines = new ArrayList<>(List.of(ScanChecker.header(false)));
+    for (int variant = 0; variant < recipe.variants(); variant++) {
+      byte[] calls = recipe.genome().calls(variant, recipe.batches());
+      Called called = Called.of(table.design(), table.phenotypes()[0], calls);
+      Genome.Site site = recipe.genome().site(variant);
+      String statistics =
+          LinearFit.of(called) instanceof LinearFit(double beta, double error, double log10P)
+              ? beta + "\t" + error + "\t" + beta / error + "\t" + Math.pow(10, log10P)
+              : "NA\tNA\tNA\tNA";
+      lines.add(site.columns() + "\t" + site.alt() + "\t" + called.size() + "\t" + statistics);
+    }
+    return lines;
+  }
+
+  private long check(List<String> table, double maxP) throws IOException {
+    Path result = Files.createDirectories(dir.resolve("result"));
+    Files.write(result.resolve("part-00000"), table);
+    return new ScanChecker(dir, Integer.MAX_VALUE, maxP).check(result, List.of()).rows();
+  }
+}
