@@ -55,6 +55,7 @@ public final class MetaNode implements AutoCloseable {
             new Roles(ready));
     services = new Services(config, member, state, server);
     ready.complete(services);
+    server.relayTo(() -> member.notLeader().failure().getLeader(), rpc);
     server.start();
   }
 

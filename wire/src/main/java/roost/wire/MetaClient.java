@@ -18,10 +18,13 @@ import roost.wire.rpc.Method;
 import roost.wire.rpc.Nonces;
 import roost.wire.rpc.Rpc;
 
-/** Calls the metadata service, following its leader and retrying through failovers. Thread-safe. */
+/**
+ * Calls the metadata service, following its leader and retrying through failovers. A leader that is
+ * out of reach is called through a member that names it. Thread-safe.
+ */
 public final class MetaClient {
   /** How long one member may stay silent before another is asked. */
-  public static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(3);
+  public static final Duration MEMBER_TIMEOUT = Rpc.SILENCE;
 
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
   private static final long HEAD_START_MILLIS = 100;
@@ -150,6 +153,9 @@ public final class MetaClient {
 
   /** Every so often ignores the hint, which may name a leader that this client can't reach. */
   private void moveOn(String failed, String hint, int tries) {
+    if (!hint.isEmpty()) {
+      rpc.offerDetour(hint, failed);
+    }
     if (current.address().equals(failed)) {
       boolean follow = !hint.isEmpty() && !hint.equals(failed) && tries % 4 != 3;
       String next = members.get((members.indexOf(failed) + 1) % members.size());

@@ -18,7 +18,6 @@ import roost.wire.proto.WorkerState;
 
 /** The cluster's workers as last heard of, and which one is the client's own. Thread-safe. */
 public final class Workers {
-  private static final long FRESH_NANOS = Duration.ofMillis(500).toNanos();
   private static final long USABLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record Snapshot(WorkerList list, @Nullable WorkerInfo own, long takenNanos) {}
@@ -56,7 +55,7 @@ public final class Workers {
     }
     Snapshot known = snapshot;
     // A client that has no worker doesn't look for one again, so reads outlast the leader.
-    return (known != null && known.own() == null ? known : within(USABLE_NANOS)).own();
+    return (known != null && known.own() == null ? known : recent()).own();
   }
 
   /** Empty outside the cluster. */
@@ -66,7 +65,7 @@ public final class Workers {
   }
 
   public long blockSize() throws IOException {
-    return within(USABLE_NANOS).list().getBlockSize();
+    return recent().list().getBlockSize();
   }
 
   /**
@@ -76,7 +75,7 @@ public final class Workers {
   public List<WorkerInfo> heads() throws IOException {
     List<WorkerInfo> roomy = new ArrayList<>();
     List<WorkerInfo> full = new ArrayList<>();
-    for (WorkerState state : within(USABLE_NANOS).list().getWorkersList()) {
+    for (WorkerState state : recent().list().getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (!worker.getSilent() && !worker.getDraining()) {
         (state.getFull() ? full : roomy).add(worker);
@@ -85,21 +84,14 @@ public final class Workers {
     return roomy.isEmpty() ? full : roomy;
   }
 
-  /** Whether the leader does not hear from the worker at this moment. */
-  public boolean isSilentNow(String name) throws IOException {
-    return within(FRESH_NANOS).list().getWorkersList().stream()
-        .map(WorkerState::getWorker)
-        .anyMatch(worker -> worker.getSilent() && worker.getName().equals(name));
-  }
-
   /** Makes the next call ask again. */
   public void forget() {
     snapshot = null;
   }
 
-  private Snapshot within(long ageNanos) throws IOException {
+  private Snapshot recent() throws IOException {
     Snapshot known = snapshot;
-    if (known == null || System.nanoTime() - known.takenNanos() > ageNanos) {
+    if (known == null || System.nanoTime() - known.takenNanos() > USABLE_NANOS) {
       WorkerList list = meta.call(MetaMethods.PEERS, Empty.getDefaultInstance());
       known = new Snapshot(list, self == null ? findOwn(list) : self, System.nanoTime());
       snapshot = known;

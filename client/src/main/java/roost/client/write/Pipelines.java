@@ -20,17 +20,12 @@ import roost.wire.proto.WriteRequest;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
 
-/**
- * Finds a head that lends a block, and watches over the sessions. Thread-safe.
- *
- * <p>A busy disk can hold a send up for many seconds, so the connection's timeout is long. A head
- * that is merely slow sends signs of life, and one that has sent none for four seconds has stalled.
- */
+/** Finds a head that lends a block, and keeps its sessions alive. Thread-safe. */
 final class Pipelines {
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(40);
-  private static final Duration WATCH_EVERY = Duration.ofMillis(500);
-  private static final int ROUNDS_BEFORE_ASKING = 2;
-  private static final int ROUNDS_OF_A_STALL = 8;
+  /** A head that shows life may be waiting for a metadata leader before it grants a block. */
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(40);
+
+  private static final Duration SHOW_LIFE_EVERY = Duration.ofMillis(500);
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
   private static final int MOST_REFUSALS = 4;
   private static final long REFUSAL_PAUSE_MILLIS = 100;
@@ -39,7 +34,7 @@ final class Pipelines {
   private final Workers workers;
   private final Throttle throttle;
   private final Suspects suspects = new Suspects();
-  private final Ticker<WriteSession> sessions = new Ticker<>(WATCH_EVERY, this::watch);
+  private final Ticker<WriteSession> sessions = new Ticker<>(SHOW_LIFE_EVERY, Pipelines::keepAlive);
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
   Pipelines(Rpc rpc, Workers workers, Throttle throttle) {
@@ -128,11 +123,12 @@ final class Pipelines {
     }
 
     Exchange exchange =
-        rpc.open(head.getAddress(), StoreMethods.WRITE, request.build(), STALL_TIMEOUT);
+        rpc.open(head.getAddress(), StoreMethods.WRITE, request.build(), Rpc.SILENCE);
+    exchange.timeout(Rpc.SILENCE, LONGEST_STALL);
     WriteSession session = new WriteSession(exchange, head, rack, throttle);
-    sessions.add(session);
     try {
       session.awaitGrant();
+      sessions.add(session);
       return session;
     } catch (RoostException e) {
       session.breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
@@ -140,33 +136,9 @@ final class Pipelines {
     }
   }
 
-  /** Counts rounds instead of time, so that a pause of this process is not blamed on a head. */
-  private void watch(Set<WriteSession> all) {
+  private static void keepAlive(Set<WriteSession> all) {
     all.removeIf(WriteSession::isOver);
-    for (WriteSession session : all) {
-      int quietRounds = session.countQuietRound();
-      // What may block gets its own thread, so as not to hold up the other sessions.
-      if (!session.isGranted()) {
-        if (quietRounds % ROUNDS_BEFORE_ASKING == 0) {
-          Thread.startVirtualThread(() -> leaveIfSilent(session));
-        }
-      } else if (quietRounds > ROUNDS_OF_A_STALL) {
-        session.breakOff(new BrokenPipeline(session.head().getName(), "it stopped answering"));
-      } else {
-        Thread.startVirtualThread(session::keepAlive);
-      }
-    }
-  }
-
-  /** No signs of life come before a grant, but the leader hears the head's heartbeats. */
-  private void leaveIfSilent(WriteSession session) {
-    String head = session.head().getName();
-    try {
-      if (workers.isSilentNow(head) && !session.isGranted()) {
-        session.breakOff(new BrokenPipeline(head, "it has gone silent"));
-      }
-    } catch (IOException ignored) {
-      // With no leader to ask, the connection's timeout decides.
-    }
+    // A send may block, and must not hold up the other sessions.
+    all.forEach(session -> Thread.startVirtualThread(session::keepAlive));
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ final class WriteSession {
   private final ReentrantLock sending = new ReentrantLock();
   private final Thread listener = Thread.ofVirtual().unstarted(this::listen);
   private volatile WriteGrant grant = WriteGrant.getDefaultInstance();
-  private final AtomicInteger quietRounds = new AtomicInteger();
   private long sentOffset;
   private long syncAskedOffset;
   private long syncedOffset;
@@ -58,7 +56,6 @@ final class WriteSession {
       syncAskedOffset = sentOffset;
       syncedOffset = sentOffset;
     }
-    quietRounds.set(0);
     grant = granted;
     listener.start();
   }
@@ -73,10 +70,6 @@ final class WriteSession {
 
   long capacity() {
     return grant.getCapacity();
-  }
-
-  boolean isGranted() {
-    return grant.getPipelineCount() > 0;
   }
 
   int rackCrossings() {
@@ -95,11 +88,6 @@ final class WriteSession {
 
   synchronized long syncedOffset() {
     return syncedOffset;
-  }
-
-  /** Returns how often it has been called since the head last said anything. */
-  int countQuietRound() {
-    return quietRounds.incrementAndGet();
   }
 
   synchronized boolean isOver() {
@@ -218,7 +206,6 @@ final class WriteSession {
     try {
       while (!isOver()) {
         WriteAck ack = exchange.receive(WriteAck.parser());
-        quietRounds.set(0);
         if (!ack.getFailedWorker().isEmpty()) {
           breakOff(new BrokenPipeline(ack.getFailedWorker(), ack.getReason()));
         } else if (!ack.getAlive()) {

@@ -11,7 +11,7 @@ import roost.throttle.Throttle;
 
 /**
  * A thread for each hop that answers sync steps in order, while the hop goes on with later bytes.
- * Twice a second, whatever it is waiting for, it shows life upstream and looks for stalls.
+ * Twice a second, whatever it is waiting for, it shows life upstream and looks at the disk.
  */
 final class Acknowledger {
   static final long TICK_NANOS = 500_000_000;

@@ -1,11 +1,9 @@
 package roost.store.write;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ReplicateRequest;
@@ -17,16 +15,12 @@ import roost.wire.rpc.Rpc;
 
 /** The next member of a pipeline. Its failures, and those that it passes on, go upstream. */
 final class Downstream implements AutoCloseable {
-  /** A full socket only means that the member is slow. Its silence shows a stall much sooner. */
-  private static final Duration SEND_TIMEOUT = Duration.ofMinutes(5);
-
   private record Expected(long offset, boolean last, CompletableFuture<Boolean> acked) {}
 
   private final WorkerInfo worker;
   private final Exchange exchange;
   private final Upstream upstream;
   private final Queue<Expected> expected = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean heard = new AtomicBoolean(true);
   private volatile boolean done;
 
   private Downstream(WorkerInfo worker, Exchange exchange, Upstream upstream) {
@@ -40,7 +34,7 @@ final class Downstream implements AutoCloseable {
     WorkerInfo worker = request.getPipeline(request.getHop());
     try {
       Exchange exchange =
-          rpc.open(worker.getAddress(), StoreMethods.REPLICATE, request, SEND_TIMEOUT);
+          rpc.open(worker.getAddress(), StoreMethods.REPLICATE, request, Rpc.SILENCE);
       Downstream downstream = new Downstream(worker, exchange, upstream);
       Thread.startVirtualThread(downstream::listen);
       return downstream;
@@ -70,12 +64,7 @@ final class Downstream implements AutoCloseable {
     }
   }
 
-  /** Whether it owes us messages and has sent none since the last look. */
-  boolean wasSilent() {
-    return !heard.getAndSet(false) && !done;
-  }
-
-  void fail(String culprit, String reason) {
+  private void fail(String culprit, String reason) {
     upstream.fail(culprit, reason);
     close();
   }
@@ -84,7 +73,6 @@ final class Downstream implements AutoCloseable {
     try {
       while (!done) {
         WriteAck ack = exchange.receive(WriteAck.parser());
-        heard.set(true);
         if (!ack.getFailedWorker().isEmpty()) {
           fail(ack.getFailedWorker(), ack.getReason());
         } else if (!ack.getAlive()) {

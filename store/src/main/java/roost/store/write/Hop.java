@@ -2,6 +2,7 @@ package roost.store.write;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import roost.store.disk.BufferPool;
@@ -10,6 +11,7 @@ import roost.store.disk.FrameSource;
 import roost.store.disk.Site;
 import roost.store.disk.WritePacer;
 import roost.throttle.Throttle;
+import roost.wire.AwakeClock;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -25,10 +27,7 @@ import roost.wire.rpc.Rpc;
  * life however slow it is, so the one that gets the blame is the one that stalled.
  */
 final class Hop {
-  /** Stalls are counted in ticks, so that a pause of this process is not blamed on others. */
-  private static final int SILENT_TICKS = 6;
-
-  private static final int STUCK_DISK_TICKS = 40;
+  private static final Duration STUCK_DISK = Duration.ofSeconds(20);
   private static final ByteBuffer NO_FRAMES = ByteBuffer.allocate(0);
 
   private final Site site;
@@ -36,18 +35,19 @@ final class Hop {
   private final Upstream upstream;
   private final BufferPool buffers;
   private final Acknowledger acknowledger;
+  private final AwakeClock clock =
+      new AwakeClock(Duration.ofNanos(2 * Acknowledger.TICK_NANOS), System.nanoTime());
   private volatile @Nullable Replica replica;
   private volatile @Nullable Downstream downstream;
   private long uplinkBusyUntil = System.nanoTime();
-  private int silentTicks;
-  private int stuckTicks;
+  private long diskWorkedAt;
 
   Hop(Site site, ReplicateRequest place, Upstream upstream, BufferPool buffers) {
     this.site = site;
     this.place = place;
     this.upstream = upstream;
     this.buffers = buffers;
-    acknowledger = new Acknowledger(upstream, site.self().getName(), this::lookForStalls);
+    acknowledger = new Acknowledger(upstream, site.self().getName(), this::watchDisk);
   }
 
   /**
@@ -168,21 +168,13 @@ final class Hop {
     Throttle.awaitTime(previous);
   }
 
-  private void lookForStalls() {
-    Downstream next = downstream;
-    silentTicks = next != null && next.wasSilent() ? silentTicks + 1 : 0;
-    if (next != null && silentTicks >= SILENT_TICKS) {
-      next.fail(next.worker().getName(), "it said nothing for " + seconds(SILENT_TICKS));
-    }
+  private void watchDisk() {
+    long now = clock.advance(System.nanoTime());
     Replica copy = replica;
-    boolean stuck = copy == null || copy.madeNoProgress() || site.disk().isJammed();
-    stuckTicks = stuck ? stuckTicks + 1 : 0;
-    if (stuckTicks >= STUCK_DISK_TICKS) {
-      upstream.fail(site.self().getName(), "its disk hung for " + seconds(STUCK_DISK_TICKS));
+    if (copy != null && !copy.madeNoProgress() && !site.disk().isJammed()) {
+      diskWorkedAt = now;
+    } else if (now - diskWorkedAt >= STUCK_DISK.toNanos()) {
+      upstream.fail(site.self().getName(), "its disk hung for " + STUCK_DISK.toSeconds() + " s");
     }
-  }
-
-  private static String seconds(int ticks) {
-    return ticks * Acknowledger.TICK_NANOS / 1_000_000_000 + " s";
   }
 }

@@ -21,6 +21,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 public final class Credential {
   public static final int MOST_IDENTITY_BYTES = 64;
+  public static final int PROOF_BYTES = 32;
   private static final int MOST_NAME_BYTES = 48;
   private static final String ALGORITHM = "HmacSHA256";
   private static final String NODE = "node";

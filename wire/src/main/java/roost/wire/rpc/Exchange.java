@@ -26,6 +26,8 @@ public final class Exchange implements AutoCloseable {
 
   private static final int HEADER_BYTES = 16;
   private static final int MOST_HELD_BYTES = 128 << 10;
+  private static final int TIMES_SILENCE = 10;
+  private static final Duration USUAL_STALL = Duration.ofSeconds(30);
   private static final int MESSAGE = 0;
   private static final int FAILURE = -1;
   private static final ByteBuffer[] NO_PAYLOAD = {};
@@ -47,9 +49,23 @@ public final class Exchange implements AutoCloseable {
     this.reuse = reuse;
   }
 
-  /** Sets how long the peer may stall a later send or receive. */
-  public void timeout(Duration timeout) {
-    link.timeout(timeout);
+  /**
+   * Sets how long the peer may show no life during a later send or receive. If it does show life,
+   * on another connection or to pings, it gets ten times as long, up to 30 s. A server can't ping
+   * its caller, so there the timeout is final.
+   */
+  public void timeout(Duration silence) {
+    timeout(silence, longestStall(silence));
+  }
+
+  /** Like {@link #timeout(Duration)}, but a peer that shows life gets {@code stall}. */
+  public void timeout(Duration silence, Duration stall) {
+    link.timeout(silence, stall);
+  }
+
+  static Duration longestStall(Duration silence) {
+    long lenient = Math.min(TIMES_SILENCE * silence.toMillis(), USUAL_STALL.toMillis());
+    return Duration.ofMillis(Math.max(silence.toMillis(), lenient));
   }
 
   public void send(Message message) throws RoostException {
@@ -134,6 +150,10 @@ public final class Exchange implements AutoCloseable {
     if (over.compareAndSet(false, true)) {
       link.close();
     }
+  }
+
+  Link link() {
+    return link;
   }
 
   boolean peerFailed() {

@@ -1,6 +1,7 @@
 package roost.wire.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static roost.wire.access.Credential.PROOF_BYTES;
 
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -20,7 +21,6 @@ import roost.wire.proto.ErrorCode;
  * they are worthless on any other connection. Outside TLS, every part has a fixed size.
  */
 final class Handshake {
-  private static final int PROOF_BYTES = 32;
   private static final byte[] PLAIN = {};
 
   private Handshake() {}

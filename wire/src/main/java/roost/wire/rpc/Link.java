@@ -7,9 +7,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -17,53 +15,78 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
 /**
- * A socket on which no read or write blocks for ever: one watchdog thread closes the links that
- * have stalled. One thread may read while another writes.
+ * A socket on which no read or write blocks for ever: the watchdog closes it once it has stalled.
+ * One thread may read while another writes.
  */
-final class Link implements AutoCloseable {
+final class Link implements AutoCloseable, Watchdog.Watched {
   private static final int PROBE_SECONDS = 2;
+  private static final int RESTING_PROBE_SECONDS = 30;
+  private static final long PROBE_RARELY_AFTER_NANOS = 1_500_000_000;
   private static final int MOST_PROBES = 127;
-  private static final long TICK_NANOS = 100_000_000;
   private static final long NEVER = Long.MAX_VALUE;
   private static final int BUFFER_BYTES = 8 << 10;
-  private static final Set<Link> OPEN = ConcurrentHashMap.newKeySet();
+  private static final ByteBuffer NO_BUFFER = ByteBuffer.allocate(0);
 
-  /** Counts the watchdog's rounds, so that a pause of this process is not blamed on its peers. */
-  private static volatile long ticks;
-
-  static {
-    Thread.ofPlatform().daemon().name("rpc-watchdog").start(Link::watch);
-  }
+  /** A long wait draws pings only towards its end. */
+  private static final long PINGING_NANOS = 5_000_000_000L;
 
   private final SocketChannel socket;
-  private final String peer;
+
+  /** Known only at the calling end. */
+  private final @Nullable Peer node;
+
+  private volatile String peer;
   private ByteBuffer buffered = ByteBuffer.allocate(BUFFER_BYTES).flip();
   private @Nullable TlsRecords tls;
-  private volatile long lastTick = NEVER;
-  private volatile long timeoutTicks;
-  private volatile long readDeadline = NEVER;
-  private volatile long writeDeadline = NEVER;
-  private volatile boolean stalled;
+  private volatile long closeAt = NEVER;
+  private volatile long silenceNanos;
+  private volatile long stallNanos;
+  private volatile long readingSince = NEVER;
+  private volatile long writingSince = NEVER;
+  private volatile long readAt;
+  private volatile long restingSince = NEVER;
+  private volatile boolean expired;
+  private boolean probesRarely;
 
   Link(SocketChannel socket, String peer, Duration timeout) {
+    this(socket, peer, null, timeout);
+  }
+
+  private Link(SocketChannel socket, String peer, @Nullable Peer node, Duration timeout) {
     this.socket = socket;
     this.peer = peer;
-    timeout(timeout);
-    OPEN.add(this);
+    this.node = node;
+    timeout(timeout, Exchange.longestStall(timeout));
+    Watchdog.watch(this);
+  }
+
+  /** The link is timed by the node's signs of life, and counts as one. */
+  static Link connect(Peer node, Duration timeout) throws IOException {
+    try {
+      return new Link(SocketChannel.open(), node.address(), node, timeout).dial(node::resolve);
+    } catch (RoostException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        node.lost();
+      }
+      throw e;
+    }
   }
 
   static Link connect(String address, Duration timeout) throws IOException {
-    Link link = new Link(SocketChannel.open(), address, timeout);
-    link.writeDeadline = ticks + link.timeoutTicks;
+    return new Link(SocketChannel.open(), address, timeout).dial(() -> Addresses.resolve(address));
+  }
+
+  private Link dial(Supplier<InetSocketAddress> address) throws RoostException {
+    writingSince = Watchdog.now();
     try {
-      link.socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      link.probeWhileQuiet();
-      link.socket.connect(Addresses.resolve(address));
+      socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      probeWhileQuiet();
+      socket.connect(address.get());
     } catch (IOException | IllegalArgumentException e) {
-      throw link.broken(e);
+      throw broken(e);
     }
-    link.writeDeadline = NEVER;
-    return link;
+    writingSince = NEVER;
+    return this;
   }
 
   /**
@@ -90,21 +113,28 @@ final class Link implements AutoCloseable {
     return new InetSocketAddress(socket.socket().getInetAddress(), socket.socket().getPort());
   }
 
-  void timeout(Duration timeout) {
-    timeoutTicks = toTicks(timeout);
+  void rename(String name) {
+    peer = name;
+  }
+
+  /** Only the calling end can tell silence from a stall. The other allows {@code silence}. */
+  void timeout(Duration silence, Duration stall) {
+    silenceNanos = toNanos(silence);
+    stallNanos = toNanos(node == null ? silence : stall);
   }
 
   /** Closes the link after {@code time}, even if the peer keeps sending a little. */
   void limit(Duration time) {
-    lastTick = ticks + toTicks(time);
+    closeAt = Watchdog.now() + toNanos(time);
   }
 
   void liftLimit() {
-    lastTick = NEVER;
+    closeAt = NEVER;
   }
 
-  private static long toTicks(Duration time) {
-    return Math.ceilDiv(time.toNanos(), TICK_NANOS) + 1;
+  /** The clock's reading at the start of a wait may be a tick old. */
+  private static long toNanos(Duration time) {
+    return time.toNanos() + Watchdog.TICK_NANOS;
   }
 
   /** Encrypts all that follows. Returns a value that only the two ends of this TLS session know. */
@@ -127,16 +157,47 @@ final class Link implements AutoCloseable {
           int length = Math.min(buffered.remaining(), into.remaining());
           into.put(buffered.slice(buffered.position(), length));
           buffered.position(buffered.position() + length);
-        } else if (into.remaining() >= buffered.capacity()) {
+        } else if (into.remaining() >= (tls == null ? BUFFER_BYTES : TlsRecords.RECORD_BYTES)) {
           readSome(into);
         } else {
-          readSome(buffered.clear());
-          buffered.flip();
+          refill();
         }
       }
     } catch (IOException e) {
-      buffered.limit(0);
       throw broken(e);
+    }
+  }
+
+  /** Returns whatever comes next, in a buffer that lasts until the next read. */
+  ByteBuffer readAny() throws RoostException {
+    try {
+      while (!buffered.hasRemaining()) {
+        refill();
+      }
+    } catch (IOException e) {
+      throw broken(e);
+    }
+    ByteBuffer bytes = buffered.slice();
+    buffered.limit(0);
+    return bytes;
+  }
+
+  private void refill() throws IOException {
+    if (tls != null && buffered.capacity() == 0) {
+      tls.awaitBytes();
+      buffered = ByteBuffer.allocate(TlsRecords.RECORD_BYTES);
+    }
+    try {
+      readSome(buffered.clear());
+    } finally {
+      buffered.flip();
+    }
+  }
+
+  /** Does without a record's worth of memory until bytes come: a node has many quiet links. */
+  void shrink() {
+    if (tls != null && !buffered.hasRemaining()) {
+      buffered = NO_BUFFER;
     }
   }
 
@@ -149,11 +210,15 @@ final class Link implements AutoCloseable {
   }
 
   private void readSocket(ByteBuffer into) throws IOException {
-    readDeadline = ticks + timeoutTicks;
+    readingSince = Watchdog.now();
     int length = socket.read(into);
-    readDeadline = NEVER;
+    readingSince = NEVER;
     if (length < 0) {
       throw new EOFException("closed by the peer");
+    }
+    readAt = Watchdog.now();
+    if (node != null) {
+      node.heard();
     }
   }
 
@@ -171,10 +236,10 @@ final class Link implements AutoCloseable {
 
   private void writeSocket(ByteBuffer... buffers) throws IOException {
     for (long left = remaining(buffers); left > 0; ) {
-      writeDeadline = ticks + timeoutTicks;
+      writingSince = Watchdog.now();
       left -= socket.write(buffers);
     }
-    writeDeadline = NEVER;
+    writingSince = NEVER;
   }
 
   static long remaining(ByteBuffer[] buffers) {
@@ -187,13 +252,15 @@ final class Link implements AutoCloseable {
 
   /** Leaves an unused link to the watchdog, which closes it after {@code lifetime}. */
   void rest(Duration lifetime) {
-    timeout(lifetime);
-    readDeadline = ticks + timeoutTicks;
+    shrink();
+    limit(lifetime);
+    restingSince = Watchdog.now();
   }
 
   /** Ends a rest. False if the link has expired or its peer has closed it meanwhile. */
   boolean wake() {
-    readDeadline = NEVER;
+    liftLimit();
+    restingSince = NEVER;
     try {
       socket.configureBlocking(false);
       boolean quiet = !buffered.hasRemaining() && socket.read(ByteBuffer.allocate(1)) == 0;
@@ -208,12 +275,12 @@ final class Link implements AutoCloseable {
     close();
     String reason = cause.getMessage() == null ? cause.toString() : cause.getMessage();
     return new RoostException(
-        ErrorCode.CONNECTION_LOST, peer + ": " + (stalled ? "no answer in time" : reason), cause);
+        ErrorCode.CONNECTION_LOST, peer + ": " + (expired ? "no answer in time" : reason), cause);
   }
 
   @Override
   public void close() {
-    OPEN.remove(this);
+    Watchdog.forget(this);
     try {
       socket.close();
     } catch (IOException ignored) {
@@ -221,16 +288,40 @@ final class Link implements AutoCloseable {
     }
   }
 
-  private static void watch() {
-    for (long now = 1; ; now++) {
-      LockSupport.parkNanos(TICK_NANOS);
-      ticks = now;
-      for (Link link : OPEN) {
-        if (now >= Math.min(link.lastTick, Math.min(link.readDeadline, link.writeDeadline))) {
-          link.stalled = true;
-          link.close();
-        }
-      }
+  @Override
+  public void look(long now) {
+    // A peer that keeps talking is holding a write back on purpose.
+    long since = Math.min(readingSince, Math.max(writingSince, readAt));
+    long waited = since == NEVER ? 0 : now - since;
+    if (node != null && hasGoneSilent(node, waited)) {
+      node.lost();
+      expire();
+    } else if (waited >= stallNanos || now >= closeAt) {
+      expire();
+    } else if (probesRarely != (restingSince < now - PROBE_RARELY_AFTER_NANOS)) {
+      switchProbing();
     }
+  }
+
+  private boolean hasGoneSilent(Peer node, long waited) {
+    long limit = silenceNanos;
+    long pingAfter = Math.max(Math.min(Peer.PING_AFTER_NANOS, limit / 3), limit - PINGING_NANOS);
+    return waited >= pingAfter && node.silenceNanos(waited, pingAfter) >= limit;
+  }
+
+  /** Every two seconds, the probes of a cluster's idle connections would be a load of their own. */
+  private void switchProbing() {
+    probesRarely = !probesRarely;
+    try {
+      socket.setOption(
+          ExtendedSocketOptions.TCP_KEEPIDLE, probesRarely ? RESTING_PROBE_SECONDS : PROBE_SECONDS);
+    } catch (IOException closed) {
+      close();
+    }
+  }
+
+  private void expire() {
+    expired = true;
+    close();
   }
 }

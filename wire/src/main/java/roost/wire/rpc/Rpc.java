@@ -3,31 +3,32 @@ package roost.wire.rpc;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
+import roost.wire.proto.Detour;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 
 /**
- * The calling side of RPC, with a bounded pool of idle connections. Thread-safe.
+ * The calling side of RPC, which keeps a connection to each peer. Thread-safe.
  *
- * <p>A timeout bounds each stall, not a whole exchange. A failure is UNREACHABLE if the request was
+ * <p>Slow is not dead: a timeout is how long a peer may show no sign of life, on any connection or
+ * to pings. See {@link Exchange#timeout(Duration)}. A failure is UNREACHABLE if the request was
  * never sent, and CONNECTION_LOST after that.
  */
 public final class Rpc implements AutoCloseable {
-  static final Duration IDLE_LIFETIME = Duration.ofSeconds(60);
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MOST_IDLE = 192;
+  /** A node that shows no life for this long is dead, frozen or cut off. */
+  public static final Duration SILENCE = Duration.ofSeconds(3);
 
   private final Credential credential;
   private final Tls tls;
-  private final Deque<Link> idle = new ArrayDeque<>();
-  private boolean closed;
+  private final IdleLinks idle;
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
 
   /** Calls with a credential in its text form, by TLS wherever traffic leaves this machine. */
   public Rpc(String secret) {
@@ -41,6 +42,7 @@ public final class Rpc implements AutoCloseable {
   public Rpc(Credential credential, Tls tls) {
     this.credential = credential;
     this.tls = tls;
+    idle = new IdleLinks(credential.role());
   }
 
   public <Q extends Message, R extends Message> R call(
@@ -62,19 +64,63 @@ public final class Rpc implements AutoCloseable {
   /** Starts a stream. Call {@link Exchange#finish} after its last message, and always close it. */
   public <Q extends Message> Exchange open(
       String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    Duration greeting = timeout.compareTo(CONNECT_TIMEOUT) < 0 ? timeout : CONNECT_TIMEOUT;
-    return start(link(address, greeting), method, request, timeout);
+    Duration greeting = timeout.compareTo(SILENCE) < 0 ? timeout : SILENCE;
+    return start(link(peer(address), greeting), method, request, timeout);
   }
 
   /** Like {@link #open}, but the handshake gets the whole timeout, however long that is. */
   public <Q extends Message> Exchange openPatiently(
       String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    return start(link(address, timeout), method, request, timeout);
+    return start(link(peer(address), timeout), method, request, timeout);
+  }
+
+  /**
+   * Returns once the server has greeted, or at once if a connection to it is idle. It costs neither
+   * end a handshake.
+   */
+  public void knock(String address, Duration timeout) throws IOException {
+    Peer peer = peer(address);
+    Link known = peer.isOutOfReach() ? null : idle.wake(address);
+    if (known != null) {
+      idle.add(known);
+      return;
+    }
+    try (Link link = Link.connect(peer, timeout)) {
+      var _ = Greeting.read(link);
+    }
+  }
+
+  /**
+   * For a caller that has heard nothing from a node for {@code quiet}: how long it has shown no
+   * life at all. Ask several times a second, since asking is what pings it. Never blocks.
+   */
+  public Duration silence(String address, Duration quiet) {
+    return Duration.ofNanos(peer(address).silenceNanos(quiet.toNanos(), Peer.PING_AFTER_NANOS));
+  }
+
+  /**
+   * The addresses that took no connection or went silent, and have not been heard since. Asking
+   * tries them again in the background. Never blocks.
+   */
+  public List<String> outOfReach() {
+    return peers.values().stream().filter(Peer::isOutOfReach).map(Peer::address).toList();
+  }
+
+  /** If a node is out of reach, calls go through {@code via} until it is back or that fails. */
+  public void offerDetour(String address, String via) {
+    Peer peer = peer(address);
+    if (peer.isOutOfReach()) {
+      peer.detour(peer(via));
+    }
+  }
+
+  private Peer peer(String address) {
+    return peers.computeIfAbsent(address, _ -> new Peer(address, credential));
   }
 
   private <Q extends Message> Exchange start(
       Link link, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    Exchange exchange = new Exchange(link, this::release, Allowance.UNLIMITED);
+    Exchange exchange = new Exchange(link, idle::add, Allowance.UNLIMITED);
     exchange.timeout(timeout);
     try {
       exchange.sendRequest(method.id(), request);
@@ -85,33 +131,13 @@ public final class Rpc implements AutoCloseable {
     return exchange;
   }
 
-  /**
-   * Returns once the server has greeted, or at once if a connection to it is idle. It costs neither
-   * end a handshake.
-   */
-  public void knock(String address, Duration timeout) throws IOException {
-    Link known = wakeIdle(address);
-    if (known != null) {
-      release(known);
-      return;
-    }
-    try (Link link = Link.connect(address, timeout)) {
-      var _ = Greeting.read(link);
-    }
-  }
-
-  private Link link(String address, Duration timeout) throws RoostException {
-    Link link = wakeIdle(address);
-    if (link != null) {
-      return link;
-    }
+  private Link link(Peer peer, Duration timeout) throws RoostException {
+    Peer via = peer.detour();
     try {
-      link = Link.connect(address, timeout);
-      Handshake.asClient(link, credential, tls);
-      return link;
+      return via == null ? direct(peer, timeout) : joined(peer, via, timeout);
     } catch (IOException e) {
-      if (link != null) {
-        link.close();
+      if (via != null) {
+        peer.detour(null);
       }
       throw e instanceof RoostException refusal && refusal.code() == ErrorCode.DENIED
           ? refusal
@@ -119,39 +145,41 @@ public final class Rpc implements AutoCloseable {
     }
   }
 
-  private @Nullable Link wakeIdle(String address) {
-    for (Link link = takeIdle(address); link != null; link = takeIdle(address)) {
-      if (link.wake()) {
-        return link;
-      }
+  private Link direct(Peer peer, Duration timeout) throws IOException {
+    Link link = idle.wake(peer.address());
+    if (link != null) {
+      return link;
+    }
+    link = Link.connect(peer, timeout);
+    try {
+      Handshake.asClient(link, credential, tls);
+      return link;
+    } catch (IOException e) {
       link.close();
+      throw e;
     }
-    return null;
   }
 
-  private synchronized @Nullable Link takeIdle(String address) {
-    for (Iterator<Link> links = idle.iterator(); links.hasNext(); ) {
-      Link link = links.next();
-      if (link.peer().equals(address)) {
-        links.remove();
-        return link;
-      }
+  private Link joined(Peer peer, Peer via, Duration timeout) throws IOException {
+    String name = peer.address() + " by way of " + via.address();
+    Link link = idle.wake(name);
+    if (link != null) {
+      return link;
     }
-    return null;
-  }
-
-  private synchronized void release(Link link) {
-    link.rest(IDLE_LIFETIME);
-    idle.addFirst(link);
-    if (closed || idle.size() > MOST_IDLE) {
-      idle.removeLast().close();
+    link = direct(via, timeout);
+    link.rename(name);
+    try {
+      Detour request = Detour.newBuilder().setTo(peer.address()).build();
+      start(link, Detours.JOIN, request, timeout).receive(Empty.parser());
+      return link;
+    } catch (IOException e) {
+      link.close();
+      throw e;
     }
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    idle.forEach(Link::close);
-    idle.clear();
+  public void close() {
+    idle.close();
   }
 }

@@ -4,7 +4,6 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Map;
@@ -12,11 +11,13 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
 import roost.wire.access.Role;
 import roost.wire.access.Security;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
 
@@ -26,7 +27,6 @@ import roost.wire.proto.Failure;
 public final class RpcServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
   private static final int MOST_CONNECTIONS = 12_000;
-  private static final int BACKLOG = 4096;
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /** Answers one request. What it throws reaches the caller. */
@@ -49,7 +49,7 @@ public final class RpcServer implements AutoCloseable {
   private final Security security;
   private final Lobby lobby = new Lobby();
   private final Allowance allowance = new Allowance();
-  private final ServerSocketChannel listener;
+  private final Port port;
   private final String address;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
@@ -69,14 +69,12 @@ public final class RpcServer implements AutoCloseable {
     // Fails now, not at each connection, if the address needs a key and there is none.
     var _ = security.tls().serverContext(local.getAddress());
     this.security = security;
-    listener = ServerSocketChannel.open();
     try {
-      listener.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(local, BACKLOG);
+      port = Port.bind(local);
     } catch (IOException e) {
-      listener.close();
       throw new IOException("Cannot listen on " + bindAddress + ": " + e.getMessage(), e);
     }
-    address = local.getHostString() + ":" + listener.socket().getLocalPort();
+    address = local.getHostString() + ":" + port.number();
   }
 
   public String address() {
@@ -97,6 +95,32 @@ public final class RpcServer implements AutoCloseable {
           handler.handle(request, call);
         };
     add(new Route(method, service, true));
+  }
+
+  /**
+   * Joins callers that can't reach the leader to it, and serves those that others have joined to
+   * this node. {@code leader} gives its address, if it is another node. Nowhere else is relayed to.
+   */
+  public void relayTo(Supplier<String> leader, Rpc rpc) {
+    Service relay =
+        (call, caller, _) -> {
+          String to = request(Detours.JOIN, call, caller).getTo();
+          if (to.isEmpty() || !to.equals(leader.get())) {
+            throw new RoostException(ErrorCode.NOT_LEADER, address + " does not follow " + to);
+          }
+          Detours.relay(call, caller, rpc, to);
+        };
+    Service relayed =
+        (call, caller, _) -> {
+          Role role = Role.valueOf(request(Detours.ON_BEHALF, call, caller).getRole());
+          call.send(Empty.getDefaultInstance());
+          // What follows must never be served under the relay's own role.
+          try (Link link = call.link()) {
+            serve(link, role);
+          }
+        };
+    add(new Route(Detours.JOIN, relay, true));
+    add(new Route(Detours.ON_BEHALF, relayed, true));
   }
 
   private void add(Route route) {
@@ -129,20 +153,21 @@ public final class RpcServer implements AutoCloseable {
 
   public void start() {
     Thread.ofPlatform().daemon().name("rpc-accept").start(this::accept);
+    Thread.ofPlatform().daemon().name("rpc-pings").start(() -> port.answerPings(security));
   }
 
   private void accept() {
-    while (listener.isOpen()) {
+    while (port.calls().isOpen()) {
       room.acquireUninterruptibly();
       try {
-        SocketChannel socket = listener.accept();
+        SocketChannel socket = port.calls().accept();
         String peer = "" + socket.socket().getRemoteSocketAddress();
         Link link = new Link(socket, peer, STALL_TIMEOUT);
         lobby.enter(link);
         Thread.startVirtualThread(() -> converse(socket, link));
       } catch (IOException e) {
         room.release();
-        if (listener.isOpen()) {
+        if (port.calls().isOpen()) {
           LOG.warn("Cannot accept a connection on {}: {}", address, e.toString());
           LockSupport.parkNanos(100_000_000);
         }
@@ -156,13 +181,7 @@ public final class RpcServer implements AutoCloseable {
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
       Role caller = Handshake.asServer(link, security);
       lobby.leave(link);
-      try (Allowance.Share memory = allowance.shareFor(caller, link)) {
-        boolean usable = listener.isOpen();
-        while (usable) {
-          usable = serveOne(link, caller, memory);
-          memory.giveBack();
-        }
-      }
+      serve(link, caller);
     } catch (IOException e) {
       LOG.debug("Connection ended: {}", e.getMessage());
     } finally {
@@ -172,13 +191,24 @@ public final class RpcServer implements AutoCloseable {
     }
   }
 
+  private void serve(Link link, Role caller) throws RoostException {
+    try (Allowance.Share memory = allowance.shareFor(caller, link)) {
+      boolean usable = port.calls().isOpen();
+      while (usable) {
+        usable = serveOne(link, caller, memory);
+        memory.giveBack();
+      }
+    }
+  }
+
   /** Returns whether the connection can take another request. */
   private boolean serveOne(Link link, Role caller, Allowance.Share memory) throws RoostException {
     Exchange exchange = new Exchange(link, _ -> {}, memory);
     // Longer than the client's, so that a request never meets a closing connection.
-    link.timeout(Rpc.IDLE_LIFETIME.multipliedBy(2));
+    exchange.timeout(IdleLinks.lifetimeFor(caller).multipliedBy(2));
+    link.shrink();
     int method = exchange.readHeader();
-    link.timeout(STALL_TIMEOUT);
+    exchange.timeout(STALL_TIMEOUT);
     Route route = routes.get(method);
     try {
       if (route == null) {
@@ -198,7 +228,7 @@ public final class RpcServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    listener.close();
+    port.close();
     links.forEach(Link::close);
   }
 }

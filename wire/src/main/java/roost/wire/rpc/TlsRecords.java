@@ -74,6 +74,13 @@ final class TlsRecords {
     }
   }
 
+  /** Waits until there is something to read. */
+  void awaitBytes() throws IOException {
+    if (!(batch == null ? quiet : batch).hasRemaining()) {
+      receiveMore();
+    }
+  }
+
   /** Does what the protocol itself asks for, in a handshake or a renewal of keys. */
   private void oblige() throws IOException {
     while (true) {

@@ -1,0 +1,47 @@
+package roost.wire.rpc;
+
+import java.time.Duration;
+import roost.wire.RoostException;
+import roost.wire.access.Role;
+import roost.wire.proto.Detour;
+import roost.wire.proto.Empty;
+import roost.wire.proto.OnBehalf;
+
+/**
+ * Joins a caller to a node that it can't reach, through a third. The third passes bytes on, and the
+ * node checks each request against the caller's own role.
+ */
+final class Detours {
+  static final Method<Detour, Empty> JOIN =
+      new Method<>(-2, Role.TASK, Detour::parser, Empty::parser);
+  static final Method<OnBehalf, Empty> ON_BEHALF =
+      new Method<>(-3, Role.NODE, OnBehalf::parser, Empty::parser);
+
+  /** The two ends time their own calls, and close the connection when it has been idle. */
+  private static final Duration NO_LIMIT = Duration.ofDays(365);
+
+  private Detours() {}
+
+  /** The third node's part. Returns when either end has hung up or gone silent. */
+  static void relay(Exchange caller, Role role, Rpc rpc, String to) throws RoostException {
+    OnBehalf request = OnBehalf.newBuilder().setRole(role.name()).build();
+    try (Exchange target = rpc.open(to, ON_BEHALF, request, Rpc.SILENCE)) {
+      caller.send(target.receive(Empty.parser()));
+      target.timeout(Rpc.SILENCE, NO_LIMIT);
+      caller.timeout(IdleLinks.lifetimeFor(role).multipliedBy(2));
+      Thread.startVirtualThread(() -> passOn(target.link(), caller.link()));
+      passOn(caller.link(), target.link());
+    }
+  }
+
+  private static void passOn(Link from, Link to) {
+    try (from;
+        to) {
+      while (true) {
+        to.write(from.readAny());
+      }
+    } catch (RoostException ignored) {
+      // Closing both links tells the two ends.
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package roost.wire.rpc;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import roost.wire.access.Credential;
+
+/**
+ * What a caller knows of one node's life, from all its connections to it and from pings.
+ * Thread-safe.
+ */
+final class Peer {
+  /** Streams that wait show life twice a second, so they draw no pings. */
+  static final long PING_AFTER_NANOS = 700_000_000;
+
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+  private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(2);
+  private static final long BETWEEN_KNOCKS_NANOS = 900_000_000;
+
+  /** After this, a node that is gone for good costs no more knocks. */
+  private static final long LOSS_REMEMBERED_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final String address;
+  private final Pinger pinger;
+  private final AtomicBoolean knocking = new AtomicBoolean();
+  private volatile @Nullable InetSocketAddress resolved;
+  private volatile long heardAt = LONG_AGO;
+  private volatile long lostAt = LONG_AGO;
+  private volatile long knockedAt = LONG_AGO;
+  private volatile @Nullable Peer detour;
+
+  Peer(String address, Credential credential) {
+    this.address = address;
+    pinger = new Pinger(credential, this::heard);
+  }
+
+  String address() {
+    return address;
+  }
+
+  /** Looks the address up, which may block. */
+  InetSocketAddress resolve() {
+    InetSocketAddress found = Addresses.resolve(address);
+    resolved = found.isUnresolved() ? null : found;
+    return found;
+  }
+
+  void heard() {
+    heardAt = Watchdog.now();
+    if (lostAt != LONG_AGO) {
+      lostAt = LONG_AGO;
+      detour = null;
+    }
+  }
+
+  /** A connection could not be made, or ended in silence. */
+  void lost() {
+    lostAt = Watchdog.now();
+  }
+
+  /**
+   * For a caller that has itself heard nothing for {@code quietNanos}: how long the node has shown
+   * no life at all, less what the network's queues explain. From {@code pingAfterNanos} on, asking
+   * pings the node. Never blocks.
+   */
+  long silenceNanos(long quietNanos, long pingAfterNanos) {
+    long now = Watchdog.now();
+    long silence = Math.min(quietNanos, now - heardAt);
+    if (silence >= pingAfterNanos) {
+      InetSocketAddress node = resolved;
+      if (node != null) {
+        pinger.ask(node);
+      } else {
+        knockSoon();
+      }
+    }
+    return Math.max(0, silence - RoundTrips.worstNanos(now));
+  }
+
+  /** Whether it was lost, and not heard since. Asking keeps that up to date. Never blocks. */
+  boolean isOutOfReach() {
+    boolean lost = Watchdog.now() - lostAt < LOSS_REMEMBERED_NANOS;
+    if (lost) {
+      knockSoon();
+    }
+    return lost;
+  }
+
+  private void knockSoon() {
+    if (Watchdog.now() - knockedAt >= BETWEEN_KNOCKS_NANOS && knocking.compareAndSet(false, true)) {
+      knockedAt = Watchdog.now();
+      Thread.startVirtualThread(this::knock);
+    }
+  }
+
+  /** A knock does what a ping can't where datagrams are filtered, and costs no handshake. */
+  private void knock() {
+    try (Link link = Link.connect(address, KNOCK_TIMEOUT)) {
+      resolved = link.remoteAddress();
+      var _ = Greeting.read(link);
+      heard();
+    } catch (IOException ignored) {
+      // It stays as it was.
+    } finally {
+      knocking.set(false);
+    }
+  }
+
+  /** The node through which to call this one, while it is out of reach. */
+  @Nullable Peer detour() {
+    Peer via = detour;
+    return via != null && isOutOfReach() && !via.isOutOfReach() ? via : null;
+  }
+
+  void detour(@Nullable Peer via) {
+    detour = via;
+  }
+}

@@ -1,0 +1,48 @@
+package roost.wire.rpc;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import roost.wire.AwakeClock;
+
+/** The process's one thread that times connections and sends pings, and its clock. */
+final class Watchdog {
+  static final long TICK_NANOS = 100_000_000;
+
+  private static final AwakeClock CLOCK =
+      new AwakeClock(Duration.ofNanos(2 * TICK_NANOS), System.nanoTime());
+  private static final Set<Watched> WATCHED = ConcurrentHashMap.newKeySet();
+
+  static {
+    Thread.ofPlatform().daemon().name("rpc-watchdog").start(Watchdog::run);
+  }
+
+  interface Watched {
+    /** Called at each tick. It must not block. */
+    void look(long now);
+  }
+
+  private Watchdog() {}
+
+  /** Nanoseconds awake, as of the last tick. */
+  static long now() {
+    return CLOCK.nanos();
+  }
+
+  static void watch(Watched watched) {
+    WATCHED.add(watched);
+  }
+
+  static void forget(Watched watched) {
+    WATCHED.remove(watched);
+  }
+
+  private static void run() {
+    while (true) {
+      LockSupport.parkNanos(TICK_NANOS);
+      long now = CLOCK.advance(System.nanoTime());
+      WATCHED.forEach(watched -> watched.look(now));
+    }
+  }
+}
