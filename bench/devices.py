@@ -76,8 +76,10 @@ def disks_in_memory(cluster_folder: Path) -> dict[str, Device]:
     for pid_file in sorted(cluster_folder.glob("run/*.pid")):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             maps = Path("/proc", pid_file.read_text().strip(), "maps").read_text()
-            for file in map(Path, set(re.findall(r"/dev/shm/roost-budgets-\S+", maps))):
-                for number, offset in enumerate(range(FIRST_DISK, file.stat().st_size, BUDGET_BYTES), 1):
+            for file in map(Path, set(re.findall(r"/dev/shm/roost-(?:budgets|devices)-\S+", maps))):
+                # Up to 0058348 a disk had only its budget there.
+                disk_bytes = BUDGET_BYTES if "budgets" in file.name else 3 * BUDGET_BYTES
+                for number, offset in enumerate(range(FIRST_DISK, file.stat().st_size, disk_bytes), 1):
                     disks[pid_file.stem if number == 1 else f"{pid_file.stem}.{number}"] = Device(file, offset)
     return disks
 

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>roost-throttle</artifactId>
-  <description>Budgets for disks and rack uplinks</description>
+  <description>Queues and budgets for disks and rack uplinks</description>
 
   <dependencies>
     <dependency>

@@ -1,8 +1,11 @@
 package roost.store;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -10,11 +13,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.read.Distance;
 import roost.store.disk.Disk;
+import roost.store.disk.ReadPacer;
 import roost.store.read.ReadService;
 import roost.store.read.ReadStream;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
+import roost.wire.proto.Traffic;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.RpcServer;
 
@@ -23,15 +28,19 @@ class HungDiskTest {
   private final CompletableFuture<Long> thawed = new CompletableFuture<>();
 
   @Test
-  void aReadThatHangsInTheDisksBudgetShowsNoLife(@TempDir Path root) throws Exception {
+  void aReadThatHangsInItsTurnShowsNoLife(@TempDir Path root) throws Exception {
+    // Opening a named pipe blocks until somebody opens its other end.
+    Path pipe = root.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     try (TestCluster cluster = new TestCluster(root, "a1", "a2", "b1");
         RpcServer server = new RpcServer("127.0.0.1:0", TestCluster.SECRET)) {
       ReadService reads = new ReadService(cluster.node("a1").site(), (_, _) -> {});
       server.stream(
           StoreMethods.READ,
           (request, exchange) -> {
-            try (ReadStream stream = reads.answer(request, exchange)) {
-              stream.sendFrom((_, _) -> {}, stream.end(), _ -> thawed.join(), Distance.LOCAL);
+            try (ReadStream stream = reads.answer(request, exchange);
+                ReadPacer pacer = stream.pacer(pipe, 1, 0, Traffic.FOREGROUND)) {
+              stream.sendFrom((_, _) -> {}, stream.end(), pacer::awaitBytesBefore, Distance.LOCAL);
             }
           });
       server.start();
@@ -42,7 +51,7 @@ class HungDiskTest {
         assertThatThrownBy(() -> exchange.receive(ReadChunk.parser()))
             .hasMessageContaining("no answer in time");
       } finally {
-        thawed.complete(System.nanoTime());
+        FileChannel.open(pipe, READ, WRITE).close();
       }
     }
   }

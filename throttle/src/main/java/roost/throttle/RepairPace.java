@@ -1,15 +1,15 @@
 package roost.throttle;
 
 /**
- * Repair's share of a device whose speed nobody has given. Thread-safe, and handed the time.
+ * Repair's share of an uplink whose speed nobody has given. Thread-safe, and handed the time.
  *
  * <p>Beside jobs, repair gets a tenth of the bytes, which needs no speed. But a job that leaves the
  * device mostly idle would starve it that way, so it may have what jobs leave of the slowest such
  * device. It also runs free for 0.7 s in every 10. If it then outruns the jobs by far, they don't
  * want the device, and it stays free.
  *
- * <p>A copy passes two disks and two uplinks. The free time follows the wall clock so that it is
- * the same for all of them. Machines whose clocks disagree only repair more slowly.
+ * <p>A copy passes two uplinks. The free time follows the wall clock so that it is the same for
+ * both. Machines whose clocks disagree only repair more slowly.
  */
 final class RepairPace {
   private static final long SECOND = 1_000_000_000;
@@ -29,13 +29,9 @@ final class RepairPace {
   /** In bytes a second. Jobs that move less want no device. */
   private static final double TRICKLE = 256 << 10;
 
-  /** In bytes a second: a seek for every 64 KB. */
-  private static final double SLOWEST_DISK = 7 << 20;
-
   /** In bytes a second: one worker's part of a gigabit that its rack shares. */
   private static final double SLOWEST_UPLINK = 3 << 20;
 
-  private final double leastSpeed;
   private long windowStart;
   private long jobBytesAtStart;
   private long repairBytes;
@@ -43,18 +39,6 @@ final class RepairPace {
   private long jobsSeenAt;
   private boolean wanted;
   private long nextTurn;
-
-  private RepairPace(double leastSpeed) {
-    this.leastSpeed = leastSpeed;
-  }
-
-  static RepairPace ofDisk() {
-    return new RepairPace(SLOWEST_DISK);
-  }
-
-  static RepairPace ofUplink() {
-    return new RepairPace(SLOWEST_UPLINK);
-  }
 
   /**
    * Returns when repair may move these bytes.
@@ -74,7 +58,7 @@ final class RepairPace {
       return now;
     }
     double rate =
-        Math.max(leastSpeed - jobRate, urgent ? jobRate : jobRate / JOB_BYTES_PER_REPAIR_BYTE);
+        Math.max(SLOWEST_UPLINK - jobRate, urgent ? jobRate : jobRate / JOB_BYTES_PER_REPAIR_BYTE);
     long turn = Math.min(Math.max(now, nextTurn), now + CYCLE_NANOS - phase);
     nextTurn = turn + (long) (SECOND * (bytes / rate));
     return turn;

@@ -16,7 +16,7 @@ import java.util.UUID;
 public record SharedMemory(Path path) implements Closeable {
   /** The name follows from the owner's, so a worker replaces the file that it left when killed. */
   public static SharedMemory create(String owner) throws IOException {
-    Path path = Path.of("/dev/shm/roost-budgets-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
+    Path path = Path.of("/dev/shm/roost-devices-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
     Files.deleteIfExists(path);
     Files.createFile(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));

@@ -4,7 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,7 +22,8 @@ import roost.wire.proto.Traffic;
  * A worker's I/O scheduler: every byte of its disks and of its rack's uplink is charged here.
  * Thread-safe, and shared with other processes through mapped files.
  *
- * <p>Each disk has a budget of its own. A throttle charges the first, and {@link #on} the others.
+ * <p>Each disk has a queue and a budget of its own. A throttle stands for the first, and {@link
+ * #on} for the others. Files reach the queue through {@link DiskFile} and {@link QueuedFile}.
  *
  * <p>Between racks the sender charges before it sends, and the receiver after it has received, so
  * that in a stream the two waits overlap. The {@code book} methods don't wait: they return when the
@@ -30,14 +33,20 @@ import roost.wire.proto.Traffic;
 public final class Throttle {
   public static final Throttle NONE = new Throttle(Map.of(), null, null, null, false);
 
-  /** Streams are charged this much at a time, as read-ahead and write-back would move them. */
-  public static final int UNIT_BYTES = 4 << 20;
+  /** A turn this long spends a twentieth of a disk on its seek (journal/disk-queue.md). */
+  private static final long TURN_NANOS = 200_000_000;
 
-  private static final int LEAST_UNIT_BYTES = 256 << 10;
+  private static final int LEAST_UNIT_BYTES = Device.SHORT_BYTES;
+  private static final int UNIT_BYTES_AT_UNKNOWN_SPEED = 4 << 20;
+  private static final int MOST_UNIT_BYTES = 32 << 20;
+
+  /** A spell of reading may fill one such part of the machine's memory. */
+  private static final int PAGE_CACHE_PARTS = 8;
+
   private static final int FILE_BYTES = 4096;
 
   /** A file begins with the two directions of an uplink. Disks follow. */
-  private static final int FIRST_DISK = 2;
+  private static final int FIRST_DISK = 2 * Uplink.BYTES;
 
   /** Each limit is off at 0. */
   public record Limits(double diskMibS, double seekMillis, double uplinkMibS) {
@@ -52,17 +61,17 @@ public final class Throttle {
     }
   }
 
-  private final Map<Path, Budget> disks;
-  private final @Nullable Budget disk;
-  private final @Nullable Budget outbound;
-  private final @Nullable Budget inbound;
+  private final Map<Path, Device> disks;
+  private final @Nullable Device disk;
+  private final @Nullable Uplink outbound;
+  private final @Nullable Uplink inbound;
   private final boolean yields;
 
   private Throttle(
-      Map<Path, Budget> disks,
-      @Nullable Budget disk,
-      @Nullable Budget outbound,
-      @Nullable Budget inbound,
+      Map<Path, Device> disks,
+      @Nullable Device disk,
+      @Nullable Uplink outbound,
+      @Nullable Uplink inbound,
       boolean yields) {
     this.disks = disks;
     this.disk = disk;
@@ -79,12 +88,13 @@ public final class Throttle {
       allocate(uplinkFile, FILE_BYTES);
     }
     Throttle throttle = open(ownFile, disks, uplinkFile);
-    throttle
-        .disks
-        .values()
-        .forEach(disk -> configure(disk, limits.diskMibS(), limits.seekMillis()));
-    configure(throttle.outbound, limits.uplinkMibS(), 0);
-    configure(throttle.inbound, limits.uplinkMibS(), 0);
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    for (Device disk : throttle.disks.values()) {
+      disk.configure(limits, memory / PAGE_CACHE_PARTS / disks.size());
+    }
+    configure(throttle.outbound, limits);
+    configure(throttle.inbound, limits);
     return throttle;
   }
 
@@ -96,17 +106,14 @@ public final class Throttle {
   public static Throttle open(Path ownFile, List<Path> disks, @Nullable Path uplinkFile)
       throws IOException {
     ByteBuffer own = map(ownFile, fileBytes(disks));
-    Map<Path, Budget> budgets = new HashMap<>();
+    Map<Path, Device> devices = new HashMap<>();
     for (int i = 0; i < disks.size(); i++) {
-      budgets.put(disks.get(i), budget(own, FIRST_DISK + i, RepairPace.ofDisk()));
+      devices.put(disks.get(i), new Device(own.slice(FIRST_DISK + i * Device.BYTES, Device.BYTES)));
     }
     ByteBuffer uplink = uplinkFile == null ? own : map(uplinkFile, FILE_BYTES);
+    Thread.ofPlatform().daemon().name("native-warm-up").start(PageCache::warmUp);
     return new Throttle(
-        budgets,
-        budgets.get(disks.getFirst()),
-        budget(uplink, 0, RepairPace.ofUplink()),
-        budget(uplink, 1, RepairPace.ofUplink()),
-        false);
+        devices, devices.get(disks.getFirst()), uplink(uplink, 0), uplink(uplink, 1), false);
   }
 
   /** The same budgets, for work that can wait: all that it does on a disk counts as repair. */
@@ -116,7 +123,7 @@ public final class Throttle {
 
   /** The throttle of the disk on which this file or folder lies. */
   public Throttle on(Path path) {
-    for (Map.Entry<Path, Budget> other : disks.entrySet()) {
+    for (Map.Entry<Path, Device> other : disks.entrySet()) {
       if (other.getValue() != disk && path.startsWith(other.getKey())) {
         return new Throttle(disks, other.getValue(), outbound, inbound, yields);
       }
@@ -125,7 +132,21 @@ public final class Throttle {
   }
 
   /**
-   * Waits for a read or write of the disk.
+   * Runs a request in its turn of the disk's queue, and charges the time that it takes.
+   *
+   * @param fileId a block's id, or any number that stands for another file
+   */
+  public void inTurn(Traffic traffic, long fileId, long offset, long bytes, FileWork request)
+      throws IOException {
+    if (disk == null) {
+      request.run();
+    } else {
+      disk.serve(yields ? Traffic.REPAIR : traffic, fileId, offset, bytes, request);
+    }
+  }
+
+  /**
+   * Waits for a test budget alone, for a read or write that takes no turn.
    *
    * @param fileId a block's id, or any number that stands for another file
    */
@@ -144,14 +165,24 @@ public final class Throttle {
   public long bookDisk(Traffic traffic, long fileId, long offset, long bytes) {
     long now = System.nanoTime();
     Traffic kind = yields ? Traffic.REPAIR : traffic;
-    return disk == null ? now : disk.bookAccess(kind, fileId, offset, bytes, now);
+    return disk == null ? now : disk.book(kind, fileId, offset, bytes);
   }
 
-  /** How much a stream on this disk should book at a time. */
-  public int unitBytes(Traffic traffic) {
-    return disk == null || traffic == Traffic.FOREGROUND
-        ? UNIT_BYTES
-        : (int) Math.clamp(disk.repairUnitBytes(), LEAST_UNIT_BYTES, UNIT_BYTES);
+  /** How much a stream on this disk should move in one turn. */
+  public int unitBytes() {
+    long bytes = disk == null ? 0 : disk.bytesIn(TURN_NANOS);
+    return bytes == 0
+        ? UNIT_BYTES_AT_UNKNOWN_SPEED
+        : Math.clamp(bytes, LEAST_UNIT_BYTES, MOST_UNIT_BYTES);
+  }
+
+  boolean isLimited() {
+    return disk != null && disk.isLimited();
+  }
+
+  /** Counts bytes that a job has read from the disk, and returns whether they may stay cached. */
+  boolean mayCache(long bytes) {
+    return disk == null || disk.mayCache(bytes);
   }
 
   public long bookSend(Traffic traffic, long bytes) {
@@ -164,12 +195,12 @@ public final class Throttle {
 
   /** Whether foreground work wants any disk, so that work that can wait should. */
   public boolean diskIsWanted() {
-    return disks.values().stream().anyMatch(budget -> budget.isWanted(System.nanoTime()));
+    return disks.values().stream().anyMatch(Device::isWanted);
   }
 
   /** A running total of what foreground work has read and written, on all disks. */
   public long foregroundDiskBytes() {
-    return disks.values().stream().mapToLong(Budget::foregroundBytes).sum();
+    return disks.values().stream().mapToLong(Device::foregroundBytes).sum();
   }
 
   /** Waits until {@link System#nanoTime} reaches the end of a booking. */
@@ -186,24 +217,24 @@ public final class Throttle {
     return !rack.isEmpty() && !otherRack.isEmpty() && !rack.equals(otherRack);
   }
 
-  private static long bookTransfer(@Nullable Budget budget, Traffic traffic, long bytes) {
+  private static long bookTransfer(@Nullable Uplink uplink, Traffic traffic, long bytes) {
     long now = System.nanoTime();
-    return budget == null ? now : budget.bookTransfer(traffic, bytes, now);
+    return uplink == null ? now : uplink.book(traffic, bytes, now);
   }
 
-  private static void configure(@Nullable Budget budget, double mibPerSecond, double seekMillis) {
-    if (budget != null) {
-      budget.configure(mibPerSecond, seekMillis, System.nanoTime());
+  private static void configure(@Nullable Uplink uplink, Limits limits) {
+    if (uplink != null) {
+      uplink.configure(limits.uplinkMibS(), System.nanoTime());
     }
   }
 
-  private static Budget budget(ByteBuffer file, int index, RepairPace pace) {
-    return new Budget(
-        file.slice(index * Budget.BYTES, Budget.BYTES), pace, System::currentTimeMillis);
+  private static Uplink uplink(ByteBuffer file, int direction) {
+    return new Uplink(
+        file.slice(direction * Uplink.BYTES, Uplink.BYTES), System::currentTimeMillis);
   }
 
   private static int fileBytes(List<Path> disks) {
-    return (FIRST_DISK + disks.size()) * Budget.BYTES;
+    return FIRST_DISK + disks.size() * Device.BYTES;
   }
 
   /** Writes only an unused byte: others may be using the file, and a full disk must fail here. */

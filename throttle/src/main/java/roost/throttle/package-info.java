@@ -1,4 +1,4 @@
-/** Budgets for disks and rack uplinks. */
+/** Queues and budgets for disks and rack uplinks. */
 @NullMarked
 package roost.throttle;
 

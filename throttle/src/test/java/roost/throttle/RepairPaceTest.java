@@ -52,18 +52,20 @@ class RepairPaceTest {
   /** As when the clocks of a copy's two ends disagree, so that their free times never meet. */
   @Test
   void aLightJobDoesNotStarveRepairThatGetsNoFreeTime() {
-    RepairPace pace = RepairPace.ofDisk();
+    RepairPace pace = new RepairPace();
     long units = 0;
-    for (long now = START; now < START + SECONDS * SECOND; units++) {
+    for (long now = START; now < START + 2 * SECONDS * SECOND; ) {
+      // At first it runs free, until the job's rate is known.
+      units += now > START + SECONDS * SECOND ? 1 : 0;
       long jobBytes = 2L * UNIT * (now - START) / SECOND;
       now = pace.book(UNIT, false, jobBytes, now, SECOND) + SECOND / 20;
     }
-    assertThat(units / SECONDS).as("MiB/s").isBetween(4L, 6L);
+    assertThat((double) units / SECONDS).as("MiB/s").isBetween(0.8, 1.2);
   }
 
   /** Repair's part of the time. A job rests after each access, for {@code rest} times as long. */
   private static double share(int mibPerSecond, int jobs, int rest, boolean urgent) {
-    RepairPace pace = RepairPace.ofDisk();
+    RepairPace pace = new RepairPace();
     PriorityQueue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::at));
     for (int i = 0; i < jobs + 4; i++) {
       steps.add(new Step(START + i, i >= jobs, false));

@@ -33,7 +33,6 @@ public final class BlockReader {
   private final @Nullable LocalBlocks local;
   private final HolderReader holders;
   private final SweepSize sweepSize = new SweepSize();
-  private final SweepTurns turns = new SweepTurns();
 
   public BlockReader(MetaClient meta, Workers workers, @Nullable LocalBlocks local) {
     this.meta = meta;
@@ -50,10 +49,9 @@ public final class BlockReader {
     return sweepSize;
   }
 
-  /** Waits for the local disk, if these pages are a long sweep of it. */
-  SweepTurns.Turn turnFor(List<Page> pages, @Nullable GroupLocation location) throws IOException {
-    boolean onDisk = local != null && location != null && local.holds(location);
-    return onDisk && pages.size() > 1 ? turns.take() : SweepTurns.Turn.NONE;
+  /** How many disks of its own this reader has. */
+  int disks() {
+    return local == null ? 0 : local.folder().disks().size();
   }
 
   GroupLocation locate(int group) throws IOException {
@@ -66,10 +64,13 @@ public final class BlockReader {
     return found.getFirst();
   }
 
-  /** Returns whether the local disk had the pages. */
-  boolean load(List<Page> pages, GroupLocation location, ReadScope scope) throws IOException {
-    if (local != null && !scope.prefersCache() && local.load(pages, location, scope.meter())) {
-      return true;
+  /** The sweep's size follows from where a scan's bytes come from, so other reads pass null. */
+  void load(List<Page> pages, GroupLocation location, ReadScope scope, @Nullable SweepSize sweeps)
+      throws IOException {
+    if (local != null
+        && !scope.prefersCache()
+        && local.load(pages, location, scope.meter(), sweeps)) {
+      return;
     }
     ReadRequest.Builder request = ReadRequest.newBuilder().setBlock(pages.getFirst().block);
     WorkerInfo own = workers.own();
@@ -100,7 +101,9 @@ public final class BlockReader {
             scope.meter().add(cameFrom);
           });
     }
-    return false;
+    if (sweeps != null) {
+      sweeps.cameFromNetwork();
+    }
   }
 
   private List<Source> sources(

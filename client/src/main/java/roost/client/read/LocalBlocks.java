@@ -6,11 +6,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import roost.client.ReadMeter;
 import roost.client.cluster.Pause;
+import roost.throttle.FileWork;
+import roost.throttle.QueuedFile;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
-import roost.wire.Prefetch;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.methods.StoreMethods;
@@ -29,13 +31,10 @@ import roost.wire.rpc.Rpc;
 public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throttle throttle) {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
-  static {
-    // The first native call takes a tenth of a second to link, which no task should wait for.
-    Thread.ofPlatform().daemon().start(() -> Prefetch.start(Path.of("/dev/null"), 0, 1));
-  }
-
   /** Returns false if another copy is needed, because this worker has none or a bad one. */
-  boolean load(List<Page> pages, GroupLocation location, ReadMeter meter) throws IOException {
+  boolean load(
+      List<Page> pages, GroupLocation location, ReadMeter meter, @Nullable SweepSize sweeps)
+      throws IOException {
     if (!holds(location)) {
       return false;
     }
@@ -43,17 +42,16 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     long reached = pages.getFirst().start;
     long bytes = 0;
     Path path = folder.block(block);
-    Throttle disk = throttle.on(path);
-    try (FileChannel file = FileChannel.open(path)) {
-      Prefetch.start(path, reached, pages.getLast().end());
-      long readyAt = book(disk, block, reached, pages.getFirst());
-      for (int i = 0; i < pages.size(); i++) {
-        Page page = pages.get(i);
-        // Like read-ahead, the next page is asked for early, so that the disk never idles.
-        long nextAt =
-            i + 1 < pages.size() ? book(disk, block, page.end(), pages.get(i + 1)) : readyAt;
-        Throttle.awaitTime(readyAt);
-        readyAt = nextAt;
+    QueuedFile queued = new QueuedFile(path, block, throttle, FileWork.Threads.CALLERS);
+    try (FileChannel file = FileChannel.open(path);
+        QueuedFile.Loaded loaded =
+            queued.load(Traffic.FOREGROUND, reached, pages.getLast().end())) {
+      if (sweeps != null && loaded.cameFromDisk()) {
+        sweeps.cameFromDisk(queued.unitBytes());
+      } else if (sweeps != null) {
+        sweeps.cameFromMemory();
+      }
+      for (Page page : pages) {
         reached = page.start;
         fill(page, file);
         for (Page.Run run : page.runs) {
@@ -76,11 +74,7 @@ public record LocalBlocks(Rpc rpc, WorkerInfo worker, WorkerFolder folder, Throt
     return true;
   }
 
-  private static long book(Throttle disk, long block, long from, Page upTo) {
-    return disk.bookDisk(Traffic.FOREGROUND, block, from, upTo.end() - from);
-  }
-
-  boolean holds(GroupLocation location) {
+  private boolean holds(GroupLocation location) {
     for (WorkerInfo holder : location.getHoldersList()) {
       if (holder.getName().equals(worker.getName())) {
         return true;

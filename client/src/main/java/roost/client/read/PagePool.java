@@ -10,7 +10,7 @@ public final class PagePool {
   public static final int PAGE_BYTES = 16 * Frames.FULL_BYTES;
 
   /** Direct memory is limited to the heap's size by default, and sockets need their share. */
-  private static final long AMPLE_PAGES =
+  static final long AMPLE_PAGES =
       Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30) / PAGE_BYTES;
 
   private static final Deque<ByteBuffer> IDLE = new ArrayDeque<>();

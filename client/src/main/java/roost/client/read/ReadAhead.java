@@ -98,10 +98,19 @@ final class ReadAhead implements RangeScan {
     }
   }
 
-  /** One connection is slower than a fast disk, so a long read of one file gets several. */
+  /**
+   * A task keeps several of its worker's disks busy. Elsewhere, one connection is slower than a
+   * fast disk, so a long read of one file gets several.
+   */
   private int sweepsAtOnce() {
-    boolean streaming = ranges.size() == 1 && cursor >= PAGES_OF_A_LONG_READ;
-    return streaming && !scope.isOnWorker() ? STREAMING_SWEEPS : 1;
+    if (scope.isOnWorker()) {
+      return scope.sweepsForDisks();
+    }
+    return isStreaming() ? STREAMING_SWEEPS : 1;
+  }
+
+  private boolean isStreaming() {
+    return !scope.isOnWorker() && ranges.size() == 1 && cursor >= PAGES_OF_A_LONG_READ;
   }
 
   private void order(int mostPages, Executor loader) {
@@ -116,8 +125,12 @@ final class ReadAhead implements RangeScan {
       page.buffer = PagePool.take();
     }
     // One disk is best read in order, while a shared file's chunks come from many caches at once.
+    boolean mayBeOnAnotherDisk =
+        scope.hasSeveralDisks()
+            && first > 0
+            && pages.get(first - 1).block != pages.get(first).block;
     lastLoad =
-        scope.shared() || sweepsAtOnce() > 1
+        scope.shared() || isStreaming() || mayBeOnAnotherDisk
             ? CompletableFuture.supplyAsync(() -> load(sweep), loader)
             : lastLoad.handleAsync((_, _) -> load(sweep), loader);
     while (loads.size() < end) {

@@ -99,22 +99,25 @@ public final class ReadScope {
     return blocks.sweepSize().pages();
   }
 
-  /** Loads a scan's pages, and learns from the time how long its next sweeps should be. */
-  void sweep(List<Page> pages) throws IOException {
-    try (var _ = blocks.turnFor(pages, locations.get(Frames.group(pages.getFirst().block)))) {
-      long start = System.nanoTime();
-      boolean local = load(pages);
-      long bytes = pages.getLast().end() - pages.getFirst().start;
-      blocks.sweepSize().observe(bytes, System.nanoTime() - start, local);
-    }
+  int sweepsForDisks() {
+    return blocks.sweepSize().sweepsFor(blocks.disks());
   }
 
-  /**
-   * Fills ascending pages of one block. When no holder delivers, asks where the group is now.
-   *
-   * @return whether the local disk had them
-   */
-  boolean load(List<Page> pages) throws IOException {
+  boolean hasSeveralDisks() {
+    return blocks.disks() > 1;
+  }
+
+  /** Loads a scan's pages, and learns how long its next sweeps should be. */
+  void sweep(List<Page> pages) throws IOException {
+    load(pages, blocks.sweepSize());
+  }
+
+  void load(List<Page> pages) throws IOException {
+    load(pages, null);
+  }
+
+  /** Fills ascending pages of one block. When no holder delivers, asks where the group is now. */
+  private void load(List<Page> pages, @Nullable SweepSize sweeps) throws IOException {
     int group = Frames.group(pages.getFirst().block);
     GroupLocation location = locations.get(group);
     long start = System.nanoTime();
@@ -124,7 +127,8 @@ public final class ReadScope {
         locations.put(group, location);
       }
       try {
-        return blocks.load(pages, location, this);
+        blocks.load(pages, location, this, sweeps);
+        return;
       } catch (RoostException e) {
         boolean tired = round > 1 && System.nanoTime() - start > PATIENCE_NANOS;
         if (e.code() != ErrorCode.UNAVAILABLE || round == MOST_ROUNDS || tired) {

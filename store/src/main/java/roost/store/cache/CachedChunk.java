@@ -75,14 +75,17 @@ final class CachedChunk implements FrameSource {
 
   void send(ReadStream stream) throws IOException, InterruptedException {
     long start = stream.position();
-    ReadPacer pacer =
-        new ReadPacer(site.throttle().on(file), Traffic.FOREGROUND, fileId(), start, stream.end());
     boolean forOwnRack = !site.isAcrossRacksFrom(stream.request().getRack());
-    stream.sendFrom(
-        this,
-        stream.end(),
-        offset -> memory == null ? pacer.readyAt(offset) : System.nanoTime(),
-        forOwnRack ? reportJourney(stream) : Distance.LOCAL);
+    try (ReadPacer pacer = stream.pacer(file, fileId(), chunk.start(), Traffic.FOREGROUND)) {
+      ReadStream.Pace pace =
+          offset -> {
+            if (memory == null) {
+              pacer.awaitBytesBefore(offset - chunk.start());
+            }
+          };
+      stream.sendFrom(
+          this, stream.end(), pace, forOwnRack ? reportJourney(stream) : Distance.LOCAL);
+    }
     bytesServed.addAndGet(stream.end() - start);
   }
 

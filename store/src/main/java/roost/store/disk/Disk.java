@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import roost.throttle.FileWork;
 
 /**
  * Runs file operations on platform threads. On a virtual thread a slow disk would hold up the few
@@ -30,11 +31,6 @@ public class Disk {
   /** A blocking file operation with a result. */
   public interface Query<T> {
     T run() throws IOException;
-  }
-
-  /** A blocking file operation. */
-  public interface Action {
-    void run() throws IOException;
   }
 
   private final ThreadPoolExecutor threads =
@@ -77,11 +73,11 @@ public class Disk {
     return await(submit(query));
   }
 
-  public final void run(Action action) throws IOException {
+  public final void run(FileWork action) throws IOException {
     await(start(action));
   }
 
-  public final CompletableFuture<?> start(Action action) {
+  public final CompletableFuture<?> start(FileWork action) {
     return submit(
         () -> {
           action.run();
@@ -97,14 +93,7 @@ public class Disk {
 
   /** Ignores interrupts, so that no buffer is reused while an operation still holds it. */
   public static <T> T await(CompletableFuture<T> operation) throws IOException {
-    try {
-      return operation.join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof IOException cause) {
-        throw cause;
-      }
-      throw e;
-    }
+    return FileWork.await(operation);
   }
 
   protected void write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {

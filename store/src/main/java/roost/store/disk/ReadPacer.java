@@ -1,48 +1,83 @@
 package roost.store.disk;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import roost.throttle.Throttle;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.IOUtils;
+import roost.client.cluster.Pause;
+import roost.throttle.QueuedFile;
 import roost.wire.proto.Traffic;
 
 /**
- * Charges a sequential read ahead of its reader in large units, as read-ahead would, so that
- * streams that share a disk pay few seeks. A unit is booked in pieces, each usable as it arrives.
+ * Loads a range for a reader that takes it a buffer at a time: in large units, each in a turn of
+ * the disk's queue, and one unit ahead. A reader that waits for a turn holds no buffer and no
+ * thread of the disk's. For one thread.
  */
-public final class ReadPacer {
-  private record Piece(long end, long readyAt) {}
+public final class ReadPacer implements AutoCloseable {
+  /** Bounds what many streams together keep in the page cache. */
+  private static final int MOST_UNIT_BYTES = 8 << 20;
 
-  private final Throttle throttle;
+  private record Unit(
+      long start, long end, Thread loader, CompletableFuture<QueuedFile.Loaded> loaded) {}
+
+  private final QueuedFile file;
   private final Traffic traffic;
-  private final long fileId;
   private final long end;
-  private final Deque<Piece> booked = new ArrayDeque<>();
-  private long bookedEnd;
+  private final Deque<Unit> units = new ArrayDeque<>();
+  private long orderedEnd;
 
-  public ReadPacer(Throttle throttle, Traffic traffic, long fileId, long start, long end) {
-    this.throttle = throttle;
+  public ReadPacer(QueuedFile file, Traffic traffic, long start, long end) {
+    this.file = file;
     this.traffic = traffic;
-    this.fileId = fileId;
     this.end = end;
-    this.bookedEnd = start;
+    orderedEnd = start;
   }
 
-  /** When the disk will have read the bytes before {@code offset}, which never goes back. */
-  public long readyAt(long offset) {
-    int unit = throttle.unitBytes(traffic);
-    long refillBelow = offset + unit / 4;
-    if (bookedEnd < refillBelow) {
-      long unitEnd = Math.min(end, refillBelow + unit);
-      while (bookedEnd < unitEnd) {
-        long bytes = Math.min(BufferPool.BUFFER_BYTES, end - bookedEnd);
-        long readyAt = throttle.bookDisk(traffic, fileId, bookedEnd, bytes);
-        bookedEnd += bytes;
-        booked.add(new Piece(bookedEnd, readyAt));
+  /** Waits for the buffer's worth of bytes before {@code offset}, which never goes back. */
+  public void awaitBytesBefore(long offset) throws IOException {
+    while (!units.isEmpty() && units.getFirst().end() <= offset - BufferPool.BUFFER_BYTES) {
+      release(units.removeFirst());
+    }
+    for (Unit unit : units) {
+      if (unit.start() < offset) {
+        Pause.until(unit.loaded());
       }
     }
-    while (booked.size() > 1 && booked.getFirst().end() < offset) {
-      booked.removeFirst();
+    while (orderedEnd < offset) {
+      Pause.until(order().loaded());
     }
-    return booked.getFirst().readyAt();
+    if (orderedEnd < end && units.getLast().start() < offset) {
+      order();
+    }
+  }
+
+  @Override
+  public void close() {
+    for (Unit unit : units) {
+      unit.loader().interrupt();
+      release(unit);
+    }
+  }
+
+  private Unit order() {
+    long from = orderedEnd;
+    long to = Math.min(end, from + Math.min(file.unitBytes(), MOST_UNIT_BYTES));
+    CompletableFuture<QueuedFile.Loaded> loaded = new CompletableFuture<>();
+    Runnable load =
+        () -> {
+          try {
+            loaded.complete(file.load(traffic, from, to));
+          } catch (IOException | RuntimeException e) {
+            loaded.completeExceptionally(e);
+          }
+        };
+    orderedEnd = to;
+    units.add(new Unit(from, to, Thread.startVirtualThread(load), loaded));
+    return units.getLast();
+  }
+
+  private static void release(Unit unit) {
+    var _ = unit.loaded().thenAcceptAsync(IOUtils::closeQuietly, Thread::startVirtualThread);
   }
 }

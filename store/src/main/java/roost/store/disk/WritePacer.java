@@ -1,50 +1,71 @@
 package roost.store.disk;
 
-import roost.throttle.Throttle;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import roost.client.cluster.Pause;
+import roost.throttle.FileWork;
+import roost.throttle.QueuedFile;
 import roost.wire.proto.Traffic;
 
 /**
- * Charges sequential writes in large units, as a page cache would write them back, so that streams
- * that share a disk pay few seeks. The writer runs one unit ahead of the disk.
+ * Takes a writer's bytes from the page cache to the disk in large units, each in a turn of the
+ * disk's queue, which leaves its sync little to do. The writer runs one unit ahead. For one thread.
  */
 public final class WritePacer {
-  public static final int UNIT_BYTES = Throttle.UNIT_BYTES;
+  private static final int MOST_UNIT_BYTES = 8 << 20;
 
-  private final Throttle throttle;
+  private final QueuedFile file;
   private final Traffic traffic;
-  private final long block;
   private long start;
-  private long uncharged;
-  private long bookedUntil = System.nanoTime();
+  private long end;
+  private CompletableFuture<?> lastUnit = CompletableFuture.completedFuture(true);
 
-  public WritePacer(Throttle throttle, Traffic traffic, long block) {
-    this.throttle = throttle;
+  public WritePacer(QueuedFile file, Traffic traffic) {
+    this.file = file;
     this.traffic = traffic;
-    this.block = block;
   }
 
-  public void wrote(long offset, int bytes) {
-    if (offset != start + uncharged) {
-      if (uncharged > 0) {
-        Throttle.awaitTime(flush());
-      }
+  public void wrote(long offset, int bytes) throws IOException {
+    if (offset != end) {
+      Pause.until(flush());
       start = offset;
     }
-    uncharged += bytes;
-    if (uncharged >= throttle.unitBytes(traffic)) {
-      long previous = bookedUntil;
-      flush();
-      Throttle.awaitTime(previous);
+    end = offset + bytes;
+    if (end - start >= Math.min(file.unitBytes(), MOST_UNIT_BYTES)) {
+      Pause.until(lastUnit);
+      writeBack();
     }
   }
 
-  /** Books what is left, and returns when the disk will have written it all. */
-  public long flush() {
-    if (uncharged > 0) {
-      bookedUntil = Math.max(bookedUntil, throttle.bookDisk(traffic, block, start, uncharged));
-      start += uncharged;
-      uncharged = 0;
+  /**
+   * Completes when the disk has had all the bytes so far. A job's last few are left to its sync, so
+   * that the closes of small files wait for no turn.
+   */
+  public CompletableFuture<?> flush() {
+    if (end > start && traffic != Traffic.FOREGROUND) {
+      writeBack();
+    } else if (end > start) {
+      long wait = file.book(traffic, start, end) - System.nanoTime();
+      start = end;
+      if (wait > 0) {
+        var booked = new CompletableFuture<>().completeOnTimeout(true, wait, NANOSECONDS);
+        lastUnit = CompletableFuture.allOf(lastUnit, booked);
+      }
     }
-    return bookedUntil;
+    return lastUnit;
+  }
+
+  /** What a job writes may be read at once. Nobody is waiting for repair's copy. */
+  private void writeBack() {
+    long from = start;
+    long to = end;
+    FileWork work =
+        traffic == Traffic.FOREGROUND
+            ? () -> file.writeBack(traffic, from, to)
+            : () -> file.writeBackAndDrop(traffic, from, to);
+    lastUnit = lastUnit.thenCompose(_ -> work.startOn(Thread::startVirtualThread));
+    start = end;
   }
 }

@@ -49,15 +49,9 @@ public final class ReadService {
   public void sendOwnCopy(ReadStream stream) throws IOException, InterruptedException {
     long block = stream.request().getBlock();
     Path path = stream.silently(() -> site.blockFile(block));
-    ReadPacer pacer =
-        new ReadPacer(
-            site.throttle().on(path),
-            stream.request().getTraffic(),
-            block,
-            stream.position(),
-            stream.end());
-    try (BlockFile file = stream.silently(() -> site.disk().open(path, StandardOpenOption.READ))) {
-      stream.sendFrom(file, stream.end(), pacer::readyAt, Distance.LOCAL);
+    try (BlockFile file = stream.silently(() -> site.disk().open(path, StandardOpenOption.READ));
+        ReadPacer pacer = stream.pacer(path, block, 0, stream.request().getTraffic())) {
+      stream.sendFrom(file, stream.end(), pacer::awaitBytesBefore, Distance.LOCAL);
     } catch (IOException e) {
       if (!stream.readerGone()) {
         damage.suspect(block, stream.position());

@@ -2,15 +2,19 @@ package roost.store.read;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
+import java.util.concurrent.atomic.AtomicInteger;
 import roost.client.read.Distance;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
+import roost.store.disk.ReadPacer;
 import roost.store.disk.Site;
+import roost.throttle.FileWork;
+import roost.throttle.QueuedFile;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -22,8 +26,8 @@ import roost.wire.rpc.Exchange;
 
 /**
  * The answer to one read request. It knows how far it has got, so that another source can take over
- * from a failed one. It shows life during every wait but that for the disk itself, so that a reader
- * stays with a busy worker and leaves one whose disk hangs.
+ * from a failed one. It shows life during every wait, that for a turn included, but that for the
+ * disk itself. So a reader stays with a busy worker and leaves one whose disk hangs.
  */
 public final class ReadStream implements AutoCloseable {
   private static final long QUIET_MILLIS = 500;
@@ -31,13 +35,18 @@ public final class ReadStream implements AutoCloseable {
   /** Repair writes at its small share of a busy disk, so it takes bytes at long intervals. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
 
+  /** Waits until a source can give the bytes before an offset without its disk. */
+  public interface Pace {
+    void awaitBytesBefore(long offset) throws IOException;
+  }
+
   private final Site site;
   private final ReadRequest request;
   private final Exchange exchange;
   private final BufferPool buffers;
   private final CountDownLatch closed = new CountDownLatch(1);
   private long position;
-  private volatile boolean reading;
+  private final AtomicInteger reading = new AtomicInteger();
   private volatile boolean readerGone;
 
   ReadStream(Site site, ReadRequest request, Exchange exchange, BufferPool buffers)
@@ -78,18 +87,26 @@ public final class ReadStream implements AutoCloseable {
   }
 
   /**
-   * Sends verified frames up to {@code until}, and fails with CORRUPT at the first bad one.
+   * Loads the rest of the stream from a file, in silence while its disk is at work.
    *
-   * @param readyAt says for an offset when the disk will have read all bytes before it
+   * @param fileStart the offset in the block of the file's first byte
    */
-  public void sendFrom(FrameSource source, long until, LongUnaryOperator readyAt, Distance origin)
+  public ReadPacer pacer(Path file, long fileId, long fileStart, Traffic traffic) {
+    QueuedFile queued = new QueuedFile(file, fileId, site.throttle(), this::runOnDisk);
+    return new ReadPacer(queued, traffic, position - fileStart, end() - fileStart);
+  }
+
+  /** Sends verified frames up to {@code until}, and fails with CORRUPT at the first bad one. */
+  public void sendFrom(FrameSource source, long until, Pace pace, Distance origin)
       throws IOException, InterruptedException {
     while (position < until) {
       long next = Math.min(until, position + BufferPool.BUFFER_BYTES);
-      Throttle.awaitTime(Math.max(bookDisk(readyAt, next), bookSend(next - position)));
+      long sentAt = bookSend(next - position);
+      pace.awaitBytesBefore(next);
+      Throttle.awaitTime(sentAt);
       ByteBuffer buffer = buffers.take();
       try {
-        reading = true;
+        reading.incrementAndGet();
         source.readGoodFrames(buffer, request.getBlock(), position, until);
         if (!buffer.hasRemaining()) {
           throw new RoostException(
@@ -100,7 +117,7 @@ public final class ReadStream implements AutoCloseable {
         }
         send(buffer, origin);
       } finally {
-        reading = false;
+        reading.decrementAndGet();
         buffers.giveBack(buffer);
       }
     }
@@ -108,11 +125,11 @@ public final class ReadStream implements AutoCloseable {
 
   /** Waits for the disk without showing life, as for a read. */
   <T> T silently(Disk.Query<T> query) throws IOException {
-    reading = true;
+    reading.incrementAndGet();
     try {
       return query.run();
     } finally {
-      reading = false;
+      reading.decrementAndGet();
     }
   }
 
@@ -122,14 +139,8 @@ public final class ReadStream implements AutoCloseable {
     send(frames, origin);
   }
 
-  /** In silence, so that a budget that hangs is left like a disk that does. */
-  private long bookDisk(LongUnaryOperator readyAt, long until) {
-    reading = true;
-    try {
-      return readyAt.applyAsLong(until);
-    } finally {
-      reading = false;
-    }
+  private void runOnDisk(FileWork work) throws IOException {
+    silently(() -> Disk.await(site.disk().start(work).thenApply(_ -> true)));
   }
 
   private long bookSend(long bytes) {
@@ -162,7 +173,10 @@ public final class ReadStream implements AutoCloseable {
 
   /** Nothing may follow the last frame: by then the connection serves another request. */
   private synchronized void showLife() throws RoostException {
-    if (!reading && !site.disk().isJammed() && position < end() && closed.getCount() > 0) {
+    if (reading.get() == 0
+        && !site.disk().isJammed()
+        && position < end()
+        && closed.getCount() > 0) {
       exchange.send(ReadChunk.getDefaultInstance());
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import roost.store.disk.BlockFile;
 import roost.store.disk.FrameSource;
 import roost.store.disk.Site;
+import roost.throttle.QueuedFile;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
@@ -70,8 +71,10 @@ final class FrameFinder {
       if (start < 0 || start >= file.size()) {
         throw new RoostException(ErrorCode.NOT_FOUND, "its copy ends before byte " + start);
       }
-      site.throttle().on(file.path()).disk(request.getTraffic(), block, start, bytes.limit());
-      readAroundBadSectors(file, bytes, start);
+      QueuedFile queued = new QueuedFile(file.path(), block, site.throttle(), site.disk()::run);
+      try (var _ = queued.loadOnce(request.getTraffic(), start, start + bytes.limit())) {
+        readAroundBadSectors(file, bytes, start);
+      }
     }
     for (int at = 0; at < Math.min(WINDOW_BYTES, bytes.limit() - Frames.HEADER_BYTES); at++) {
       int length = bytes.getInt(at);

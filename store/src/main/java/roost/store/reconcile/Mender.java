@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.client.cluster.Pause;
 import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
 import roost.store.disk.BlockFile;
@@ -19,7 +20,8 @@ import roost.store.disk.Disk;
 import roost.store.disk.Site;
 import roost.store.disk.WritePacer;
 import roost.store.reconcile.Plan.Mend;
-import roost.throttle.Throttle;
+import roost.throttle.FileWork;
+import roost.throttle.QueuedFile;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.GroupLocation;
@@ -35,9 +37,6 @@ import roost.wire.proto.Traffic;
 final class Mender {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
   private static final int STRIDE_BYTES = 16 * Frames.FULL_BYTES;
-
-  /** Often, or the page cache would hide from repair how slow the disk is. */
-  private static final int SYNC_EVERY_BYTES = 4 << 20;
 
   /** Repair is in no hurry to cross racks because a rack mate is slow. */
   private static final Duration HEDGE_AFTER = Duration.ofSeconds(5);
@@ -80,12 +79,10 @@ final class Mender {
     private final GroupFolder folder;
     private final boolean trustsOwnFrames;
     private @Nullable BlockFile file;
-    private WritePacer pacer;
-    private CompletableFuture<?> lastSync = CompletableFuture.completedFuture(true);
+    private @Nullable WritePacer pacer;
     private @Nullable RoostException unavailable;
     private long lengthAtStart;
     private long position;
-    private long unsyncedBytes;
     private long fetchedBytes;
     private long crossRackBytes;
 
@@ -96,7 +93,6 @@ final class Mender {
       this.onDamage = onDamage;
       block = mend.block();
       folder = new GroupFolder(site, Frames.group(block));
-      pacer = new WritePacer(site.throttle(), traffic, block);
       trustsOwnFrames = !folder.hasFailedSync(block);
     }
 
@@ -106,10 +102,7 @@ final class Mender {
       }
       // An earlier run may have written frames and died before it synced them.
       if (file != null || folder.isUnfinished(block)) {
-        startSync(file());
-        awaitSync();
-        folder.syncEntries(file().path());
-        Throttle.awaitTime(pacer.flush());
+        sync(file());
       }
       if (unavailable != null) {
         throw unavailable;
@@ -175,14 +168,10 @@ final class Mender {
         throws IOException {
       int bytes = frames.remaining();
       Disk.await(out.startWrite(frames, position));
-      pacer.wrote(position, bytes);
+      pacer().wrote(position, bytes);
       position += bytes;
       fetchedBytes += bytes;
       crossRackBytes += cameFrom.getRemote();
-      unsyncedBytes += bytes;
-      if (unsyncedBytes >= SYNC_EVERY_BYTES) {
-        startSync(out);
-      }
       try {
         if (position < Math.min(end, lengthAtStart)
             && goodUntil(end, Frames.FULL_BYTES) > position) {
@@ -198,25 +187,39 @@ final class Mender {
       return trustsOwnFrames ? verifier.advance(block, position, end, stride, traffic) : position;
     }
 
-    private void startSync(BlockFile out) throws IOException {
-      awaitSync();
-      unsyncedBytes = 0;
-      lastSync = out.startSync();
+    /** The sync's own operations take a turn too, which is most of a small block's cost. */
+    private void sync(BlockFile out) throws IOException {
+      Pause.until(pacer().flush());
+      FileWork sync =
+          () -> {
+            awaitWritten(out.startSync());
+            folder.syncEntries(out.path());
+          };
+      site.throttle().on(out.path()).inTurn(traffic, block, position, 0, sync);
     }
 
-    private void awaitSync() throws IOException {
+    /** The kernel reports a lost write only once, and the frames may still read as good. */
+    private void awaitWritten(CompletableFuture<?> write) throws IOException {
       try {
-        Disk.await(lastSync);
+        Disk.await(write);
       } catch (IOException e) {
         folder.setFailedSync(block, true);
         throw e;
       }
     }
 
+    private WritePacer pacer() throws IOException {
+      if (pacer == null) {
+        FileWork.Threads threads = work -> awaitWritten(site.disk().start(work));
+        pacer =
+            new WritePacer(new QueuedFile(file().path(), block, site.throttle(), threads), traffic);
+      }
+      return pacer;
+    }
+
     private BlockFile file() throws IOException {
       if (file == null) {
         file = site.disk().open(folder.markUnfinished(block), CREATE, WRITE);
-        pacer = new WritePacer(site.throttle().on(file.path()), traffic, block);
         lengthAtStart = file.size();
       }
       return file;
@@ -224,8 +227,8 @@ final class Mender {
 
     @Override
     public void close() throws IOException {
-      try (BlockFile _ = file) {
-        awaitSync();
+      if (file != null) {
+        file.close();
       }
     }
   }

@@ -3,6 +3,7 @@ package roost.store.reconcile;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import org.slf4j.Logger;
@@ -10,8 +11,8 @@ import org.slf4j.LoggerFactory;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Site;
+import roost.throttle.QueuedFile;
 import roost.wire.Frames;
-import roost.wire.Prefetch;
 import roost.wire.proto.Traffic;
 
 /** Checks this worker's own frames. */
@@ -34,24 +35,27 @@ final class Verifier {
   long advance(long block, long start, long end, int stride, Traffic traffic)
       throws InterruptedException {
     long position = start;
-    ByteBuffer buffer = buffers.take();
     try (BlockFile file = site.disk().open(site.blockFile(block), READ)) {
-      long limit = Math.min(Math.min(end, start + stride), file.size());
-      if (limit > start) {
-        site.throttle().on(file.path()).disk(traffic, block, start, limit - start);
-        site.disk().run(() -> Prefetch.start(file.path(), start, limit));
+      long limit = Math.clamp(file.size(), start, Math.min(end, start + stride));
+      QueuedFile queued = new QueuedFile(file.path(), block, site.throttle(), site.disk()::run);
+      try (var _ = queued.loadOnce(traffic, start, limit)) {
+        ByteBuffer buffer = buffers.take();
+        try {
+          for (boolean good = true; good && position < limit; position += buffer.remaining()) {
+            file.readGoodFrames(buffer, block, position, limit);
+            good = buffer.hasRemaining();
+          }
+        } finally {
+          buffers.giveBack(buffer);
+        }
       }
-      for (boolean good = true; good && position < limit; position += buffer.remaining()) {
-        file.readGoodFrames(buffer, block, position, limit);
-        good = buffer.hasRemaining();
-      }
+    } catch (InterruptedIOException e) {
+      throw new InterruptedException("Stopped while waiting for the disk");
     } catch (NoSuchFileException ignored) {
       // No frame is good.
     } catch (IOException e) {
       // Writing an unreadable sector again mends it, so this counts as a bad frame.
       LOG.warn("Cannot read block {} at byte {}: {}", Frames.blockName(block), position, "" + e);
-    } finally {
-      buffers.giveBack(buffer);
     }
     return position;
   }

@@ -9,7 +9,6 @@ import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
 import roost.store.disk.Site;
-import roost.store.disk.WritePacer;
 import roost.throttle.Throttle;
 import roost.wire.AwakeClock;
 import roost.wire.Frames;
@@ -107,12 +106,10 @@ final class Hop {
       charge(copy, offset, bytes);
     }
     if (sync) {
-      CompletableFuture<?> durable = CompletableFuture.allOf(copy.startSync(), acked);
-      long notBefore = Math.max(copy.pacer().flush(), uplinkBusyUntil);
-      acknowledger.add(new Acknowledger.SyncPoint(copy.end(), step.getLast(), durable, notBefore));
-    } else if (copy.unsyncedBytes() > WritePacer.UNIT_BYTES) {
-      // Early writeback keeps the last sync short. If it fails, so does that one.
-      var _ = copy.startSync();
+      CompletableFuture<?> durable =
+          CompletableFuture.allOf(copy.startSync(), copy.pacer().flush(), acked);
+      acknowledger.add(
+          new Acknowledger.SyncPoint(copy.end(), step.getLast(), durable, uplinkBusyUntil));
     }
   }
 
@@ -154,7 +151,7 @@ final class Hop {
   }
 
   /** Books this step and waits only for the one before, so that disks and uplinks overlap. */
-  private void charge(Replica copy, long offset, int bytes) {
+  private void charge(Replica copy, long offset, int bytes) throws IOException {
     long previous = uplinkBusyUntil;
     Throttle throttle = site.throttle();
     Downstream next = downstream;

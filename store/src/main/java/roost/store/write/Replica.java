@@ -5,7 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import roost.store.disk.BlockFile;
+import roost.store.disk.Disk;
+import roost.store.disk.Site;
 import roost.store.disk.WritePacer;
+import roost.throttle.FileWork;
+import roost.throttle.QueuedFile;
+import roost.wire.proto.Traffic;
 
 /** This worker's copy of a block while one session appends to it. One thread appends and syncs. */
 final class Replica implements AutoCloseable {
@@ -19,25 +24,24 @@ final class Replica implements AutoCloseable {
   private long syncRequestedAt;
   private int finishedAtLastLook;
 
-  Replica(BlockFile file, WritePacer pacer, long end, CompletableFuture<?> entriesSynced) {
+  Replica(Site site, long block, BlockFile file, long end, CompletableFuture<?> entriesSynced) {
     this.file = file;
-    this.pacer = pacer;
+    FileWork.Threads threads = work -> Disk.await(watched(site.disk().start(work)));
+    pacer =
+        new WritePacer(
+            new QueuedFile(file.path(), block, site.throttle(), threads), Traffic.FOREGROUND);
     this.end = end;
     this.syncRequestedAt = end;
     this.entriesSynced = watched(entriesSynced);
   }
 
-  /** Charges the disk that the copy is on. */
+  /** Takes the appended bytes to the disk. */
   WritePacer pacer() {
     return pacer;
   }
 
   long end() {
     return end;
-  }
-
-  long unsyncedBytes() {
-    return end - syncRequestedAt;
   }
 
   /** The write must be awaited before the next append or sync. */
@@ -52,7 +56,7 @@ final class Replica implements AutoCloseable {
    * ones: the kernel reports a lost write only once.
    */
   CompletableFuture<?> startSync() {
-    if (unsyncedBytes() > 0) {
+    if (end > syncRequestedAt) {
       syncRequestedAt = end;
       lastSync = lastSync.thenCompose(_ -> watched(file.startSync()));
     }

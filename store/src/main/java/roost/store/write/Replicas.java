@@ -12,11 +12,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import roost.store.disk.BlockFile;
 import roost.store.disk.Site;
-import roost.store.disk.WritePacer;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Traffic;
 
 /**
  * Decides which copies may grow: only one that this process started, whose sessions have all ended
@@ -46,7 +44,7 @@ final class Replicas {
     Path path = site.placeBlock(block);
     try {
       BlockFile file = site.disk().open(path, CREATE_NEW, WRITE);
-      return new Replica(file, pacer(block, path), 0, site.disk().startSyncOfEntries(path));
+      return new Replica(site, block, file, 0, site.disk().startSyncOfEntries(path));
     } catch (FileAlreadyExistsException e) {
       throw refusal(block, offset);
     }
@@ -71,11 +69,7 @@ final class Replicas {
       file.close();
       throw refusal(block, offset);
     }
-    return new Replica(file, pacer(block, path), offset, CompletableFuture.completedFuture(true));
-  }
-
-  private WritePacer pacer(long block, Path path) {
-    return new WritePacer(site.throttle().on(path), Traffic.FOREGROUND, block);
+    return new Replica(site, block, file, offset, CompletableFuture.completedFuture(true));
   }
 
   private static RoostException refusal(long block, long offset) {

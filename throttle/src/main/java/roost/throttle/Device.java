@@ -1,0 +1,106 @@
+package roost.throttle;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import roost.wire.proto.Traffic;
+
+/** One of a worker's disks: its queue, its test budget, and its part of the page cache. */
+final class Device {
+  static final int BYTES = 384;
+
+  /** A job's shorter requests take no turn: a disk is better off sorting them itself. */
+  static final int SHORT_BYTES = 256 << 10;
+
+  /** A turn is booked in pieces, so that a short request waits for two of them at most. */
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private final Budget budget;
+  private final DiskTurns turns;
+  private final DiskQueue queue;
+  private final CacheAllowance allowance;
+
+  Device(ByteBuffer memory) {
+    budget = new Budget(memory.slice(0, Budget.BYTES));
+    turns = new DiskTurns(memory.slice(Budget.BYTES, DiskTurns.BYTES));
+    allowance =
+        new CacheAllowance(memory.slice(Budget.BYTES + DiskTurns.BYTES, CacheAllowance.BYTES));
+    queue = new DiskQueue(turns);
+  }
+
+  void configure(Throttle.Limits limits, long cacheBytes) {
+    budget.configure(limits.diskMibS(), limits.seekMillis());
+    budget.dropBookings(System.nanoTime());
+    turns.reset(budget.nanosPerByte());
+    allowance.reset(cacheBytes);
+  }
+
+  /**
+   * Runs a request in its turn, and charges its time. A test budget's time counts as the disk's.
+   */
+  void serve(Traffic traffic, long fileId, long offset, long bytes, FileWork request)
+      throws IOException {
+    boolean queued = traffic != Traffic.FOREGROUND || bytes >= SHORT_BYTES;
+    long lease = queued ? queue.enter(traffic, bytes) : DiskTurns.FREE;
+    long nanos = 0;
+    try {
+      long start = System.nanoTime();
+      request.run();
+      nanos = System.nanoTime() - start;
+      nanos = Math.max(nanos, charge(traffic, fileId, offset, bytes, start));
+    } finally {
+      if (queued) {
+        queue.leave(lease, traffic, bytes, nanos);
+      } else {
+        turns.noteDemand(System.nanoTime(), nanos);
+      }
+    }
+  }
+
+  /** Books an access that takes no turn, and returns its end. */
+  long book(Traffic traffic, long fileId, long offset, long bytes) {
+    Budget.Booking booking = budget.bookAccess(traffic, fileId, offset, bytes, System.nanoTime());
+    if (traffic == Traffic.FOREGROUND && booking.nanos() > 0) {
+      turns.noteDemand(booking.end(), booking.nanos());
+    }
+    return booking.end();
+  }
+
+  /** Whether a test budget makes the page cache as slow as the disk. */
+  boolean isLimited() {
+    return budget.isLimited();
+  }
+
+  boolean isWanted() {
+    return turns.isWanted(System.nanoTime());
+  }
+
+  long bytesIn(long nanos) {
+    return turns.bytesIn(nanos);
+  }
+
+  long foregroundBytes() {
+    return budget.foregroundBytes();
+  }
+
+  boolean mayCache(long bytes) {
+    return allowance.admits(bytes, System.nanoTime()) || bytes < SHORT_BYTES;
+  }
+
+  /** Waits for the budget, from the request's start on, and returns what that cost. */
+  private long charge(Traffic traffic, long fileId, long offset, long bytes, long start) {
+    long nanos = 0;
+    long previousEnd = start;
+    for (long done = 0;
+        done < bytes && !Thread.currentThread().isInterrupted();
+        done += PIECE_BYTES) {
+      long piece = Math.min(PIECE_BYTES, bytes - done);
+      long now = done == 0 ? start : System.nanoTime();
+      Budget.Booking booking = budget.bookAccess(traffic, fileId, offset + done, piece, now);
+      Throttle.awaitTime(previousEnd);
+      previousEnd = booking.end();
+      nanos += booking.nanos();
+    }
+    Throttle.awaitTime(previousEnd);
+    return nanos;
+  }
+}

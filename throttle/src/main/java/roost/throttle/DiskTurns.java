@@ -1,0 +1,141 @@
+package roost.throttle;
+
+import java.nio.ByteBuffer;
+import roost.wire.proto.Traffic;
+
+/**
+ * Whose turn it is on one disk, in memory that a worker and its runners share. Never waits, and is
+ * handed the time. The thresholds are explained in journal/disk-queue.md.
+ *
+ * <p>One request has the disk at a time, so the time that it takes is its true cost, with its seeks
+ * and operations, on any device. While jobs want the disk, repair goes first whenever it has had
+ * less than its share of that time, and otherwise not at all. When they don't, it goes last.
+ *
+ * <p>A turn is a lease. Once it is overdue the disk is open to all until somebody finishes, so a
+ * killed or paused process, or a hung read, holds up the others only once. A lost race between
+ * processes can change the order, and nothing else.
+ */
+final class DiskTurns {
+  static final int BYTES = 128;
+
+  /** The rank of a request that must wait, even if the disk is free. */
+  static final long NOT_YET = Long.MAX_VALUE;
+
+  /** No lease. */
+  static final long FREE = 0;
+
+  private static final long FIRST = Long.MIN_VALUE;
+  private static final long LAST = Long.MAX_VALUE - 1;
+  private static final long MILLI = 1_000_000;
+
+  /** A request may be overtaken by shorter ones for so many times its own length. */
+  private static final int PATIENCE_FACTOR = 8;
+
+  private static final long LEAST_LEASE_NANOS = 1000 * MILLI;
+  private static final int LEASE_FACTOR = 4;
+
+  /** A process that has not repeated its claim to the next turn for this long has dropped it. */
+  private static final long CLAIM_NANOS = 5 * MILLI;
+
+  /** Repair may make up for turns that it missed within this time, as it waits for other disks. */
+  private static final long CREDIT_NANOS = 2000 * MILLI;
+
+  /** Shorter requests say more about seeks than about speed. */
+  private static final int LEAST_SAMPLE_BYTES = 512 << 10;
+
+  private static final double SAMPLE_WEIGHT = 0.25;
+
+  private static final int HELD_UNTIL = 0;
+  private static final int NEXT_RANK = 8;
+  private static final int NEXT_CLAIMED_AT = 16;
+  private static final int WANTED_UNTIL = 24;
+  private static final int REPAIR_DUE = 32;
+  private static final int URGENT_DUE = 40;
+  private static final int NANOS_PER_BYTE = 48;
+
+  private final Slots slots;
+
+  DiskTurns(ByteBuffer memory) {
+    slots = new Slots(memory);
+  }
+
+  /** Forgets an earlier start's times. The speed is 0 if it is unknown. */
+  void reset(double nanosPerByte) {
+    for (int slot = HELD_UNTIL; slot < NANOS_PER_BYTE; slot += Long.BYTES) {
+      slots.set(slot, 0);
+    }
+    slots.setDouble(NANOS_PER_BYTE, nanosPerByte);
+  }
+
+  /** The lowest rank goes next. */
+  long rank(Traffic traffic, long bytes, long arrival, long now) {
+    if (traffic == Traffic.FOREGROUND) {
+      return arrival + PATIENCE_FACTOR * expectedNanos(bytes);
+    }
+    if (now >= slots.get(due(traffic))) {
+      return FIRST;
+    }
+    return isWanted(now) ? NOT_YET : LAST;
+  }
+
+  /** Returns the lease for {@link #finish}, or else {@link #FREE} and claims the next turn. */
+  long tryTake(long rank, long bytes, long now) {
+    long held = slots.get(HELD_UNTIL);
+    if (held != FREE && now > held) {
+      return held;
+    }
+    if (rank > slots.get(NEXT_RANK) && now - slots.get(NEXT_CLAIMED_AT) < CLAIM_NANOS) {
+      return FREE;
+    }
+    long lease = now + LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes);
+    if (slots.compareAndSet(HELD_UNTIL, FREE, lease)) {
+      slots.set(NEXT_CLAIMED_AT, 0);
+      return lease;
+    }
+    slots.set(NEXT_RANK, rank);
+    slots.set(NEXT_CLAIMED_AT, now);
+    return FREE;
+  }
+
+  /** Ends a turn that had the disk for {@code nanos}. */
+  void finish(long lease, Traffic traffic, long bytes, long nanos, long now) {
+    // Whoever was paused, or shared the disk, has not measured it.
+    long cost = Math.min(nanos, LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes));
+    if (bytes >= LEAST_SAMPLE_BYTES) {
+      double old = slots.getDouble(NANOS_PER_BYTE);
+      double sample = (double) cost / bytes;
+      slots.setDouble(NANOS_PER_BYTE, old == 0 ? sample : old + SAMPLE_WEIGHT * (sample - old));
+    }
+    long start = now - cost;
+    if (traffic == Traffic.FOREGROUND) {
+      noteDemand(now, cost);
+    } else {
+      long from = isWanted(start) ? Math.max(slots.get(due(traffic)), start - CREDIT_NANOS) : start;
+      slots.set(due(traffic), from + (long) (cost / Shares.of(traffic)));
+    }
+    slots.compareAndSet(HELD_UNTIL, lease, FREE);
+  }
+
+  /** Counts a foreground access that needed no turn. */
+  void noteDemand(long end, long nanos) {
+    Shares.noteDemand(slots, WANTED_UNTIL, end, nanos);
+  }
+
+  boolean isWanted(long now) {
+    return slots.get(WANTED_UNTIL) > now;
+  }
+
+  /** How much the disk moves in this time, or 0 before it has been measured. */
+  long bytesIn(long nanos) {
+    double nanosPerByte = slots.getDouble(NANOS_PER_BYTE);
+    return nanosPerByte == 0 ? 0 : (long) (nanos / nanosPerByte);
+  }
+
+  private long expectedNanos(long bytes) {
+    return (long) (bytes * slots.getDouble(NANOS_PER_BYTE));
+  }
+
+  private static int due(Traffic traffic) {
+    return traffic == Traffic.URGENT_REPAIR ? URGENT_DUE : REPAIR_DUE;
+  }
+}

@@ -1,0 +1,85 @@
+package roost.throttle;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.ByteBuffer;
+import java.util.function.LongSupplier;
+import roost.wire.proto.Traffic;
+
+/**
+ * One direction of a rack's uplink, divided between jobs and repair. Handed the time.
+ *
+ * <p>Foreground work queues in its {@link Budget}. While it wants the link, repair goes ahead of
+ * that queue, but spaces its transfers out to a fixed share. Otherwise repair queues like it. Where
+ * no limit says how fast the link is, only repair waits, for its {@link RepairPace}.
+ */
+final class Uplink {
+  static final int BYTES = Budget.BYTES;
+
+  // In the gaps between the budget's slots.
+  private static final int LAST_USED = 16;
+  private static final int WANTED_UNTIL = 32;
+  private static final int REPAIR_TURN = 40;
+  private static final int URGENT_TURN = 48;
+
+  private final Slots slots;
+  private final Budget budget;
+  private final LongSupplier wallMillis;
+
+  /** Not shared, since only the worker's own process repairs. */
+  private final RepairPace pace = new RepairPace();
+
+  Uplink(ByteBuffer memory, LongSupplier wallMillis) {
+    slots = new Slots(memory);
+    budget = new Budget(memory);
+    this.wallMillis = wallMillis;
+  }
+
+  /** Sets the limit, where 0 is none, and drops bookings from before a restart of the clock. */
+  void configure(double mibPerSecond, long now) {
+    long lastUsed = slots.get(LAST_USED);
+    if (lastUsed == 0 || lastUsed - now > Shares.LONGEST_DEMAND_NANOS) {
+      budget.dropBookings(now);
+      for (int slot : new int[] {LAST_USED, WANTED_UNTIL, REPAIR_TURN, URGENT_TURN}) {
+        slots.set(slot, now);
+      }
+    }
+    budget.configure(mibPerSecond, 0);
+  }
+
+  /** Books a transfer, and returns its end. */
+  long book(Traffic traffic, long bytes, long now) {
+    chargeTurnsUpTo(now);
+    long cost = budget.count(traffic, bytes);
+    if (traffic == Traffic.FOREGROUND) {
+      long end = budget.book(traffic, cost, now).end();
+      Shares.noteDemand(slots, WANTED_UNTIL, end, cost);
+      return end;
+    }
+    boolean urgent = traffic == Traffic.URGENT_REPAIR;
+    if (!budget.isLimited()) {
+      long wallNanos = MILLISECONDS.toNanos(wallMillis.getAsLong());
+      return pace.book(bytes, urgent, budget.foregroundBytes(), now, wallNanos);
+    }
+    if (slots.get(WANTED_UNTIL) <= now) {
+      return budget.book(traffic, cost, now).end();
+    }
+    long spacing = (long) (cost / Shares.of(traffic));
+    long nextTurn = slots.advance(urgent ? URGENT_TURN : REPAIR_TURN, now, spacing, Long.MAX_VALUE);
+    return nextTurn - spacing + cost;
+  }
+
+  /** Repair's turns take the link as they pass. Charged when booked, they would come as a burst. */
+  private void chargeTurnsUpTo(long now) {
+    long since = slots.get(LAST_USED);
+    if (since < now && slots.compareAndSet(LAST_USED, since, now)) {
+      double nanos =
+          Shares.of(Traffic.REPAIR) * Math.clamp(slots.get(REPAIR_TURN) - since, 0, now - since)
+              + Shares.of(Traffic.URGENT_REPAIR)
+                  * Math.clamp(slots.get(URGENT_TURN) - since, 0, now - since);
+      if (nanos > 0) {
+        budget.occupy(Traffic.REPAIR, since, (long) nanos);
+      }
+    }
+  }
+}
