@@ -7,9 +7,14 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>roost-runner</artifactId>
-  <description>The JVM that runs tasks: input, sort, merge and output</description>
+  <description>The JVM that runs tasks: their input, their code and their output</description>
 
   <dependencies>
+    <dependency>
+      <groupId>roost</groupId>
+      <artifactId>roost-shuffle</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>roost</groupId>
       <artifactId>roost-api</artifactId>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>roost</groupId>
+      <artifactId>roost-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>roost</groupId>
       <artifactId>roost-wire</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -19,6 +24,11 @@
       <groupId>roost</groupId>
       <artifactId>roost-throttle</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.22.0</version>
     </dependency>
   </dependencies>
 </project>

@@ -97,6 +97,12 @@ public final class RoostClient implements AutoCloseable {
         data, new ReadScope(reader, file.getLocationsList(), meter, data, false));
   }
 
+  /** Opens a file whose extents are known and that many machines read, through the rack's cache. */
+  public RoostInputStream openShared(
+      FileData data, List<GroupLocation> locations, ReadMeter meter) {
+    return new RoostInputStream(data, new ReadScope(reader, locations, meter, data, true));
+  }
+
   /**
    * Starts a new file. It appears, with its parents, when its close returns. If the path is taken,
    * a write or the close fails with ALREADY_EXISTS.

@@ -27,9 +27,7 @@ public final class JobLoader extends URLClassLoader {
     super("job " + contentOf(jar), new URL[] {jar.toUri().toURL()}, getPlatformClassLoader());
   }
 
-  /**
-   * The loader's name keeps two jars' reusable formats apart. A rebuild alone doesn't change it.
-   */
+  /** The loader's name keeps two jars' kept shuffles apart. A rebuild alone doesn't change it. */
   private static UUID contentOf(Path jar) throws IOException {
     try (ZipFile zip = new ZipFile(jar.toFile())) {
       List<String> entries =

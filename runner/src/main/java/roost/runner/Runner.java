@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
-import roost.runner.input.FollowUps;
 import roost.runner.task.Tasks;
 import roost.wire.WorkerFolder;
 import roost.wire.methods.RunnerMethods;
@@ -38,20 +37,17 @@ final class Runner {
 
   private final long id;
   private final Machine machine;
-  private final FollowUps followUps;
   private final Runnable halt;
   private final JobClasses classes;
-  private final Tasks tasks = new Tasks();
   private final Map<Long, RunningJob> jobs = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
   private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
 
   private record Ending(AttemptEnded event, boolean outOfMemory) {}
 
-  Runner(long id, Machine machine, FollowUps followUps, Runnable halt) {
+  Runner(long id, Machine machine, Runnable halt) {
     this.id = id;
     this.machine = machine;
-    this.followUps = followUps;
     this.halt = halt;
     classes = new JobClasses(WorkerFolder.runnerJar(machine.folder().disks().getFirst(), id));
   }
@@ -114,9 +110,8 @@ final class Runner {
         .uncaughtExceptionHandler((_, e) -> giveUp(e))
         .start(
             () -> {
-              AttemptEnded ended = attempt.run(tasks::run);
+              AttemptEnded ended = attempt.run(Tasks::run);
               attempts.remove(attempt.id());
-              followUps.adopt(attempt);
               endings.add(new Ending(ended, attempt.ranOutOfMemory()));
             });
   }
@@ -145,10 +140,6 @@ final class Runner {
 
   private void reportProgress(Exchange session) throws IOException {
     session.send(WorkerEvent.getDefaultInstance());
-    if (followUps.advanced()) {
-      // Progress of no attempt, so that the worker doesn't take this runner for spare.
-      session.send(WorkerEvent.newBuilder().setProgress(AttemptProgress.newBuilder()).build());
-    }
     for (Attempt attempt : attempts.values()) {
       AttemptProgress.Builder progress = attempt.progress().takeIfAdvanced();
       if (progress != null) {

@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import roost.client.RoostClient;
 import roost.runner.attempt.LogTail;
 import roost.runner.attempt.Machine;
-import roost.runner.input.FollowUps;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.WorkerFolder;
@@ -48,11 +47,7 @@ public final class RunnerMain {
     Thread.ofPlatform().daemon().name("lifeline").start(() -> haltAfter(lifeline));
 
     var stderr = System.err;
-    Machine machine = machine(config);
-    FollowUps followUps =
-        new FollowUps(
-            () -> machine(config, machine.rpc(), machine.folder(), machine.throttle().yielding()));
-    Runner runner = new Runner(config.getRunner(), machine, followUps, () -> halt(3));
+    Runner runner = new Runner(config.getRunner(), machine(config), () -> halt(3));
     LogTail.captureStandardStreams();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -74,14 +69,9 @@ public final class RunnerMain {
             folder.disks(),
             uplink.isEmpty() ? null : Path.of(uplink));
     Rpc rpc = new Rpc(Credential.parse(config.getSecret()), Tls.of(config.getTls()));
-    return machine(config, rpc, folder, throttle);
-  }
-
-  private static Machine machine(
-      RunnerConfig config, Rpc rpc, WorkerFolder folder, Throttle throttle) {
     MetaClient meta = new MetaClient(rpc, config.getMetaAddressesList());
     RoostClient client = RoostClient.onWorker(meta, config.getWorker(), folder, throttle);
-    return new Machine(client, rpc, config.getWorker().getAddress(), folder, throttle);
+    return new Machine(client, meta, config.getWorker().getAddress(), folder);
   }
 
   private static void haltAfter(InputStream lifeline) {

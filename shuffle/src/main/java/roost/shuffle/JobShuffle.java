@@ -1,190 +1,246 @@
 package roost.shuffle;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import roost.shuffle.held.HeldPiece;
-import roost.shuffle.held.Holdings;
-import roost.shuffle.held.OutputId;
-import roost.shuffle.held.Parcel;
-import roost.shuffle.held.PieceStore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.files.PlatformThreads;
+import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.home.JobHome;
+import roost.shuffle.home.Lots;
+import roost.shuffle.kept.KeptShuffle;
+import roost.shuffle.source.JobLog;
+import roost.shuffle.source.JobSource;
+import roost.shuffle.streams.Pulse;
+import roost.shuffle.streams.Uplink;
+import roost.wire.Layout;
 import roost.wire.RoostException;
-import roost.wire.proto.Empty;
+import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
-import roost.wire.proto.Piece;
-import roost.wire.proto.PushOffer;
-import roost.wire.proto.PushReply;
-import roost.wire.proto.SliceSet;
+import roost.wire.proto.PartitionHome;
+import roost.wire.proto.ReadPartition;
+import roost.wire.proto.SectionPiece;
 import roost.wire.proto.WorkerEvent;
+import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
 
-/** One job's shuffle on one worker. Thread-safe, and its public methods don't wait for I/O. */
+/** One job's part of a worker's shuffle. Orders do no I/O. Thread-safe. */
 public final class JobShuffle implements AutoCloseable {
-  private final Site site;
-  private final PieceStore.Space space;
-  private final Shelves shelves = new Shelves();
-  private final Holdings holdings;
-  private final SliceStreams streams;
-  private final Fetcher fetcher;
-  private final Pusher pusher;
-  private final RackRelay relay;
+  private static final Logger LOG = LoggerFactory.getLogger(JobShuffle.class);
+
+  /** What there is once the job's layout is known. */
+  private record Parts(
+      JobSource source, JobHome home, List<Lots> scratchLots, @Nullable KeptShuffle kept) {}
+
+  private final long id;
+  private final Services services;
+  private final Consumer<WorkerEvent> scheduler;
   private final Runnable onClose;
-  private volatile BitSet allPartitions = new BitSet();
-  private volatile BitSet homedHere = new BitSet();
+  private final ShuffleFolder scratch;
+  private final Uplink uplink;
+  private volatile List<PartitionHome> homes = List.of();
+  private volatile @Nullable Parts parts;
+  private @Nullable MapOutputs named;
 
-  JobShuffle(long job, Site site, Consumer<WorkerEvent> scheduler, Runnable onClose) {
-    this.site = site;
+  JobShuffle(
+      long id,
+      Services services,
+      ShuffleFolder scratch,
+      Consumer<WorkerEvent> scheduler,
+      Runnable onClose) {
+    this.id = id;
+    this.services = services;
+    this.scratch = scratch;
+    this.scheduler = scheduler;
     this.onClose = onClose;
-    space = site.store().newSpace();
-    holdings = new Holdings(space);
-    streams = new SliceStreams(job, site, space, shelves, holdings);
-    fetcher = new Fetcher(job, holdings, streams, scheduler, this::askRelays);
-    relay = new RackRelay(job, site, holdings, streams, fetcher);
-    pusher = new Pusher(job, site, streams, scheduler);
+    uplink = new Uplink(services.self().getRack(), services.throttle());
   }
 
-  public void setUp(JobSetup setup) {
-    BitSet all = new BitSet();
-    all.set(0, setup.getReduces());
-    allPartitions = all;
-    Homes homes = Homes.of(setup.getHomesList(), site.self());
-    homedHere = homes.here();
-    shelves.arrange(homes, setup.getReduces());
-    streams.shareAmong(setup.getHomesCount());
-    fetcher.homes(homes);
-    pusher.homes(homes);
-    relay.homes(setup.getHomesList());
+  public synchronized void setUp(JobSetup setup) {
+    JobRecord job = setup.getJob();
+    if (setup.getReduces() == 0 || (job.getSpec().getRangePartitioned() && !job.hasBoundaries())) {
+      return;
+    }
+    Parts known = parts != null ? parts : open(job, new Layout(job, setup.getReduces()));
+    parts = known;
+    homes = setup.getHomesList();
+    Set<Integer> own = new HashSet<>();
+    Set<Integer> elsewhere = new HashSet<>();
+    for (PartitionHome home : homes) {
+      boolean here = home.getWorker().getName().equals(services.self().getName());
+      (here ? own : elsewhere).addAll(home.getPartitionsList());
+    }
+    known.home.assign(own, elsewhere, setup.getMappersList());
+    if (named != null) {
+      known.home.name(named);
+    }
   }
 
-  /** Tells a new scheduler which outputs have been pushed. */
+  private Parts open(JobRecord job, Layout layout) {
+    Lots records = new Lots(scratch, services.memory());
+    Lots notices = new Lots(scratch, services.memory());
+    KeptShuffle kept =
+        job.getBoundaries().hasKept()
+            ? services.kept().acquire(job.getSpec().getKeptForm(), job.getBoundaries().getKept())
+            : null;
+    JobSource source =
+        kept == null
+            ? new JobSource(services.outputs(), scratch, layout.partitions(), (_, _) -> false)
+            : new JobSource(services.outputs(), kept.folder(), layout.partitions(), kept::keep);
+    JobHome.Shelves shelves =
+        kept == null
+            ? new JobHome.Shelves(records, () -> true, notices, layout.notices())
+            : new JobHome.Shelves(kept.lots(), kept::hasOneJob, notices, layout.notices());
+    JobHome.Listener listener =
+        new JobHome.Listener() {
+          @Override
+          public void send(WorkerEvent event) {
+            scheduler.accept(event);
+          }
+
+          @Override
+          public void adopted(Set<Long> outputs) {
+            if (kept != null) {
+              kept.adopted(outputs);
+            }
+          }
+
+          @Override
+          public long heldBytes() {
+            return scratch.bytes() + (kept == null ? 0 : kept.folder().bytes());
+          }
+        };
+    return new Parts(
+        source,
+        new JobHome(id, services.puller(), uplink, shelves, listener),
+        List.of(records, notices),
+        kept);
+  }
+
+  /** Takes the scheduler's word on which output of each map counts. */
+  public synchronized void sources(MapOutputs outputs) {
+    named = outputs;
+    Parts known = parts;
+    if (known != null) {
+      known.home.name(outputs);
+    }
+  }
+
+  /** Tells a new scheduler which partitions are ready. */
   public void reportAgain() {
-    pusher.reportAgain();
+    Parts known = parts;
+    if (known != null) {
+      known.home.reportAgain();
+    }
   }
 
-  public void sources(MapOutputs outputs) {
-    pusher.mapsDone();
-    fetcher.sources(outputs);
-    relay.sources(outputs);
+  /** How much a map should gather before it hands it over. */
+  public int batchBytes() {
+    return services.batchBytes();
   }
 
-  /** Starts to fetch a partition, and with it all the others whose home is here. */
-  public void expect(int partition) {
-    BitSet partitions = (BitSet) homedHere.clone();
-    partitions.set(partition);
-    fetcher.want(partitions);
+  public boolean holds(long output) {
+    return services.outputs().get(output) != null;
   }
 
   public List<Integer> homePartitions() {
-    return homedHere.stream().boxed().toList();
+    Parts known = parts;
+    return known == null ? List.of() : known.home.partitions().stream().sorted().toList();
   }
 
-  /** Whether all of a map's output is here. */
-  public boolean holds(int map, long digest) {
-    return holdings.lacking(new OutputId(map, digest), allPartitions).isEmpty();
-  }
-
-  /** Returns the bytes received from other racks since the last call. */
+  /** What has come from other racks since the last call. */
   public long takeCrossRackBytes() {
-    return streams.takeCrossRackBytes();
+    return uplink.takeReceived();
   }
 
-  private void askRelays(MapOutputs outputs, BitSet partitions) {
-    relay.ask(outputs, partitions);
+  @Nullable JobLog log() {
+    Parts known = parts;
+    return known == null ? null : known.source.log();
   }
 
-  RackRelay relay() {
-    return relay;
+  void put(long output, Exchange runner) throws IOException, InterruptedException {
+    parts().source.put(output, runner);
   }
 
-  SliceStreams streams() {
-    return streams;
-  }
-
-  /** Takes a map's output from its runner. */
-  void put(int map, Exchange runner) throws RoostException, InterruptedException {
-    List<HeldPiece> pieces = new ArrayList<>();
-    try {
-      Piece header = runner.receive(Piece.parser());
-      for (; !header.getLast(); header = runner.receive(Piece.parser())) {
-        byte[] payload = runner.readPayload();
-        HeldPiece piece = new HeldPiece(map, header.getPartition(), header.getChecksum(), payload);
-        check(piece, payload, pieces.isEmpty() ? 0 : pieces.getLast().partition());
-        space.hold(piece, shelves.forMade(piece.partition()));
-        pieces.add(piece);
-      }
-      OutputId output = new OutputId(map, header.getDigest());
-      holdings.add(new Parcel(output, allPartitions, List.copyOf(pieces)));
-      long bytes = pieces.stream().mapToLong(HeldPiece::length).sum();
-      pieces.clear();
-      pusher.made(output, bytes, allPartitions.length());
-    } finally {
-      space.release(pieces);
-    }
-    runner.send(Empty.getDefaultInstance());
-    fetcher.holdingsChanged();
-  }
-
-  private void check(HeldPiece piece, byte[] payload, int lowestPartition) throws RoostException {
-    if (piece.partition() < lowestPartition || !allPartitions.get(piece.partition())) {
-      throw new RoostException(
-          ErrorCode.INVALID,
-          "Map %d sent partition %d out of order or range"
-              .formatted(piece.map(), piece.partition()));
-    }
-    if (!piece.matches(ByteBuffer.wrap(payload))) {
-      throw site.damaged(piece);
-    }
-  }
-
-  /** Takes what it lacks of the slices that a peer offers. */
-  void acceptPush(PushOffer offer, Exchange peer) throws RoostException, InterruptedException {
-    peer.timeout(SliceStreams.SOURCE_TIMEOUT);
-    List<OutputId> failed;
-    try (Pulse _ = Pulse.start(peer, PushReply.getDefaultInstance())) {
-      site.pushesIn().acquire();
-      try {
-        failed = receivePush(offer.getSlices(), peer);
-      } finally {
-        site.pushesIn().release();
+  /** Serves a partition from here, or passes it on from its home if a runner asks. */
+  void read(ReadPartition request, Exchange reader, boolean passOn)
+      throws IOException, InterruptedException {
+    WorkerInfo home =
+        homes.stream()
+            .filter(each -> each.getPartitionsList().contains(request.getPartition()))
+            .map(PartitionHome::getWorker)
+            .findFirst()
+            .orElse(services.self());
+    try (Pulse _ = Pulse.start(reader, SectionPiece.getDefaultInstance())) {
+      if (passOn && !home.getName().equals(services.self().getName())) {
+        relay(request, home, reader);
+      } else {
+        parts()
+            .home
+            .read(
+                request,
+                (piece, bytes) -> {
+                  uplink.send(request.getRack(), bytes.remaining());
+                  reader.send(piece, bytes);
+                });
       }
     }
-    if (!offer.getWard().isEmpty()) {
-      pusher.guard(offer.getWard(), Slices.from(offer.getSlices()));
+    reader.send(SectionPiece.newBuilder().setLast(true).build());
+  }
+
+  private void relay(ReadPartition request, WorkerInfo home, Exchange reader)
+      throws RoostException {
+    ReadPartition fromHere = request.toBuilder().setRack(services.self().getRack()).build();
+    try (Exchange source =
+        services.rpc().open(home.getAddress(), ShuffleMethods.READ, fromHere, Rpc.SILENCE)) {
+      for (SectionPiece piece = source.receive(SectionPiece.parser());
+          !piece.getLast();
+          piece = source.receive(SectionPiece.parser())) {
+        byte[] bytes = source.readPayload();
+        uplink.received(home.getRack(), bytes.length);
+        reader.send(piece, ByteBuffer.wrap(bytes));
+      }
+      source.finish();
     }
-    SliceSet reply = new Slices(failed, new BitSet()).toMessage(offer.getSlices().getJob(), "");
-    peer.send(PushReply.newBuilder().setFailed(reply).build());
   }
 
-  private List<OutputId> receivePush(SliceSet offered, Exchange peer)
-      throws RoostException, InterruptedException {
-    Slices wanted = fetcher.claim(Slices.from(offered));
-    List<OutputId> failed = wanted.outputs();
-    try {
-      peer.send(PushReply.newBuilder().setWanted(wanted.toMessage(offered.getJob(), "")).build());
-      failed = streams.receive(peer, wanted, offered.getRack());
-      return failed;
-    } finally {
-      fetcher.pushEnded(wanted, failed.isEmpty());
+  private Parts parts() throws RoostException {
+    Parts known = parts;
+    if (known == null) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, "Job " + id + " has no shuffle yet");
     }
+    return known;
   }
 
-  /** Gives a reducer its input. */
-  void read(int partition, long digest, Exchange runner)
-      throws RoostException, InterruptedException {
-    expect(partition);
-    new PartitionFeed(partition, site, holdings, fetcher, runner).run(digest);
-  }
-
-  /** Drops all that is held for the job, and ends its streams. */
   @Override
-  public void close() {
+  public synchronized void close() {
     onClose.run();
-    fetcher.close();
-    pusher.close();
-    Thread.startVirtualThread(space::close);
+    Parts known = parts;
+    if (known == null) {
+      return;
+    }
+    known.home.close();
+    known.source.close();
+    known.scratchLots.forEach(Lots::discardAll);
+    if (known.kept != null) {
+      services.kept().release(known.kept);
+    }
+    PlatformThreads.start(
+        () -> {
+          try {
+            scratch.delete();
+          } catch (IOException e) {
+            LOG.warn("Cannot remove the map output of job {}: {}", id, e.toString());
+          }
+        });
   }
 }

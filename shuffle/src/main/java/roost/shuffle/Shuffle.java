@@ -1,129 +1,176 @@
 package roost.shuffle;
 
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import roost.shuffle.held.PieceStore;
+import roost.shuffle.files.Disks;
+import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.home.HomeMemory;
+import roost.shuffle.home.Puller;
+import roost.shuffle.kept.KeptSearch;
+import roost.shuffle.kept.KeptShuffles;
+import roost.shuffle.kept.Sweeper;
+import roost.shuffle.source.Output;
+import roost.shuffle.source.Outputs;
+import roost.shuffle.source.PullAnswer;
+import roost.shuffle.streams.Uplink;
 import roost.throttle.Throttle;
+import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.methods.ShuffleMethods;
+import roost.wire.proto.AskOutputs;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Piece;
-import roost.wire.proto.PieceBatch;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.KeptQuestion;
+import roost.wire.proto.LiveOutputs;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.Pull;
 import roost.wire.proto.PutMapOutput;
 import roost.wire.proto.ReadPartition;
-import roost.wire.proto.RelaySource;
-import roost.wire.proto.SliceSet;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Exchange;
-import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
-/** A worker's shuffle service: takes output from maps, and serves it to reducers and to peers. */
-public final class Shuffle {
-  private static final int MOST_SERVED = 16;
+/** A worker's shuffle service: takes output from maps, and serves it to homes and reducers. */
+public final class Shuffle implements Closeable {
+  /** Of the memory, for the batches that homes have yet to pull. The rest is the homes'. */
+  private static final int SOURCE_SHARE = 4;
 
-  /** A peer stops reading while it spills or waits for its uplink. */
-  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(60);
+  private static final int BATCHES_IN_MEMORY = 3;
+  private static final int LEAST_BATCH_BYTES = 64 << 10;
+  private static final int MOST_BATCH_BYTES = 32 << 20;
+
+  /** A home asks only when it has room, so it stops reading only for its uplink. */
+  private static final Duration HOME_TIMEOUT = Duration.ofSeconds(30);
 
   /** A task may take its time. If it hangs it is killed, which closes its streams. */
-  private static final Duration RUNNER_TIMEOUT = Duration.ofDays(365);
+  private static final Duration TASK_TIMEOUT = Duration.ofDays(365);
 
-  private final Site site;
+  private final Services services;
+  private final Sweeper sweeper;
+  private final Thread finishSaving;
+  private final Uplink uplink;
   private final Map<Long, JobShuffle> jobs = new ConcurrentHashMap<>();
-  private final Semaphore serving = new Semaphore(MOST_SERVED, true);
+  private final AtomicLong jobsOpened = new AtomicLong();
 
   /**
-   * Makes a service that is idle until {@link #serveOn}.
+   * Loads the kept shuffles, and is then idle until {@link #serveOn}.
    *
-   * @param folders for spills, one on each disk
-   * @param memoryBytes how much map output to keep in memory
+   * @param memoryBytes for all map output in this worker, and its sorting and merging
    */
-  public Shuffle(WorkerInfo self, List<Path> folders, long memoryBytes, Rpc rpc, Throttle throttle)
+  public Shuffle(
+      WorkerInfo self,
+      WorkerFolder folder,
+      long memoryBytes,
+      int slots,
+      MetaClient meta,
+      Throttle throttle)
       throws IOException {
-    site = new Site(self, rpc, throttle, new PieceStore(folders, throttle, memoryBytes));
+    long sourceBytes = memoryBytes / SOURCE_SHARE;
+    int batchBytes =
+        Math.clamp(sourceBytes / BATCHES_IN_MEMORY, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
+    Disks disks = new Disks(folder.disks(), throttle);
+    Outputs outputs = new Outputs(sourceBytes);
+    HomeMemory memory = new HomeMemory(memoryBytes - sourceBytes, slots);
+    KeptShuffles kept = new KeptShuffles(disks, outputs, memory);
+    Puller puller = new Puller(meta.rpc(), self.getRack(), memory);
+    services =
+        new Services(self, meta.rpc(), throttle, disks, outputs, memory, puller, kept, batchBytes);
+    sweeper = new Sweeper(kept, outputs, meta);
+    finishSaving = new Thread(kept::close);
+    uplink = new Uplink(self.getRack(), throttle);
   }
 
   public void serveOn(RpcServer server) {
     server.stream(RunnerMethods.PUT_MAP_OUTPUT, this::put);
-    server.stream(RunnerMethods.READ_PARTITION, this::read);
-    server.stream(ShuffleMethods.FETCH, (wanted, peer) -> serve(wanted, List.of(), peer));
-    server.stream(
-        ShuffleMethods.RELAY,
-        (request, peer) -> serve(request.getWanted(), request.getSourcesList(), peer));
-    server.stream(
-        ShuffleMethods.PUSH,
-        (offer, peer) -> job(offer.getSlices().getJob()).acceptPush(offer, peer));
+    server.stream(RunnerMethods.READ_PARTITION, (request, runner) -> read(request, runner, true));
+    server.handle(RunnerMethods.FIND_KEPT, request -> KeptSearch.ask(services.rpc(), request));
+    server.stream(ShuffleMethods.PULL, this::answerPull);
+    server.stream(ShuffleMethods.READ, (request, peer) -> read(request, peer, false));
+    server.handle(
+        ShuffleMethods.FIND_KEPT,
+        request -> services.kept().find(request, services.self().getName()));
+    server.handle(ShuffleMethods.ASK_OUTPUTS, this::liveOutputs);
+    sweeper.start();
+    Runtime.getRuntime().addShutdownHook(finishSaving);
   }
 
   /**
    * Serves a job until the result is closed.
    *
-   * @param scheduler takes events, and is called with none of the shuffle's locks held
+   * @param scheduler takes events, and must not wait or call back
    */
   public JobShuffle open(long job, Consumer<WorkerEvent> scheduler) {
+    String name = job + "-" + jobsOpened.incrementAndGet();
+    ShuffleFolder scratch =
+        services
+            .disks()
+            .folder(disk -> WorkerFolder.scratch(disk).resolve("shuffle").resolve(name));
     return jobs.computeIfAbsent(
-        job, _ -> new JobShuffle(job, site, scheduler, () -> jobs.remove(job)));
+        job, _ -> new JobShuffle(job, services, scratch, scheduler, () -> jobs.remove(job)));
   }
 
-  /** A running total of reads from spills, each of which may cost a seek. */
-  public long spillReads() {
-    return site.store().spillReads();
+  public KeptAnswer answer(KeptQuestion question) {
+    return services.kept().answer(question);
+  }
+
+  /** What kept shuffles take of the disks, and would give up for files. */
+  public long evictableBytes() {
+    return services.kept().evictableBytes();
   }
 
   private void put(PutMapOutput request, Exchange runner) throws IOException, InterruptedException {
-    runner.timeout(RUNNER_TIMEOUT);
-    try {
-      job(request.getAttempt().getJob()).put(request.getAttempt().getTask(), runner);
-    } catch (RoostException e) {
-      // Cut off while it sends, the runner would see only a lost connection, and try for ever.
-      while (e.code() == ErrorCode.INVALID && !runner.receive(Piece.parser()).getLast()) {
-        runner.readPayload();
-      }
-      throw e;
-    }
+    runner.timeout(TASK_TIMEOUT);
+    job(request.getJob()).put(request.getOutput(), runner);
   }
 
-  private void read(ReadPartition request, Exchange runner)
+  private void read(ReadPartition request, Exchange reader, boolean fromRunner)
       throws IOException, InterruptedException {
-    runner.timeout(RUNNER_TIMEOUT);
-    job(request.getAttempt().getJob())
-        .read(request.getAttempt().getTask(), request.getDigest(), runner);
+    reader.timeout(TASK_TIMEOUT);
+    job(request.getJob()).read(request, reader, fromRunner);
   }
 
-  /** Sends what it has of the slices, after gathering from the sources if there are any. */
-  private void serve(SliceSet request, List<RelaySource> sources, Exchange peer)
-      throws IOException, InterruptedException {
-    peer.timeout(PEER_TIMEOUT);
-    JobShuffle job = job(request.getJob());
-    PieceBatch last;
-    try (Pulse _ = Pulse.start(peer, PieceBatch.getDefaultInstance())) {
-      if (!sources.isEmpty()) {
-        job.relay().gather(sources, Slices.from(request).partitions());
-      }
-      serving.acquire();
-      try {
-        last = job.streams().send(peer, Slices.from(request), request.getRack());
-      } finally {
-        serving.release();
+  private void answerPull(Pull pull, Exchange home) throws IOException {
+    home.timeout(HOME_TIMEOUT);
+    JobShuffle job = jobs.get(pull.getJob());
+    new PullAnswer(services.outputs(), pull, home, uplink).send(job == null ? null : job.log());
+  }
+
+  private LiveOutputs liveOutputs(AskOutputs request) {
+    LiveOutputs.Builder live = LiveOutputs.newBuilder();
+    for (long id : request.getOutputsList()) {
+      Output output = services.outputs().get(id);
+      if (output != null) {
+        OutputEnd end = output.end();
+        live.putPurgedByOutput(id, end == null ? ByteString.EMPTY : end.getPurged());
       }
     }
-    peer.send(last);
+    return live.build();
   }
 
   private JobShuffle job(long id) throws RoostException {
     JobShuffle job = jobs.get(id);
     if (job == null) {
       throw new RoostException(
-          ErrorCode.NOT_FOUND, site.self().getName() + " holds nothing for job " + id);
+          ErrorCode.NOT_FOUND, services.self().getName() + " holds nothing for job " + id);
     }
     return job;
+  }
+
+  /** Close the jobs first, so that what they keep is saved. */
+  @Override
+  public void close() {
+    sweeper.close();
+    services.kept().close();
+    Runtime.getRuntime().removeShutdownHook(finishSaving);
+    services.memory().close();
   }
 }

@@ -1,4 +1,4 @@
-/** Holds map output and moves it between workers. */
+/** The shuffle, which owns a record from {@code emit} to the reducer. See docs/shuffle.md. */
 @NullMarked
 package roost.shuffle;
 

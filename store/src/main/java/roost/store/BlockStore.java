@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.read.HolderReader;
@@ -15,7 +16,6 @@ import roost.store.cache.FetchService;
 import roost.store.disk.Disk;
 import roost.store.disk.Site;
 import roost.store.disk.Space;
-import roost.store.kept.KeptService;
 import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
 import roost.store.write.WriteService;
@@ -38,7 +38,6 @@ import roost.wire.rpc.RpcServer;
 public final class BlockStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
   private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration BETWEEN_COUNTS = Duration.ofMinutes(1);
   private static final Duration FIRST_SCRUB = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SCRUBS = Duration.ofMinutes(10);
 
@@ -54,12 +53,12 @@ public final class BlockStore implements AutoCloseable {
   private final WriteService writes;
   private final ReadService reads;
   private final FetchService fetches;
-  private final KeptService kept;
   private final ExecutorService chores = Executors.newVirtualThreadPerTaskExecutor();
 
   /** A platform thread, so that busy connections can't make this worker look dead. */
   private final Thread heartbeatThread;
 
+  private volatile LongSupplier evictableBytes = () -> 0;
   private volatile long freeBytes;
   private volatile long capacityBytes;
 
@@ -75,7 +74,6 @@ public final class BlockStore implements AutoCloseable {
     writes = new WriteService(site, meta, incarnation, reconciler::written);
     reads = new ReadService(site, reconciler::suspect);
     fetches = new FetchService(site, meta, reads, holders);
-    kept = new KeptService(site, meta.rpc(), reconciler::recheck);
     heartbeatThread = Thread.ofPlatform().daemon().name("heartbeat").unstarted(heartbeats::run);
   }
 
@@ -100,9 +98,9 @@ public final class BlockStore implements AutoCloseable {
     return incarnation;
   }
 
-  /** Lets work that can wait have the disk, or stops it. */
-  public void setIdle(boolean idle) {
-    kept.setIdle(idle);
+  /** Counts these bytes as free: they give way to blocks, so they never count against a write. */
+  public void countAsFree(LongSupplier bytes) {
+    evictableBytes = bytes;
   }
 
   /** Completes if another process takes this worker's name. The node must then stop. */
@@ -146,7 +144,6 @@ public final class BlockStore implements AutoCloseable {
     writes.serveOn(server);
     reads.serveOn(server);
     fetches.serveOn(server);
-    kept.serveOn(server);
     reconciler.serveOn(server);
     measureFreeSpace();
     heartbeats.beat();
@@ -155,18 +152,13 @@ public final class BlockStore implements AutoCloseable {
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::sweepCache);
-    repeat(Duration.ZERO, BETWEEN_COUNTS, kept::count);
-    repeat(CHORE_INTERVAL, CHORE_INTERVAL, kept::write);
-    repeat(CHORE_INTERVAL, CHORE_INTERVAL, kept::spread);
     repeat(FIRST_SCRUB, BETWEEN_SCRUBS, this::scrub);
   }
 
   private void measureFreeSpace() throws IOException {
     Space.Room room = site.disk().call(site.space()::measure);
     capacityBytes = room.totalBytes();
-    // Kept files give way to blocks, so they never count against a write.
-    freeBytes = room.freeBytes() + kept.bytes();
-    kept.fitTo(report().getUsedBytes(), room.freeBytes(), room.totalBytes());
+    freeBytes = room.freeBytes() + evictableBytes.getAsLong();
   }
 
   private Heartbeat report() {

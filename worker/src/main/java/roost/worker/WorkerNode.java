@@ -21,7 +21,6 @@ import roost.store.BlockStore;
 import roost.store.DiskSet;
 import roost.throttle.SharedMemory;
 import roost.throttle.Throttle;
-import roost.wire.KeptSurvey;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
@@ -43,7 +42,6 @@ import roost.worker.staging.StagingCache;
 /** A worker: the block store, the shuffle and the task agent behind one port and one throttle. */
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
-  private static final int IDLE_SECONDS_BEFORE_KEEPING = 2;
   private static final int IDLE_SECONDS_BEFORE_SHRINKING = 60;
   private static final Duration PATIENCE_WITH_A_PART = Duration.ofSeconds(2);
   private static final Duration TICK = Duration.ofSeconds(1);
@@ -102,8 +100,10 @@ public final class WorkerNode implements AutoCloseable {
     parts.push(store::close);
 
     Path scratch = folder.scratch(0);
-    long shuffleBytes = config.shuffleBytes();
-    Shuffle shuffle = new Shuffle(self, folder.scratches("shuffle"), shuffleBytes, rpc, throttle);
+    Shuffle shuffle =
+        new Shuffle(self, folder, config.shuffleBytes(), config.slots(), meta, throttle);
+    parts.push(shuffle);
+    store.countAsFree(shuffle::evictableBytes);
     shuffle.serveOn(server);
     StagingCache cache =
         new StagingCache(scratch.resolve("staged"), self.getName().hashCode(), throttle);
@@ -124,7 +124,6 @@ public final class WorkerNode implements AutoCloseable {
             cache,
             (file, locations, position, into) ->
                 readShared(client, file, locations, position, into),
-            question -> KeptSurvey.answer(folder, question),
             runners::start);
     parts.push(agent::close);
 
@@ -134,7 +133,7 @@ public final class WorkerNode implements AutoCloseable {
     eachSecond("remove ended jobs' folders", agent::removeFolders);
     eachSecond("evict staged files", cache::tick);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
-    eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs(), store));
+    eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs()));
     var _ = store.fenced().thenAcceptAsync(this::stop, Thread::startVirtualThread);
     var _ =
         disks.loss().thenAcceptAsync(lost -> startAgain(config, lost), Thread::startVirtualThread);
@@ -192,9 +191,8 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  private void countIdleSecond(boolean busy, BlockStore store) {
+  private void countIdleSecond(boolean busy) {
     idleSeconds = busy ? 0 : idleSeconds + 1;
-    store.setIdle(idleSeconds >= IDLE_SECONDS_BEFORE_KEEPING);
     // An idle JVM never collects, and would keep the memory of its last shuffle for good.
     if (idleSeconds == IDLE_SECONDS_BEFORE_SHRINKING) {
       System.gc();

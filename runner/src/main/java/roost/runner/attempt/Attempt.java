@@ -3,19 +3,22 @@ package roost.runner.attempt;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import roost.api.FileId;
 import roost.api.PerTask;
 import roost.api.Pipeline;
-import roost.api.ReusableFormat;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
-import roost.runner.sort.SpillSpace;
 import roost.wire.FileRuns;
+import roost.wire.Trees;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -38,20 +41,20 @@ public final class Attempt {
   private final Machine machine;
   private final RunningJob job;
   private final Launch launch;
-  private final ClusterFaults faults = new ClusterFaults();
   private final Progress progress = new Progress();
+  private final ClusterFaults faults = new ClusterFaults(progress);
   private final LogTail log = new LogTail();
   private final ReadMeter inputBytes = new ReadMeter();
   private final TaskResult.Builder result = TaskResult.newBuilder();
   private final Usage.Builder usage = Usage.newBuilder();
   private final Deque<AutoCloseable> jobObjects = new ArrayDeque<>();
-  private final Scratch scratch;
+  private final Path folder;
   private final OutputFiles outputFiles;
   private AttemptContext context;
   private List<InputSplit> splits = List.of();
+  private List<InputSelection.Skipped> skipped = List.of();
   private String place = "";
   private boolean ranOutOfMemory;
-  private @Nullable ReusableFormat<?> unkept;
   private @Nullable Thread thread;
   private volatile boolean killed;
 
@@ -60,9 +63,7 @@ public final class Attempt {
     this.job = job;
     this.launch = launch;
     List<String> onEachDisk = job.setup().getScratchFoldersList();
-    Path folder =
-        Path.of(onEachDisk.get(launch.getAttempt().getTask() % onEachDisk.size()), name());
-    scratch = new Scratch(folder, machine.throttle().on(folder), faults, progress);
+    folder = Path.of(onEachDisk.get(launch.getAttempt().getTask() % onEachDisk.size()), name());
     outputFiles = new OutputFiles(machine.client(), faults, progress);
     context = new AttemptContext(this, List.of());
   }
@@ -93,7 +94,7 @@ public final class Attempt {
       release(jobObjects.pop());
     }
     release(outputFiles);
-    release(scratch);
+    release(() -> Trees.delete(folder));
     usage
         .setInput(inputBytes.total())
         .setCrossRackReference(context.openedBytes.total().getRemote())
@@ -119,10 +120,11 @@ public final class Attempt {
     InputSelection selection =
         InputSelection.of(FileRuns.expand(launch.getSplitsList()), root, pipeline.input());
     splits = selection.accepted();
+    skipped = selection.skipped();
     context = new AttemptContext(this, selection.paths());
     if (launch.getSplitsCount() > 0) {
       context.count(TaskContext.FILES_READ, selection.filesRead());
-      context.count(TaskContext.FILES_SKIPPED, selection.filesSkipped());
+      context.count(TaskContext.FILES_SKIPPED, skipped.size());
     }
   }
 
@@ -151,7 +153,11 @@ public final class Attempt {
       error.printStackTrace(new PrintWriter(trace));
       log.line(LogTail.shorten(trace.toString().strip(), LogTail.KEPT_BYTES / 2));
     }
-    return failure;
+    return failure.getBlame() == Blame.SPACE
+        ? failure.toBuilder()
+            .setWrittenBytes(usage.getShuffleBytes() + outputFiles.bytesWritten())
+            .build()
+        : failure;
   }
 
   private void release(AutoCloseable resource) {
@@ -187,13 +193,24 @@ public final class Attempt {
     this.place = place;
   }
 
-  /** Notes that the worker had no room for some of what this format decoded. */
-  public void leaveUnkept(ReusableFormat<?> format) {
-    unkept = format;
+  public void reading(InputSplit split) {
+    reading(split.getFile().getPath());
+    sourceIs(() -> StoredSplit.fileOf(split));
   }
 
-  public @Nullable ReusableFormat<?> unkept() {
-    return unkept;
+  public void readingNothing() {
+    reading("");
+    context.source = null;
+  }
+
+  /** Sets what {@link TaskContext#source} answers. */
+  public void sourceIs(Supplier<FileId> source) {
+    context.source = source;
+  }
+
+  /** Shows each later count to a watcher too. */
+  public void watchCounts(ObjLongConsumer<String> watcher) {
+    context.countWatcher = watcher;
   }
 
   public String name() {
@@ -223,6 +240,10 @@ public final class Attempt {
     return splits;
   }
 
+  public List<InputSelection.Skipped> skipped() {
+    return skipped;
+  }
+
   public TaskContext context() {
     return context;
   }
@@ -243,12 +264,8 @@ public final class Attempt {
     return inputBytes;
   }
 
-  public SpillSpace spillSpace() {
-    return scratch;
-  }
-
   Path workFolder() throws IOException {
-    return scratch.workFolder();
+    return faults.call(() -> Files.createDirectories(folder.resolve("work")));
   }
 
   public OutputFiles outputFiles() {

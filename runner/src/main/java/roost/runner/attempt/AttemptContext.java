@@ -9,10 +9,22 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import roost.api.FileId;
+import roost.api.Split;
 import roost.api.TaskContext;
+import roost.client.FileReader;
 import roost.client.ReadMeter;
 import roost.wire.RoostException;
+import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
+import roost.wire.proto.FindInputFile;
+import roost.wire.proto.FoundInputFile;
+import roost.wire.proto.InputSplit;
+import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
@@ -26,6 +38,8 @@ final class AttemptContext implements TaskContext {
   final ReadMeter openedBytes = new ReadMeter();
   final AtomicLong opens = new AtomicLong();
   volatile ByteString note = ByteString.EMPTY;
+  volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
+  @Nullable Supplier<FileId> source;
 
   private final RunnerJob setup;
   private final Phase phase;
@@ -47,7 +61,7 @@ final class AttemptContext implements TaskContext {
   public int tasks() {
     return switch (phase) {
       case REDUCE -> setup.getReduces();
-      case FINISH -> 1;
+      case GATHER, FINISH -> 1;
       default -> setup.getMaps();
     };
   }
@@ -94,22 +108,85 @@ final class AttemptContext implements TaskContext {
   @Override
   public InputStream open(String path) throws IOException {
     opens.incrementAndGet();
-    InputStream in;
     try {
-      in = attempt.machine().client().open(path, openedBytes);
+      return watched(attempt.machine().client().open(path, openedBytes));
     } catch (IOException e) {
-      if (e instanceof RoostException refusal
-          && (refusal.code() == ErrorCode.NOT_FOUND || refusal.code() == ErrorCode.INVALID)) {
-        throw new FileNotFoundException(e.getMessage());
-      }
-      throw attempt.faults().record(e);
+      throw missingOrFault(e);
     }
+  }
+
+  @Override
+  public Split inputFile(FileId file) throws IOException {
+    opens.incrementAndGet();
+    FindInputFile request =
+        FindInputFile.newBuilder()
+            .setJob(attempt.id().getJob())
+            .setBlock(file.block())
+            .setOffset(file.offset())
+            .build();
+    FoundInputFile found;
+    try {
+      found = attempt.machine().meta().call(SchedulerMethods.FIND_INPUT_FILE, request);
+    } catch (IOException e) {
+      throw missingOrFault(e);
+    }
+    FileData data = found.getFile().getData();
+    InputSplit whole =
+        InputSplit.newBuilder()
+            .setFile(found.getFile())
+            .setFileIndex(found.getFileIndex())
+            .setEnd(data.getSize())
+            .build();
+    FileReader reader =
+        attempt.machine().client().reader(data, found.getLocationsList(), openedBytes, false);
+    return new StoredSplit(
+        whole, reader::read, attempt.faults(), (_, _) -> attempt.progress().step());
+  }
+
+  private IOException missingOrFault(IOException cause) {
+    return cause instanceof RoostException refusal
+            && (refusal.code() == ErrorCode.NOT_FOUND || refusal.code() == ErrorCode.INVALID)
+        ? new FileNotFoundException(cause.getMessage())
+        : attempt.faults().record(cause);
+  }
+
+  @Override
+  public FileId source() {
+    if (source == null) {
+      throw new IllegalStateException(
+          "Only a mapper that is reading a file, and a kept pipeline's reducer, have a source");
+    }
+    return source.get();
+  }
+
+  @Override
+  public InputStream gathered() throws IOException {
+    if (!setup.getJob().getSpec().getHasGatherer()
+        || (phase != Phase.REDUCE && phase != Phase.FINISH)) {
+      throw new IllegalStateException(
+          "Only the reducers and the finisher of a job with a gatherer can read what it wrote");
+    }
+    Launch launch = attempt.launch();
+    return watched(
+        attempt
+            .machine()
+            .client()
+            .openShared(launch.getGathered(), launch.getLocationsList(), openedBytes));
+  }
+
+  private InputStream watched(InputStream in) {
     return new BufferedInputStream(attempt.faults().watch(in, _ -> attempt.progress().step()));
   }
 
   @Override
+  public long memory() {
+    // A runner is started with as many processors as it has slots.
+    return Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
   public OutputStream output() throws IOException {
-    return part("");
+    return phase == Phase.GATHER ? attempt.outputFiles().open("gathered") : part("");
   }
 
   @Override
@@ -136,6 +213,7 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public void count(String counter, long amount) {
+    countWatcher.accept(counter, amount);
     counters.add(counter, amount);
     attempt.progress().advance();
   }

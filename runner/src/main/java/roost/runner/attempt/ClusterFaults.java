@@ -23,6 +23,12 @@ public final class ClusterFaults {
 
   private final AtomicReference<@Nullable IOException> first = new AtomicReference<>();
 
+  private final Progress progress;
+
+  ClusterFaults(Progress progress) {
+    this.progress = progress;
+  }
+
   public IOException record(IOException fault) {
     first.compareAndSet(null, fault);
     return fault;
@@ -40,28 +46,32 @@ public final class ClusterFaults {
     }
   }
 
+  /** Time spent in the call is the cluster's, and doesn't count against the task's timeout. */
   public <T> T call(Call<T> call) throws IOException {
+    progress.beginWait();
     try {
       return call.call();
     } catch (IOException e) {
       throw record(e);
+    } finally {
+      progress.endWait();
     }
   }
 
   public void run(Action action) throws IOException {
-    try {
-      action.run();
-    } catch (IOException e) {
-      throw record(e);
-    }
+    call(
+        () -> {
+          action.run();
+          return true;
+        });
   }
 
   /** Hears of the bytes that pass through a stream. */
-  interface Meter {
+  public interface Meter {
     void passed(int bytes) throws IOException;
   }
 
-  InputStream watch(InputStream in, Meter meter) {
+  public InputStream watch(InputStream in, Meter meter) {
     return new InputStream() {
       @Override
       public int read() throws IOException {

@@ -8,15 +8,18 @@ import roost.api.InputFormat;
 import roost.wire.proto.InputSplit;
 
 /** The splits that an input format accepts. A file is counted only at its first split. */
-record InputSelection(
-    List<InputSplit> accepted, List<String> paths, long filesRead, long filesSkipped) {
+public record InputSelection(
+    List<InputSplit> accepted, List<String> paths, long filesRead, List<Skipped> skipped) {
+
+  /** A file that is not accepted, by its first split. */
+  public record Skipped(InputSplit split, String relativePath) {}
 
   static InputSelection of(List<InputSplit> splits, String root, InputFormat<?> format) {
     String folder = (root + "/").replaceAll("/+", "/");
     List<InputSplit> accepted = new ArrayList<>();
     Set<String> paths = new LinkedHashSet<>();
     long read = 0;
-    long skipped = 0;
+    List<Skipped> skipped = new ArrayList<>();
     for (InputSplit split : splits) {
       String path = split.getFile().getPath();
       int below = path.startsWith(folder) ? folder.length() : path.lastIndexOf('/') + 1;
@@ -25,8 +28,8 @@ record InputSelection(
         accepted.add(split);
         paths.add(path);
         read += first;
-      } else {
-        skipped += first;
+      } else if (first == 1) {
+        skipped.add(new Skipped(split, path.substring(below)));
       }
     }
     return new InputSelection(accepted, List.copyOf(paths), read, skipped);

@@ -3,7 +3,7 @@ package roost.runner.attempt;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import roost.client.RoostClient;
-import roost.throttle.Throttle;
+import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.rpc.Exchange;
@@ -12,12 +12,16 @@ import roost.wire.rpc.Rpc;
 
 /** How a runner's attempts reach their worker, its disk and the cluster. */
 public record Machine(
-    RoostClient client, Rpc rpc, String workerAddress, WorkerFolder folder, Throttle throttle) {
-  /** The worker may hold a runner back for as long as its disk needs. */
-  private static final Duration SHUFFLE_PATIENCE = Duration.ofMinutes(10);
+    RoostClient client, MetaClient meta, String workerAddress, WorkerFolder folder) {
+  /** The worker may hold a runner back for as long as its disk and its links need. */
+  private static final Duration SHUFFLE_PATIENCE = Duration.ofDays(365);
+
+  public Rpc rpc() {
+    return meta.rpc();
+  }
 
   public <Q extends Message> Exchange openShuffle(Method<Q, ?> method, Q request)
       throws RoostException {
-    return rpc.open(workerAddress, method, request, SHUFFLE_PATIENCE);
+    return rpc().open(workerAddress, method, request, SHUFFLE_PATIENCE);
   }
 }

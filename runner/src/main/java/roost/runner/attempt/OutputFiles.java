@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostClient;
 import roost.client.Upload;
@@ -23,6 +24,7 @@ public final class OutputFiles implements Closeable {
   private final ClusterFaults faults;
   private final Progress progress;
   private final Map<String, PartStream> files = new LinkedHashMap<>();
+  private final AtomicLong written = new AtomicLong();
   private @Nullable Upload upload;
 
   OutputFiles(RoostClient client, ClusterFaults faults, Progress progress) {
@@ -75,10 +77,19 @@ public final class OutputFiles implements Closeable {
       }
       Upload target = upload;
       OutputStream stored = faults.call(() -> target.create(path));
-      file = new PartStream(faults.watch(stored, _ -> progress.step()), progress);
+      file = new PartStream(faults.watch(stored, this::count), progress);
       files.put(path, file);
     }
     return file;
+  }
+
+  private void count(int bytes) throws IOException {
+    written.addAndGet(bytes);
+    progress.step();
+  }
+
+  long bytesWritten() {
+    return written.get();
   }
 
   synchronized boolean isEmpty() {

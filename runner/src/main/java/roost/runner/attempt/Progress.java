@@ -2,6 +2,7 @@ package roost.runner.attempt;
 
 import java.io.InterruptedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.AttemptProgress;
 
@@ -10,6 +11,7 @@ public final class Progress {
   private static final int MOST_STATUS_CHARS = 500;
 
   private final AtomicBoolean advanced = new AtomicBoolean();
+  private final AtomicInteger waits = new AtomicInteger();
   private volatile float fraction;
   private volatile String status = "";
   private volatile boolean stopped;
@@ -35,13 +37,24 @@ public final class Progress {
     advance();
   }
 
+  void beginWait() {
+    waits.incrementAndGet();
+  }
+
+  void endWait() {
+    waits.decrementAndGet();
+  }
+
   void stop() {
     stopped = true;
   }
 
-  /** Null if nothing has happened since the last call, so that a hung attempt times out. */
+  /**
+   * Null if the attempt has neither moved since the last call nor waits for the cluster, so that a
+   * hung attempt times out.
+   */
   public AttemptProgress.@Nullable Builder takeIfAdvanced() {
-    return advanced.getAndSet(false)
+    return advanced.getAndSet(false) || waits.get() > 0
         ? AttemptProgress.newBuilder().setFraction(fraction).setStatus(status)
         : null;
   }

@@ -11,6 +11,7 @@ import roost.api.BadInputException;
 import roost.api.Job;
 import roost.api.Pipeline;
 import roost.api.TaskContext;
+import roost.wire.Layout;
 import roost.wire.proto.RunnerJob;
 
 /** What one job's attempts share within a runner. Thread-safe. */
@@ -37,6 +38,11 @@ public final class RunningJob {
 
   public RunnerJob setup() {
     return setup;
+  }
+
+  /** For a job with reduces, once its boundaries are known. */
+  public Layout layout() {
+    return new Layout(setup.getJob(), setup.getReduces());
   }
 
   /** Defines the job on first use, and lends its class loader to the calling thread. */

@@ -23,9 +23,14 @@ final class Verdict {
    */
   static AttemptFailure of(Throwable error, @Nullable IOException clusterFault, String place) {
     if (clusterFault != null) {
-      // What the cluster calls invalid, it would refuse for ever.
-      boolean invalid = clusterFault instanceof RoostException e && e.code() == ErrorCode.INVALID;
-      return failure(invalid ? Blame.TASK : Blame.CLUSTER, describe(clusterFault));
+      Blame blame =
+          switch (clusterFault instanceof RoostException e ? e.code() : ErrorCode.INTERNAL) {
+            // What the cluster calls invalid, it would refuse for ever.
+            case INVALID -> Blame.TASK;
+            case NO_SPACE -> Blame.SPACE;
+            default -> Blame.CLUSTER;
+          };
+      return failure(blame, describe(clusterFault));
     }
     BadInputException badInput = find(error, BadInputException.class);
     if (badInput != null) {

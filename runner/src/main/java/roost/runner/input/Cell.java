@@ -1,9 +1,8 @@
 package roost.runner.input;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.InputSplit;
@@ -15,14 +14,14 @@ import roost.wire.proto.InputSplit;
  * @param block the block in which it starts
  * @param offset the frame at which it does
  */
-record Cell(InputSplit split, long block, long offset) {
+public record Cell(InputSplit split, long block, long offset) {
   /** The block of an empty file. */
   static final long NO_BLOCK = 0;
 
   /** Large enough to hide what a format spends on finding its first record. */
   static final long BYTES = 4 << 20;
 
-  static List<Cell> ofAll(List<InputSplit> splits, boolean splittable) {
+  public static List<Cell> ofAll(List<InputSplit> splits, boolean splittable) {
     return splits.stream().flatMap(split -> of(split, splittable).stream()).toList();
   }
 
@@ -54,15 +53,23 @@ record Cell(InputSplit split, long block, long offset) {
     return cells;
   }
 
-  long bytes() {
+  public boolean isStored() {
+    return split.getFile().getData().getSize() > 0;
+  }
+
+  public long bytes() {
     return split.getEnd() - split.getStart();
   }
 
   /** A place in a block is never given to two files, so this only guards against a mistake. */
-  long source() {
-    CRC32C crc = new CRC32C();
-    crc.update(split.getFile().getData().toByteArray());
-    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(split.getStart()).flip());
-    return bytes() << Integer.SIZE | crc.getValue();
+  int check() {
+    int hash = Long.hashCode(split.getStart());
+    for (Extent extent : split.getFile().getData().getExtentsList()) {
+      hash =
+          31 * hash
+              + Arrays.hashCode(
+                  new long[] {extent.getBlock(), extent.getOffset(), extent.getLength()});
+    }
+    return hash;
   }
 }

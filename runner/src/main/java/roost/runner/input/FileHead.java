@@ -5,13 +5,13 @@ import java.util.Arrays;
 import roost.api.Split;
 
 /** Remembers how a file starts, so that a format that looks there for each cell costs one seek. */
-final class FileHead {
+public final class FileHead {
   private static final int MOST_BYTES = 512;
 
   private long file = -1;
   private byte[] head = {};
 
-  Split around(Split split) {
+  public Split around(Split split) {
     return new Remembering(split, this);
   }
 

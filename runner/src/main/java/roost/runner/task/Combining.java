@@ -6,40 +6,33 @@ import roost.api.Combiner;
 import roost.api.Emitter;
 import roost.api.Pipeline;
 import roost.runner.attempt.Progress;
-import roost.runner.sort.ExternalSorter;
-import roost.runner.sort.KeyGroups;
-import roost.runner.sort.Keys;
-import roost.runner.sort.RecordCursor;
-import roost.runner.sort.RecordSink;
+import roost.shuffle.records.KeyGroups;
+import roost.shuffle.records.Keys;
+import roost.shuffle.records.RecordCursor;
+import roost.shuffle.task.CombinerBuffer;
 
 /** Runs a combiner over each partition of a sorted run, and checks that it keeps the order. */
-record Combining<K, V>(Combiner<K, V> combiner, Pipeline<?, K, V> pipeline, Progress progress)
-    implements ExternalSorter.RunFilter {
+record Combining<K, V>(
+    Combiner<K, V> combiner, Pipeline<?, K, V> pipeline, Progress progress, ShuffleWriter shuffle)
+    implements CombinerBuffer.Sink {
 
   @Override
-  public void filter(RecordCursor run, RecordSink sink) throws IOException {
-    KeyGroups<V> groups = new KeyGroups<>(run, pipeline.values()::decode);
-    boolean more = groups.nextKey();
-    while (more) {
-      int partition = groups.partition();
-      Emitter<K, V> out = new OrderedEmitter(partition, sink);
-      while (more && groups.partition() == partition) {
-        progress.step();
-        combiner.combine(pipeline.keys().decode(groups.key()), groups, out);
-        more = groups.nextKey();
-      }
-      combiner.finish(out);
+  public void accept(int partition, RecordCursor records) throws IOException {
+    KeyGroups<V> groups = new KeyGroups<>(records, pipeline.values()::decode);
+    Emitter<K, V> out = new OrderedEmitter(partition);
+    while (groups.nextKey()) {
+      progress.step();
+      combiner.combine(pipeline.keys().decode(groups.key()), groups, out);
     }
+    combiner.finish(out);
   }
 
   private final class OrderedEmitter implements Emitter<K, V> {
     private final int partition;
-    private final RecordSink sink;
     private final Bytes last = new Bytes();
 
-    OrderedEmitter(int partition, RecordSink sink) {
+    OrderedEmitter(int partition) {
       this.partition = partition;
-      this.sink = sink;
     }
 
     @Override
@@ -47,13 +40,17 @@ record Combining<K, V>(Combiner<K, V> combiner, Pipeline<?, K, V> pipeline, Prog
       progress.step();
       Bytes keyBytes = pipeline.keys().encode(key);
       Bytes valueBytes = pipeline.values().encode(value);
-      ExternalSorter.checkSize(keyBytes, valueBytes);
       if (Keys.compare(keyBytes, last) < 0) {
         throw new IllegalStateException(
             "The combiner emitted a key that sorts before its last one. It must keep keys in order.");
       }
       Keys.copy(keyBytes, last);
-      sink.accept(partition, keyBytes, valueBytes);
+      shuffle.add(partition, keyBytes, valueBytes);
+    }
+
+    @Override
+    public void post(Bytes notice) {
+      throw new IllegalStateException("Only a mapper can post a notice");
     }
 
     @Override

@@ -5,24 +5,22 @@ import java.util.function.ToIntBiFunction;
 import java.util.zip.CRC32C;
 import roost.api.Bytes;
 import roost.api.Partitioner;
-import roost.runner.sort.Keys;
-import roost.wire.proto.RunnerJob;
+import roost.shuffle.records.Keys;
+import roost.wire.Layout;
 
 /** Chooses each key's reducer, given the key and its encoding. For one thread at a time. */
 record Partitions<K>(int count, ToIntBiFunction<K, Bytes> choice) {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  static <K> Partitions<K> of(Partitioner<K> partitioner, RunnerJob setup) {
-    int count = setup.getReduces();
+  static <K> Partitions<K> of(Partitioner<K> partitioner, Layout layout) {
+    int count = layout.notices();
     return new Partitions<>(
         count,
         switch (partitioner) {
           case Partitioner.ByHash<K> _ -> byHash(count);
           case Partitioner.ByRange<K> _ ->
               byRange(
-                  setup.getJob().getBoundaries().getKeysList().stream()
-                      .map(key -> Bytes.of(key.toByteArray()))
-                      .toList());
+                  layout.partitionKeys().stream().map(key -> Bytes.of(key.toByteArray())).toList());
           case Partitioner.Custom<K> custom ->
               (key, _) -> check(custom.choose().applyAsInt(key, count), count);
         });

@@ -1,57 +1,118 @@
 package roost.runner.task;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.StreamSupport;
 import roost.api.Bytes;
+import roost.api.Gatherer;
 import roost.api.Pipeline;
 import roost.api.Reducer;
 import roost.runner.attempt.Attempt;
-import roost.runner.sort.ExternalSorter;
-import roost.runner.sort.KeyGroups;
-import roost.runner.sort.SortBuffer;
+import roost.runner.attempt.ClusterFaults;
+import roost.shuffle.records.KeyGroups;
+import roost.shuffle.records.SectionReader;
+import roost.shuffle.task.SectionInput;
+import roost.wire.Layout;
+import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.ReadPartition;
+import roost.wire.rpc.Exchange;
 
-/**
- * Runs the reducer over one partition. The maps' runs arrive in any order. Sorting them all again,
- * by (key, map, emission), is a merge whose cost does not grow with the maps.
- */
-final class ReduceTask<K, V> {
-  private static final int VALUES_PER_REPORT = 1024;
-
-  private final Attempt attempt;
-  private final Pipeline<?, K, V> pipeline;
-  private long records;
-  private long valuesRead;
-
-  private ReduceTask(Attempt attempt, Pipeline<?, K, V> pipeline) {
-    this.attempt = attempt;
-    this.pipeline = pipeline;
+/** Runs the reducer or the gatherer over what the partitions' homes have merged for it. */
+final class ReduceTask {
+  private interface KeyConsumer<V> {
+    void accept(KeyGroups<V> key) throws IOException;
   }
 
-  static <K, V> void run(Attempt attempt, Pipeline<?, K, V> pipeline, SortBuffer buffer)
-      throws IOException {
-    try (ExternalSorter sorter = new ExternalSorter(buffer, attempt.spillSpace(), null)) {
-      new ReduceTask<>(attempt, pipeline).reduce(sorter);
+  private ReduceTask() {}
+
+  static <K, V> void reduce(Attempt attempt, Pipeline<?, K, V> pipeline) throws IOException {
+    Layout layout = attempt.job().layout();
+    int task = attempt.id().getTask();
+    List<Integer> partitions = layout.partitionsOf(task);
+    ReadPartition.Builder request = request(attempt);
+    if (!partitions.isEmpty()) {
+      Optional.ofNullable(layout.from(task)).ifPresent(request::setFromKey);
+      Optional.ofNullable(layout.to(task)).ifPresent(request::setToKey);
     }
-    attempt.result().setDigest(attempt.launch().getDigest());
-  }
-
-  private void reduce(ExternalSorter sorter) throws IOException {
-    records = attempt.faults().call(() -> ReduceInput.receive(attempt, sorter));
-    KeyGroups<V> groups = new KeyGroups<>(sorter.sorted(), this::decodeValue);
     Reducer<K, V> reducer =
         attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));
-    while (groups.nextKey()) {
-      attempt.progress().step();
-      reducer.reduce(pipeline.keys().decode(groups.key()), groups);
+    Function<Bytes, V> decode =
+        value -> {
+          attempt.progress().advance();
+          return pipeline.values().decode(value);
+        };
+    for (int i = 0; i < partitions.size(); i++) {
+      int done = i;
+      read(
+          attempt,
+          request.setPartition(partitions.get(i)).build(),
+          fraction -> attempt.progress().reached((done + fraction) / partitions.size()),
+          decode,
+          key -> {
+            if (pipeline.keptVersion() != null) {
+              attempt.sourceIs(() -> key.origin().file());
+            }
+            reducer.reduce(pipeline.keys().decode(key.key()), key);
+          });
     }
     reducer.finish();
+    attempt.result().setDigest(request.getDigest());
   }
 
-  private V decodeValue(Bytes value) {
-    attempt.progress().advance();
-    if (++valuesRead % VALUES_PER_REPORT == 0) {
-      attempt.progress().reached(0.5 + 0.5 * (double) valuesRead / (double) records);
+  static void gather(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
+    Gatherer gatherer =
+        attempt.create(Objects.requireNonNull(pipeline.gatherer(), "The job has no gatherer"));
+    ReadPartition request = request(attempt).setPartition(attempt.job().layout().notices()).build();
+    read(
+        attempt,
+        request,
+        attempt.progress()::reached,
+        Notices::decode,
+        notice ->
+            gatherer.gather(
+                notice.key(),
+                StreamSupport.stream(notice.spliterator(), false)
+                    .reduce(Notices.LEAST)
+                    .orElseThrow()));
+    gatherer.finish();
+    attempt.result().setDigest(request.getDigest());
+  }
+
+  private static ReadPartition.Builder request(Attempt attempt) {
+    return ReadPartition.newBuilder()
+        .setJob(attempt.id().getJob())
+        .setDigest(attempt.launch().getDigest());
+  }
+
+  private static <V> void read(
+      Attempt attempt,
+      ReadPartition request,
+      SectionInput.Listener progress,
+      Function<Bytes, V> decode,
+      KeyConsumer<V> keys)
+      throws IOException {
+    ClusterFaults faults = attempt.faults();
+    try (Exchange worker =
+        faults.call(() -> attempt.machine().openShuffle(RunnerMethods.READ_PARTITION, request))) {
+      InputStream section =
+          faults.watch(new SectionInput(worker, progress), _ -> attempt.progress().step());
+      KeyGroups<V> groups =
+          new KeyGroups<>(
+              faults.call(
+                  () ->
+                      new SectionReader(
+                          section, SectionInput.identityOf(request), 0, faults::record)),
+              decode);
+      while (groups.nextKey()) {
+        attempt.progress().step();
+        keys.accept(groups);
+      }
+      section.transferTo(OutputStream.nullOutputStream());
     }
-    return pipeline.values().decode(value);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import roost.client.FileReader;
 import roost.wire.Frames;
 
@@ -12,9 +13,13 @@ import roost.wire.Frames;
  * find its first record, so each frame is loaded once, and none is loaded ahead.
  */
 final class SampledFile {
+  /** Past this many frames a window is reading long records, and read-ahead pays. */
+  private static final int MOST_FRAMES = 6;
+
   private final long size;
   private final Supplier<FileReader> readers;
   private final Map<Long, byte[]> frames = new HashMap<>();
+  private @Nullable FileReader straightOn;
 
   /** Each frame gets a new reader, since one that has been reading straight on reads ahead. */
   SampledFile(long size, Supplier<FileReader> readers) {
@@ -28,6 +33,10 @@ final class SampledFile {
   }
 
   int read(long position, byte[] into, int offset, int length) throws IOException {
+    if (frames.size() >= MOST_FRAMES) {
+      straightOn = straightOn == null ? readers.get() : straightOn;
+      return straightOn.read(position, into, offset, length);
+    }
     int total = Math.clamp(size - position, 0, length);
     for (int done = 0; done < total; ) {
       int within = (int) ((position + done) % Frames.DATA_BYTES);

@@ -17,7 +17,6 @@ import roost.api.BadInputException;
 import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Pipeline;
-import roost.throttle.Throttle;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -141,6 +140,19 @@ class AttemptTest {
   }
 
   @Test
+  void waitingForTheClusterIsNotAHang() throws IOException {
+    Attempt attempt = attempt();
+    attempt
+        .faults()
+        .run(
+            () -> {
+              assertThat(attempt.progress().takeIfAdvanced()).isNotNull();
+              assertThat(attempt.progress().takeIfAdvanced()).isNotNull();
+            });
+    assertThat(attempt.progress().takeIfAdvanced()).isNull();
+  }
+
+  @Test
   void partNamesSortAsTasksDoAndNothingElseMayTakeThem() {
     assertThat(OutputFiles.partName(7, 100_000)).isEqualTo("part-00007");
     assertThat(OutputFiles.partName(7, 100_001)).isEqualTo("part-000007");
@@ -150,7 +162,8 @@ class AttemptTest {
   }
 
   private static String swallowDiskError(Attempt attempt) {
-    assertThatThrownBy(() -> attempt.spillSpace().open(0)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> attempt.faults().run(() -> Files.size(Path.of("no such file"))))
+        .isInstanceOf(IOException.class);
     return "partial";
   }
 
@@ -165,7 +178,7 @@ class AttemptTest {
   private Attempt attempt(InputSplit... splits) {
     Launch.Builder launch = Launch.newBuilder().addAllSplits(List.of(splits));
     launch.setAttempt(AttemptId.newBuilder().setPhase(Phase.MAP));
-    return new Attempt(new Machine(null, null, "", null, Throttle.NONE), job, launch.build());
+    return new Attempt(new Machine(null, null, "", null), job, launch.build());
   }
 
   private static InputSplit split(String path, long start) {

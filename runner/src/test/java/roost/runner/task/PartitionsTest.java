@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 import roost.api.Bytes;
 import roost.api.Codec;
 import roost.api.Partitioner;
-import roost.wire.proto.RunnerJob;
+import roost.wire.Layout;
+import roost.wire.proto.JobRecord;
 
 class PartitionsTest {
   @Test
@@ -18,11 +19,10 @@ class PartitionsTest {
     List<String> all = List.of("b", "b", "longprefix1", "longprefix3", "longprefix3x", "m", "z");
     for (int count = 0; count <= all.size(); count++) {
       List<String> boundaries = all.subList(0, count);
-      RunnerJob.Builder setup = RunnerJob.newBuilder().setReduces(count + 1);
-      boundaries.forEach(
-          key ->
-              setup.getJobBuilder().getBoundariesBuilder().addKeys(ByteString.copyFromUtf8(key)));
-      Partitions<String> ranges = Partitions.of(new Partitioner.ByRange<>(), setup.build());
+      JobRecord.Builder job = JobRecord.newBuilder();
+      boundaries.forEach(key -> job.getBoundariesBuilder().addKeys(ByteString.copyFromUtf8(key)));
+      Partitions<String> ranges =
+          Partitions.of(new Partitioner.ByRange<>(), new Layout(job.build(), count + 1));
       List<String> keys = new ArrayList<>(all);
       keys.addAll(List.of("", "a", "b\0", "longpref", "longprefix2", "longprefix4", "n", "é"));
       for (String key : keys) {
@@ -64,7 +64,7 @@ class PartitionsTest {
     assertThat(keys.getLast()).isGreaterThan(9000);
   }
 
-  private static RunnerJob reduces(int count) {
-    return RunnerJob.newBuilder().setReduces(count).build();
+  private static Layout reduces(int count) {
+    return new Layout(JobRecord.getDefaultInstance(), count);
   }
 }

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,11 +40,11 @@ public final class GroupFolder {
     blockName = Pattern.compile(group + "\\.(0|[1-9][0-9]{0,8})(\\" + UNFINISHED + ")?");
   }
 
-  /** The groups that have a folder in any disk's {@code parent}, in rising order. */
-  public static List<Integer> groupsIn(Site site, UnaryOperator<Path> parent) throws IOException {
+  /** The groups that have a folder on any disk, in rising order. */
+  static List<Integer> groupsIn(Site site) throws IOException {
     List<String> names = new ArrayList<>();
     for (Path disk : site.folder().disks()) {
-      names.addAll(site.disk().call(() -> names(parent.apply(disk))));
+      names.addAll(site.disk().call(() -> names(WorkerFolder.blocks(disk))));
     }
     return names.stream()
         .filter(GROUP_NAME.asMatchPredicate())
@@ -133,13 +132,9 @@ public final class GroupFolder {
   }
 
   void removeIfEmpty() throws IOException {
-    removeIfEmpty(site, disk -> WorkerFolder.group(disk, group));
-  }
-
-  static void removeIfEmpty(Site site, UnaryOperator<Path> folder) throws IOException {
     for (Path disk : site.folder().disks()) {
       try {
-        site.disk().run(() -> Files.deleteIfExists(folder.apply(disk)));
+        site.disk().run(() -> Files.deleteIfExists(WorkerFolder.group(disk, group)));
       } catch (DirectoryNotEmptyException ignored) {
         // What is left isn't ours.
       }

@@ -25,14 +25,12 @@ final class GroupKeeper {
   private final int group;
   private final Workshop shop;
   private final GroupFolder folder;
-  private final KeptSweeper kept;
   private final GroupState state;
 
   GroupKeeper(int group, Workshop shop) {
     this.group = group;
     this.shop = shop;
     folder = new GroupFolder(shop.site(), group);
-    kept = new KeptSweeper(shop.site(), group);
     state = new GroupState(group, shop.site().self().getName(), shop.clusterId());
   }
 
@@ -54,11 +52,6 @@ final class GroupKeeper {
     if (state.written(System.nanoTime())) {
       notifyAll();
     }
-  }
-
-  synchronized void recheck() {
-    state.recheck();
-    wakeIfDue();
   }
 
   void report(Heartbeat.Builder heartbeat) {
@@ -86,7 +79,7 @@ final class GroupKeeper {
     SortedMap<Long, Copy> copies = folder.list();
     Plan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
-    returnSpace(plan, manifest);
+    returnSpace(plan);
     for (Mend mend : plan.mends()) {
       if (state.isOutdated(manifest)) {
         state.fail(System.nanoTime());
@@ -104,7 +97,7 @@ final class GroupKeeper {
     return needed;
   }
 
-  private void returnSpace(Plan plan, Manifest manifest) {
+  private void returnSpace(Plan plan) {
     try {
       for (long block : plan.deletes()) {
         folder.delete(block);
@@ -113,7 +106,6 @@ final class GroupKeeper {
         folder.punch(punch);
         state.punched(punch);
       }
-      kept.sweep(manifest, plan.member());
     } catch (IOException e) {
       LOG.warn("Cannot return space in group {}: {}", group, e.toString());
       state.spaceNotReturned(System.nanoTime());

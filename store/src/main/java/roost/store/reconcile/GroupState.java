@@ -64,10 +64,6 @@ public final class GroupState {
     assignment = latest;
   }
 
-  public synchronized void recheck() {
-    changed = true;
-  }
-
   /** A read failed at this offset. */
   public synchronized void suspect(long block, long offset) {
     changed |= remember(block, offset) && !damaged.contains(block);

@@ -13,7 +13,6 @@ import roost.client.read.HolderReader;
 import roost.store.disk.Site;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
-import roost.wire.WorkerFolder;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.Empty;
@@ -57,8 +56,7 @@ public final class Reconciler implements AutoCloseable {
 
   /** Looks after the folders on disk too, which may be of groups that this worker has left. */
   public void adoptFolders() throws IOException {
-    GroupFolder.groupsIn(shop.site(), WorkerFolder::blocks).forEach(this::ensureKeeper);
-    GroupFolder.groupsIn(shop.site(), WorkerFolder::kept).forEach(this::ensureKeeper);
+    GroupFolder.groupsIn(shop.site()).forEach(this::ensureKeeper);
   }
 
   /** Takes a heartbeat's answer. */
@@ -82,11 +80,6 @@ public final class Reconciler implements AutoCloseable {
     if (keeper != null) {
       keeper.suspect(block, offset);
     }
-  }
-
-  /** Brings on a round for a group whose folders have something new. */
-  public synchronized void recheck(int group) {
-    tell(group, GroupKeeper::recheck);
   }
 
   private void tell(int group, Consumer<GroupKeeper> news) {

@@ -10,7 +10,6 @@ import roost.store.disk.Site;
 import roost.store.read.ReadService.DamageListener;
 import roost.wire.Frames;
 import roost.wire.RoostException;
-import roost.wire.WorkerFolder;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Manifest;
@@ -52,7 +51,7 @@ final class Scrubber {
   /** Goes on from where the last run stopped, to the last block. */
   void finishPass() throws IOException, InterruptedException {
     long cursor = loadCursor();
-    for (int group : GroupFolder.groupsIn(site, WorkerFolder::blocks)) {
+    for (int group : GroupFolder.groupsIn(site)) {
       if (group >= Frames.group(cursor)) {
         scrubGroup(group, cursor);
       }

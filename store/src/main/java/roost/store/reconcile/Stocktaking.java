@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.wire.RoostException;
-import roost.wire.WorkerFolder;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Inventory;
@@ -15,7 +14,7 @@ import roost.wire.proto.Inventory;
 record Stocktaking(Workshop shop) {
   Inventory take() throws IOException, InterruptedException {
     Inventory.Builder inventory = Inventory.newBuilder().setWorker(shop.site().self().getName());
-    for (int group : GroupFolder.groupsIn(shop.site(), WorkerFolder::blocks)) {
+    for (int group : GroupFolder.groupsIn(shop.site())) {
       SortedMap<Long, Copy> copies = new GroupFolder(shop.site(), group).list();
       if (!copies.isEmpty()) {
         inventory

@@ -114,6 +114,7 @@ final class HostedJob {
             .setJob(setup.getJob())
             .setMaps(setup.getMaps())
             .setReduces(setup.getReduces())
+            .setBatchBytes(shuffle.batchBytes())
             .setStagedFolder(files.folder().path().toString())
             .addAllScratchFolders(tasksFolders.stream().map(Path::toString).toList());
     return new RunnableJob(description.build(), files.code());
@@ -131,7 +132,7 @@ final class HostedJob {
     state.addJobs(id);
     outcomes.forNewSession().forEach(ended -> state.addRunning(ended.getAttempt()));
     outcomes.mapOutputs().stream()
-        .filter(result -> shuffle.holds(result.getAttempt().getTask(), result.getDigest()))
+        .filter(result -> shuffle.holds(result.getOutput()))
         .forEach(state::addHeldMaps);
     List<Integer> partitions = shuffle.homePartitions();
     if (!partitions.isEmpty()) {

@@ -21,10 +21,8 @@ import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.JobSetup;
-import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptQuestion;
 import roost.wire.proto.Launch;
-import roost.wire.proto.Phase;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerEvent;
 import roost.worker.agent.HostedJob.Staged;
@@ -46,7 +44,6 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private final Shuffle shuffle;
   private final StagingCache cache;
   private final SharedReader reader;
-  private final Function<KeptQuestion, KeptAnswer> survey;
   private final Supervisor supervisor;
   private final Map<Long, HostedJob> jobs = new ConcurrentSkipListMap<>();
   private final List<HostedJob> toRemove = new ArrayList<>();
@@ -62,7 +59,6 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
-      Function<KeptQuestion, KeptAnswer> survey,
       Function<Runner.Listener, Runner> runners) {
     this.identity = identity;
     this.jobsFolder = jobsFolder;
@@ -70,7 +66,6 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     this.shuffle = shuffle;
     this.cache = cache;
     this.reader = reader;
-    this.survey = survey;
     supervisor = new Supervisor(identity.getSlots(), () -> runners.apply(this), this::onEnded);
   }
 
@@ -109,10 +104,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   }
 
   private void answer(KeptQuestion question) {
-    KeptAnswer answer = survey.apply(question);
-    if (answer.getBytesByMapCount() > 0) {
-      reporter.send(WorkerEvent.newBuilder().setKept(answer).build());
-    }
+    reporter.send(WorkerEvent.newBuilder().setKept(shuffle.answer(question)).build());
   }
 
   private void setUp(JobSetup setup) {
@@ -137,9 +129,6 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     HostedJob job = job(launch.getAttempt().getJob());
     LOG.debug("Launched {}", launch.getAttempt().getPhase());
     supervisor.launch(launch);
-    if (launch.getAttempt().getPhase() == Phase.REDUCE) {
-      job.shuffle.expect(launch.getAttempt().getTask());
-    }
     if (job.staged == null) {
       prepare(job);
     }

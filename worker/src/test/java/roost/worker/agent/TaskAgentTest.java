@@ -20,7 +20,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.shuffle.Shuffle;
 import roost.throttle.Throttle;
+import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
@@ -31,7 +33,6 @@ import roost.wire.proto.Failure;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobSetup;
-import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
@@ -89,10 +90,14 @@ class TaskAgentTest {
             folder.resolve("jobs"),
             List.of(folder.resolve("tasks"), folder.resolve("more-tasks")),
             new Shuffle(
-                WorkerInfo.getDefaultInstance(), List.of(folder), 1 << 20, rpc, Throttle.NONE),
+                WorkerInfo.getDefaultInstance(),
+                new WorkerFolder(folder),
+                1 << 20,
+                2,
+                new MetaClient(rpc, List.of(scheduler.address())),
+                Throttle.NONE),
             new StagingCache(folder.resolve("staged"), 0, Throttle.NONE),
             this::readReference,
-            _ -> KeptAnswer.getDefaultInstance(),
             _ -> runner);
     link = new SchedulerLink(rpc, List.of(paused.address(), scheduler.address()), agent);
     accept(3);

@@ -1,0 +1,136 @@
+package roost.runner.task;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import roost.api.Bytes;
+import roost.api.Emitter;
+import roost.api.Mapper;
+import roost.api.Pipeline;
+import roost.runner.attempt.Attempt;
+import roost.runner.attempt.StoredSplit;
+import roost.runner.input.Adoption;
+import roost.runner.input.Cell;
+import roost.runner.input.CellLedger;
+import roost.shuffle.records.Origin;
+import roost.wire.proto.KeptCell;
+
+/**
+ * The map of a {@link Pipeline#keep kept} pipeline. It adopts the cells that earlier jobs have
+ * mapped, and maps the others one by one, so that later jobs can adopt those.
+ */
+final class KeptMapTask<R, K, V> implements Emitter<K, V> {
+  private final Attempt attempt;
+  private final Pipeline<R, K, V> pipeline;
+  private final ShuffleWriter shuffle;
+  private final Partitions<K> partitions;
+  private final CellLedger ledger = new CellLedger();
+  private boolean inCell;
+  private boolean finishing;
+
+  private KeptMapTask(Attempt attempt, Pipeline<R, K, V> pipeline, ShuffleWriter shuffle) {
+    this.attempt = attempt;
+    this.pipeline = pipeline;
+    this.shuffle = shuffle;
+    partitions = Partitions.of(pipeline.partitioner(), attempt.job().layout());
+  }
+
+  static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
+    try (ShuffleWriter shuffle = new ShuffleWriter(attempt)) {
+      new KeptMapTask<>(attempt, pipeline, shuffle).run();
+    }
+  }
+
+  private void run() throws IOException {
+    List<Cell> cells = Cell.ofAll(attempt.splits(), pipeline.input().splittable());
+    Adoption adoption = Adoption.find(attempt, cells);
+    List<Cell> fresh = new ArrayList<>();
+    for (Cell cell : cells) {
+      Adoption.Earlier earlier = adoption.adopt(cell);
+      if (earlier == null) {
+        fresh.add(cell);
+      } else {
+        repeat(cell, earlier);
+      }
+    }
+    map(fresh);
+    shuffle.finishKept(adoption.claims(), ledger.cells());
+  }
+
+  /** Counts and posts what mapping the cell did. */
+  private void repeat(Cell cell, Adoption.Earlier earlier) throws IOException {
+    KeptCell kept = earlier.cell();
+    for (int i = 0; i < kept.getCountersCount(); i++) {
+      attempt
+          .context()
+          .count(earlier.output().getCells().getCounters(kept.getCounters(i)), kept.getCounts(i));
+    }
+    for (ByteString notice : kept.getNoticesList()) {
+      shuffle.post(notice, StoredSplit.fileOf(cell.split()));
+    }
+    attempt.usage().setReusedInput(attempt.usage().getReusedInput() + cell.bytes());
+  }
+
+  private void map(List<Cell> cells) throws IOException {
+    try (SplitReader<R, K, V> input =
+        new SplitReader<>(attempt, pipeline, cells.stream().map(Cell::split).toList())) {
+      Mapper<R, K, V> mapper = input.mapper(this);
+      attempt.watchCounts(ledger::count);
+      inCell = true;
+      for (int i = 0; i < cells.size(); i++) {
+        Cell cell = cells.get(i);
+        shuffle.from(
+            cell.isStored() ? ledger.nextNumber() : Origin.NO_CELL,
+            StoredSplit.fileOf(cell.split()),
+            cell.split().getStart());
+        input.read(i, mapper, this);
+        ledger.close(cell);
+      }
+      inCell = false;
+      finishing = true;
+      attempt.watchCounts(
+          (_, _) -> {
+            throw refusal("count after its last split");
+          });
+      mapper.finish(this);
+    }
+  }
+
+  @Override
+  public void emit(K key, V value) throws IOException {
+    if (!inCell) {
+      throw refusal("emit outside a split");
+    }
+    attempt.progress().step();
+    Bytes encoded = pipeline.keys().encode(key);
+    shuffle.add(partitions.of(key, encoded), encoded, pipeline.values().encode(value));
+  }
+
+  @Override
+  public void post(Bytes notice) throws IOException {
+    if (finishing) {
+      throw refusal("post after its last split");
+    }
+    ByteString copy = ByteString.copyFrom(notice.array(), notice.offset(), notice.length());
+    shuffle.post(copy, attempt.context().source());
+    if (inCell) {
+      ledger.post(copy);
+    }
+  }
+
+  @Override
+  public int partitionOf(K key) {
+    throw refusal("ask for a key's reducer");
+  }
+
+  @Override
+  public void emitTo(int partition, K key, V value) {
+    throw refusal("choose a reducer");
+  }
+
+  private static IllegalStateException refusal(String act) {
+    return new IllegalStateException(
+        "The mapper of a kept pipeline may not " + act + ": a later job could not repeat that");
+  }
+}

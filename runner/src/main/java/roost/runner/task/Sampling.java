@@ -1,0 +1,104 @@
+package roost.runner.task;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import roost.api.Pipeline;
+import roost.client.RoostClient;
+import roost.runner.attempt.Attempt;
+import roost.wire.proto.FileData;
+import roost.wire.proto.GroupLocation;
+import roost.wire.proto.InputSplit;
+
+/** Runs the mapper on small windows of the input, to learn which keys it emits. */
+final class Sampling<R, K, V> {
+  /** Long records may cost the sample this fraction of the files that it draws from. */
+  private static final int SHARE_FOR_LONG_RECORDS = 32;
+
+  private final Attempt attempt;
+  private final Pipeline<R, K, V> pipeline;
+  private final List<InputSplit> windows;
+  private final long budget;
+  private long spent;
+
+  /** A window lay within one record, so the next probably will. */
+  private boolean longRecords;
+
+  private Sampling(Attempt attempt, Pipeline<R, K, V> pipeline) {
+    this.attempt = attempt;
+    this.pipeline = pipeline;
+    windows = attempt.launch().getSplitsList();
+    budget =
+        attempt.splits().stream()
+                .map(InputSplit::getFile)
+                .distinct()
+                .mapToLong(file -> file.getData().getSize())
+                .sum()
+            / SHARE_FOR_LONG_RECORDS;
+  }
+
+  static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
+    if (attempt.id().getTask() == 0 && pipeline.check() != null) {
+      pipeline.check().check(attempt.context());
+    }
+    new Sampling<>(attempt, pipeline).sampleAll();
+  }
+
+  private void sampleAll() throws IOException {
+    Set<String> accepted = new HashSet<>(attempt.context().inputs());
+    if (accepted.isEmpty()) {
+      attempt.create(pipeline.mapper()); // If that fails, it does so before any map has started.
+    }
+    SampledFile file = null;
+    long fileIndex = 0;
+    for (int i = 0; i < windows.size(); i++) {
+      InputSplit window = windows.get(i);
+      List<ByteString> keys = List.of();
+      if (accepted.contains(window.getFile().getPath())
+          && (!longRecords || spent <= budget * i / windows.size())) {
+        if (file == null || fileIndex != window.getFileIndex()) {
+          file = open(window.getFile().getData());
+          fileIndex = window.getFileIndex();
+        }
+        keys = sample(window, file);
+      }
+      attempt.result().addAllSampledKeys(keys).addKeysPerSplit(keys.size());
+    }
+  }
+
+  private List<ByteString> sample(InputSplit window, SampledFile file) throws IOException {
+    // Only a kept pipeline must emit as it reads, so that where to stop doesn't depend on timing.
+    boolean readsOn = pipeline.keptVersion() != null && pipeline.input().splittable();
+    List<ByteString> keys = sampleFrom(window.getStart(), window, file, readsOn);
+    // Plain gzip can be read only from its start.
+    return keys.isEmpty() && window.getStart() > 0 ? sampleFrom(0, window, file, readsOn) : keys;
+  }
+
+  private List<ByteString> sampleFrom(
+      long start, InputSplit window, SampledFile file, boolean readsOn) throws IOException {
+    long enough = start + window.getEnd() - window.getStart();
+    long end = readsOn ? window.getFile().getData().getSize() : enough;
+    SampledWindow<R, K, V> sampled =
+        new SampledWindow<>(
+            attempt,
+            pipeline,
+            window.toBuilder().setStart(start).setEnd(end).build(),
+            enough,
+            readsOn);
+    List<ByteString> keys = sampled.keys(file);
+    if (readsOn && sampled.wasCostly()) {
+      longRecords = true;
+      spent += sampled.bytesRead();
+    }
+    return keys;
+  }
+
+  private SampledFile open(FileData data) {
+    RoostClient client = attempt.machine().client();
+    List<GroupLocation> locations = attempt.launch().getLocationsList();
+    return new SampledFile(
+        data.getSize(), () -> client.reader(data, locations, attempt.inputBytes(), false));
+  }
+}

@@ -1,0 +1,120 @@
+package roost.runner.task;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import roost.api.Bytes;
+import roost.api.FileId;
+import roost.runner.attempt.Attempt;
+import roost.shuffle.records.Origin;
+import roost.shuffle.task.MapOutput;
+import roost.wire.Layout;
+import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.Claim;
+import roost.wire.proto.KeptCells;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.PutMapOutput;
+import roost.wire.rpc.Exchange;
+
+/** An attempt's way into the shuffle, for its records and its notices. For one thread at a time. */
+final class ShuffleWriter implements AutoCloseable {
+  private static final int MOST_HELD_NOTICE_BYTES = 4 << 20;
+
+  private final Attempt attempt;
+  private final Layout layout;
+  private final MapOutput output;
+  private final Origin ofMap;
+  private final Map<ByteString, FileId> notices = new LinkedHashMap<>();
+  private long noticeBytes;
+  private Origin origin;
+
+  ShuffleWriter(Attempt attempt) throws IOException {
+    this.attempt = attempt;
+    layout = attempt.job().layout();
+    long id = MapOutput.newId();
+    PutMapOutput request =
+        PutMapOutput.newBuilder().setJob(attempt.id().getJob()).setOutput(id).build();
+    Exchange worker =
+        attempt
+            .faults()
+            .call(() -> attempt.machine().openShuffle(RunnerMethods.PUT_MAP_OUTPUT, request));
+    output = new MapOutput(id, worker, layout.partitions(), attempt.job().setup().getBatchBytes());
+    ofMap = Origin.ofMap(id, attempt.id().getTask());
+    origin = ofMap;
+  }
+
+  /** Says which cell the next records come from. */
+  void from(int cell, FileId file, long start) {
+    origin = Origin.ofCell(output.id(), cell, file, start);
+  }
+
+  void add(int partition, Bytes key, Bytes value) throws IOException {
+    add(partition, origin, key, value);
+  }
+
+  private void add(int partition, Origin from, Bytes key, Bytes value) throws IOException {
+    if (output.add(partition, from, key, value)) {
+      flush();
+    }
+  }
+
+  private void flush() throws IOException {
+    attempt.faults().run(output::flush);
+    attempt.usage().setShuffleBytes(output.bytesSent());
+  }
+
+  void post(ByteString notice, FileId file) throws IOException {
+    if (layout.notices() == layout.partitions()) {
+      throw new IllegalStateException("The job posts a notice, and has no gatherer");
+    }
+    noticeBytes += notices.containsKey(notice) ? 0 : notice.size() + Notices.VALUE_BYTES;
+    notices.merge(notice, file, Notices.LEAST);
+    if (noticeBytes > MOST_HELD_NOTICE_BYTES) {
+      sendNotices();
+    }
+  }
+
+  private void sendNotices() throws IOException {
+    for (Map.Entry<ByteString, FileId> notice : notices.entrySet()) {
+      add(
+          layout.notices(),
+          ofMap,
+          Bytes.of(notice.getKey().toByteArray()),
+          Notices.encode(notice.getValue()));
+    }
+    notices.clear();
+    noticeBytes = 0;
+  }
+
+  /** Names the output by a digest of its records. */
+  void finish() throws IOException {
+    sendNotices();
+    flush();
+    end(OutputEnd.newBuilder().setDigest(output.digest()), KeptCells.getDefaultInstance());
+  }
+
+  /** Any attempt of a kept pipeline's map stands for the same records, adopted or not. */
+  void finishKept(List<Claim> claims, KeptCells cells) throws IOException {
+    sendNotices();
+    flush();
+    boolean keeps = attempt.job().setup().getJob().getBoundaries().hasKept();
+    end(
+        OutputEnd.newBuilder().setDigest(attempt.id().getPlan()).addAllClaims(claims),
+        keeps ? cells : KeptCells.getDefaultInstance());
+  }
+
+  private void end(OutputEnd.Builder end, KeptCells cells) throws IOException {
+    // The job's code may have caught a failed read, or the order to stop.
+    attempt.faults().check();
+    attempt.progress().step();
+    attempt.faults().run(() -> output.finish(end.setMap(attempt.id().getTask()), cells));
+    attempt.result().setDigest(end.getDigest()).setOutput(output.id());
+  }
+
+  @Override
+  public void close() {
+    output.close();
+  }
+}

@@ -1,0 +1,80 @@
+package roost.shuffle.files;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import roost.throttle.Throttle;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/** A worker's disks, and the room on them for map output. Thread-safe. */
+public final class Disks {
+  /** Map output leaves this much of a disk, or a sixteenth of a small one, to files. */
+  private static final long RESERVE_BYTES = 1L << 30;
+
+  /** Kept shuffles give way below this much, or a quarter of a small disk. */
+  private static final long CROWDED_BYTES = 4L << 30;
+
+  private final List<Path> roots;
+  private final Throttle throttle;
+  private final AtomicLong turns = new AtomicLong();
+  private volatile BooleanSupplier evict = () -> false;
+
+  public Disks(List<Path> roots, Throttle throttle) {
+    this.roots = List.copyOf(roots);
+    this.throttle = throttle;
+  }
+
+  /** Sets what frees some space, and says whether it did. */
+  public void whenFull(BooleanSupplier evict) {
+    this.evict = evict;
+  }
+
+  public List<Path> roots() {
+    return roots;
+  }
+
+  /** A folder on each disk. */
+  public ShuffleFolder folder(UnaryOperator<Path> placeOnDisk) {
+    return new ShuffleFolder(this, roots.stream().map(placeOnDisk).toList());
+  }
+
+  public boolean crowded() {
+    return roots.stream()
+        .map(Path::toFile)
+        .allMatch(
+            root -> root.getUsableSpace() < Math.min(CROWDED_BYTES, root.getTotalSpace() / 4));
+  }
+
+  Throttle throttle() {
+    return throttle;
+  }
+
+  /** Disks take turns, except for full ones. */
+  int choose() {
+    int first = Math.floorMod(turns.getAndIncrement(), roots.size());
+    return IntStream.range(0, roots.size())
+        .map(step -> (first + step) % roots.size())
+        .filter(disk -> hasRoom(disk, RESERVE_BYTES))
+        .findFirst()
+        .orElse(first);
+  }
+
+  void requireRoom(int disk, long bytes) throws RoostException {
+    while (!hasRoom(disk, bytes)) {
+      if (!evict.getAsBoolean()) {
+        throw new RoostException(
+            ErrorCode.NO_SPACE, "No space is left for map output on " + roots.get(disk));
+      }
+    }
+  }
+
+  private boolean hasRoom(int disk, long bytes) {
+    File root = roots.get(disk).toFile();
+    return root.getUsableSpace() - bytes >= Math.min(RESERVE_BYTES, root.getTotalSpace() / 16);
+  }
+}

@@ -1,0 +1,47 @@
+package roost.shuffle.files;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.IOSupplier;
+
+/**
+ * Runs work that waits for a disk, or computes for long, off the few threads that carry all of a
+ * worker's connections. Otherwise a busy worker would look dead.
+ */
+public final class PlatformThreads {
+  private static final ExecutorService POOL =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shuffle-", 0).factory());
+
+  private PlatformThreads() {}
+
+  public static <T> T call(IOSupplier<T> work) throws IOException {
+    if (!Thread.currentThread().isVirtual()) {
+      return work.get();
+    }
+    try {
+      return POOL.submit(work::get).get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The worker is stopping");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    }
+  }
+
+  public static void run(IORunnable work) throws IOException {
+    call(
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  /** Doesn't wait for it. */
+  public static void start(Runnable work) {
+    POOL.execute(work);
+  }
+}

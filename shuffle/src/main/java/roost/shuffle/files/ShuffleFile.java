@@ -1,0 +1,136 @@
+package roost.shuffle.files;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.throttle.DiskFile;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Traffic;
+
+/** A log or a run. One thread at a time appends to it, and any may read what is there. */
+public final class ShuffleFile {
+  private static final Logger LOG = LoggerFactory.getLogger(ShuffleFile.class);
+
+  /** At 200 MB/s and 8 ms a seek, this gets 83% of a disk. See journal/shuffle-at-homes.md. */
+  public static final int REQUEST_BYTES = 8 << 20;
+
+  private final ShuffleFolder folder;
+  private final int disk;
+  private final long id;
+  private final DiskFile file;
+
+  /** What the folder counts for it. */
+  private final AtomicLong counted = new AtomicLong();
+
+  ShuffleFile(ShuffleFolder folder, int disk, long id, DiskFile file) {
+    this.folder = folder;
+    this.disk = disk;
+    this.id = id;
+    this.file = file;
+    count(file.size());
+  }
+
+  private void count(long bytes) {
+    counted.addAndGet(bytes);
+    folder.bytes.addAndGet(bytes);
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public Path path() {
+    return file.path();
+  }
+
+  public long length() {
+    return file.size();
+  }
+
+  /** Returns where the bytes start. After any failure but NO_SPACE, the file takes no more. */
+  public long append(byte[] bytes, int offset, int length, Traffic traffic) throws IOException {
+    folder.disks.requireRoom(disk, length);
+    long start = file.append(traffic, bytes, offset, length);
+    count(length);
+    return start;
+  }
+
+  /** Appends in requests of this size. Flush it at the end. */
+  public OutputStream appender(int requestBytes, Traffic traffic) {
+    return new BufferedOutputStream(
+        new OutputStream() {
+          @Override
+          public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int count) throws IOException {
+            append(bytes, offset, count, traffic);
+          }
+        },
+        requestBytes);
+  }
+
+  /** Any failure is CORRUPT, since the bytes are then as good as lost. */
+  public void read(long position, byte[] into, int offset, int length, Traffic traffic)
+      throws RoostException {
+    try {
+      file.read(traffic, position, into, offset, length);
+    } catch (IOException e) {
+      throw new RoostException(ErrorCode.CORRUPT, "Cannot read " + path() + ": " + e, e);
+    }
+  }
+
+  /** Reads a range in requests of this size. */
+  public InputStream reader(long from, long to, int requestBytes, Traffic traffic) {
+    InputStream range =
+        new InputStream() {
+          private long position = from;
+
+          @Override
+          public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+          }
+
+          @Override
+          public int read(byte[] into, int offset, int most) throws IOException {
+            int count = (int) Math.min(most, to - position);
+            if (count == 0) {
+              return most == 0 ? 0 : -1;
+            }
+            ShuffleFile.this.read(position, into, offset, count, traffic);
+            position += count;
+            return count;
+          }
+        };
+    return new BufferedInputStream(range, Math.clamp(to - from, 1, requestBytes));
+  }
+
+  public void sync(Traffic traffic) throws IOException {
+    file.sync(traffic);
+  }
+
+  /** Doesn't wait for the disk. */
+  public void delete() {
+    folder.bytes.addAndGet(-counted.getAndSet(0));
+    PlatformThreads.start(
+        () -> {
+          Path path = path();
+          try (file) {
+            Files.deleteIfExists(path);
+          } catch (IOException e) {
+            LOG.warn("Cannot remove {}: {}", path, e.toString());
+          }
+        });
+  }
+}

@@ -1,0 +1,172 @@
+package roost.shuffle.home;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import roost.shuffle.records.BitSets;
+import roost.shuffle.records.KeyRange;
+import roost.shuffle.records.MergeCursor;
+import roost.shuffle.records.Origin;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Receipt;
+import roost.wire.proto.Traffic;
+
+/** Merges a lot's runs into fewer, and takes the records of withdrawn files out of them. */
+public final class Compaction {
+  /** With less memory than this for each run, another pass costs less than the merge's seeks. */
+  private static final int LEAST_REQUEST_BYTES = 128 << 10;
+
+  private static final int LARGE_BLOCK_BYTES = 1 << 20;
+  private static final int FEWEST_WAYS = 8;
+
+  /** Each later night adds a small run. */
+  private static final int MOST_SMALL_RUNS = 3;
+
+  private Compaction() {}
+
+  /** Merges the smallest neighbours if there are more runs than a reducer can merge at once. */
+  static void limitRuns(Lot lot) throws IOException {
+    if (!lot.compacting.tryLock()) {
+      return;
+    }
+    try {
+      List<Run> runs = lot.runs();
+      long longest = runs.stream().mapToInt(Run::longestBlock).max().orElse(0);
+      long ways =
+          Math.max(
+              longest > LARGE_BLOCK_BYTES ? 2 : FEWEST_WAYS,
+              lot.memory.mergeShare() / Math.max(LEAST_REQUEST_BYTES, 2 * longest));
+      if (runs.size() > ways) {
+        int width = (int) Math.max(2, ways / 2);
+        List<Run> smallest =
+            IntStream.rangeClosed(0, runs.size() - width)
+                .mapToObj(from -> runs.subList(from, from + width))
+                .min(Comparator.comparingLong(Compaction::bytes))
+                .orElseThrow();
+        lot.replace(
+            smallest,
+            List.of(merge(lot, smallest, _ -> true, Traffic.FOREGROUND)),
+            Map.of(),
+            Map.of());
+      }
+    } finally {
+      lot.compacting.unlock();
+    }
+  }
+
+  /** Merges the small runs that later nights have added. Returns whether there were any. */
+  public static boolean tidy(Lot lot) throws IOException {
+    lot.compacting.lock();
+    try {
+      List<Run> runs = lot.runs();
+      long largest = runs.stream().mapToLong(run -> run.file().length()).max().orElse(0);
+      int from = runs.size();
+      while (from > 0 && bytes(runs.subList(from - 1, runs.size())) < largest) {
+        from--;
+      }
+      List<Run> small = runs.subList(from, runs.size());
+      if (small.size() <= MOST_SMALL_RUNS) {
+        return false;
+      }
+      lot.replace(small, List.of(merge(lot, small, _ -> true, Traffic.REPAIR)), Map.of(), Map.of());
+      return true;
+    } finally {
+      lot.compacting.unlock();
+    }
+  }
+
+  /**
+   * Removes whole outputs, and cells of others. Returns whether there was anything to remove.
+   *
+   * @param asked the receipts when the sources were asked
+   * @param purged for each output that is still live, the cells that its source has removed
+   */
+  public static boolean purge(Lot lot, Map<Long, Receipt> asked, Map<Long, ByteString> purged)
+      throws IOException {
+    Map<Long, Receipt> after = new HashMap<>();
+    Map<Long, BitSet> cells = new HashMap<>();
+    asked.forEach(
+        (output, receipt) -> {
+          ByteString dead = purged.get(output);
+          if (dead == null) {
+            after.put(output, Receipt.getDefaultInstance());
+          } else if (!dead.equals(receipt.getCleared())) {
+            BitSet unusable = BitSets.of(receipt.getPurged());
+            cells.put(output, BitSets.of(dead));
+            unusable.or(cells.get(output));
+            after.put(
+                output,
+                receipt.toBuilder().setCleared(dead).setPurged(BitSets.bytes(unusable)).build());
+          }
+        });
+    if (after.keySet().stream()
+        .noneMatch(output -> Objects.requireNonNull(asked.get(output)).getHasRecords())) {
+      lot.replace(List.of(), List.of(), asked, after);
+      return !after.isEmpty();
+    }
+    Predicate<Origin> stays =
+        origin -> {
+          BitSet dead = cells.get(origin.output());
+          return dead == null
+              ? !after.containsKey(origin.output())
+              : origin.cell() == Origin.NO_CELL || !dead.get(origin.cell());
+        };
+    List<Run> merged = new ArrayList<>();
+    lot.compacting.lock();
+    try {
+      lot.flush();
+      List<Run> runs = lot.runs();
+      // One run for each disk, so that later nights read them all.
+      int count = Math.min(runs.size(), lot.folder.paths().size());
+      for (int i = 0; i < count; i++) {
+        List<Run> some = runs.subList(i * runs.size() / count, (i + 1) * runs.size() / count);
+        merged.add(merge(lot, some, stays, Traffic.REPAIR));
+      }
+      lot.replace(runs, merged, asked, after);
+      return true;
+    } catch (IOException e) {
+      merged.forEach(run -> run.file().delete());
+      throw e;
+    } finally {
+      lot.compacting.unlock();
+    }
+  }
+
+  private static long bytes(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.file().length()).sum();
+  }
+
+  private static Run merge(Lot lot, List<Run> runs, Predicate<Origin> stays, Traffic traffic)
+      throws IOException {
+    long share = Math.min(lot.memory.mergeShare(), bytes(runs));
+    lot.memory.beginMerge(share);
+    try {
+      return Run.write(
+          lot.folder,
+          lot.partitions(),
+          partition ->
+              new MergeCursor(
+                  Run.open(Run.spans(runs, partition, KeyRange.ALL), share, traffic),
+                  stays,
+                  KeyRange.ALL),
+          lot.memory.writeRequestBytes(),
+          traffic);
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.CORRUPT) {
+        lot.discard();
+      }
+      throw e;
+    } finally {
+      lot.memory.endMerge(share);
+    }
+  }
+}

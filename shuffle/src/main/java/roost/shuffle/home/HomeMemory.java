@@ -1,0 +1,146 @@
+package roost.shuffle.home;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.files.ShuffleFile;
+import roost.shuffle.records.SectionWriter;
+
+/**
+ * The memory for what has arrived at a worker's homes and for their merges, and the thread that
+ * turns arrivals into runs when it gets short. Thread-safe. See journal/shuffle-at-homes.md.
+ */
+public final class HomeMemory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HomeMemory.class);
+
+  /** Longer runs mean fewer seeks in the merge. The rest takes what comes while one is written. */
+  private static final double FLUSH_AT = 0.72;
+
+  private static final double MERGES_SHARE = 0.7;
+
+  /** Arrivals may always take this much, so that no job's reducers can stop another's shuffle. */
+  private static final double LEAST_SHARE = 0.125;
+
+  private static final long RETRY_MILLIS = 2000;
+
+  private final long capacity;
+  private final int slots;
+  private final Set<Lot> lots = new LinkedHashSet<>();
+  private long held;
+  private long merging;
+  private boolean closed;
+
+  public HomeMemory(long capacity, int slots) {
+    this.capacity = capacity;
+    this.slots = slots;
+    Thread.ofPlatform().daemon().name("shuffle-runs").start(this::writeRuns);
+  }
+
+  /** What one merge may take, so that every slot can have one. */
+  long mergeShare() {
+    return (long) (capacity * MERGES_SHARE) / slots;
+  }
+
+  int writeRequestBytes() {
+    return Math.clamp(capacity / 16, SectionWriter.BLOCK_BYTES, ShuffleFile.REQUEST_BYTES);
+  }
+
+  /** How much one pull may bring. */
+  public int pullBytes() {
+    return Math.clamp(capacity / 64, 64 << 10, 4 << 20);
+  }
+
+  synchronized void arrived(Lot lot, long bytes) {
+    lots.add(lot);
+    held += bytes;
+    if (pressed()) {
+      notifyAll();
+    }
+  }
+
+  synchronized void freed(long bytes) {
+    held -= bytes;
+    lots.removeIf(lot -> lot.arrivedBytes() == 0);
+    notifyAll();
+  }
+
+  /** A home asks for more only when this returns, which is its credit. */
+  synchronized boolean awaitRoom(Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (held + merging > capacity && worthFlushing()) {
+      long left = deadline - System.nanoTime();
+      if (left <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+    return true;
+  }
+
+  /** Waits until other reducers' merges leave room. */
+  synchronized void awaitMerge(long bytes) throws InterruptedException {
+    while (merging > 0 && merging + bytes > capacity * MERGES_SHARE) {
+      wait();
+    }
+    beginMerge(bytes);
+  }
+
+  /** For a merge that others may be waiting for, which therefore can't wait for them. */
+  synchronized void beginMerge(long bytes) {
+    merging += bytes;
+    notifyAll();
+  }
+
+  synchronized void endMerge(long bytes) {
+    merging -= bytes;
+    notifyAll();
+  }
+
+  private boolean pressed() {
+    return held + merging > capacity * FLUSH_AT && worthFlushing();
+  }
+
+  private boolean worthFlushing() {
+    return lots.stream().mapToLong(Lot::arrivedBytes).sum() > capacity * LEAST_SHARE;
+  }
+
+  private void writeRuns() {
+    try {
+      for (Lot lot = awaitPressure(); lot != null; lot = awaitPressure()) {
+        try {
+          lot.flush();
+          Compaction.limitRuns(lot);
+        } catch (IOException | RuntimeException e) {
+          LOG.warn("Cannot write a sorted run: {}", e.toString());
+          Thread.sleep(RETRY_MILLIS);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns the fullest lot, or null once closed. */
+  private synchronized @Nullable Lot awaitPressure() throws InterruptedException {
+    while (!closed) {
+      Lot fullest = lots.stream().max(Comparator.comparingLong(Lot::arrivedBytes)).orElse(null);
+      if (fullest != null && pressed()) {
+        return fullest;
+      }
+      wait();
+    }
+    return null;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+}

@@ -1,0 +1,258 @@
+package roost.shuffle.home;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import roost.shuffle.streams.Uplink;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.PartitionsReady;
+import roost.wire.proto.Pulled;
+import roost.wire.proto.ReadPartition;
+import roost.wire.proto.ShuffleOutOfSpace;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * One job's partitions on this worker: keeps their lots pulling, and tells the scheduler when they
+ * are ready and what they can't get. Thread-safe.
+ */
+public final class JobHome implements AutoCloseable {
+  private static final Duration SPACE_REPORTS = Duration.ofSeconds(3);
+
+  /** The scheduler launches a reduce after a home's word, so only a race makes one wait. */
+  private static final Duration PATIENCE_FOR_READY = Duration.ofSeconds(5);
+
+  /**
+   * Where the job's lots are.
+   *
+   * @param alone whether no other job uses {@code records}
+   * @param notices the partition that goes to {@code scratch}, since it is never kept
+   */
+  public record Shelves(Lots records, BooleanSupplier alone, Lots scratch, int notices) {}
+
+  /** What the home tells the rest of its worker. Called with its lock held. */
+  public interface Listener {
+    void send(WorkerEvent event);
+
+    void adopted(Set<Long> outputs);
+
+    long heldBytes();
+  }
+
+  private final long job;
+  private final Puller puller;
+  private final Uplink uplink;
+  private final Shelves shelves;
+  private final Listener listener;
+  private final Map<Lot, PullPlan> plans = new LinkedHashMap<>();
+  private Set<Integer> partitions = Set.of();
+  private Map<String, WorkerInfo> mappers = Map.of();
+  private @Nullable MapOutputs named;
+  private PartitionsReady reported = PartitionsReady.getDefaultInstance();
+  private long spaceReportDue = System.nanoTime();
+  private boolean closed;
+
+  public JobHome(long job, Puller puller, Uplink uplink, Shelves shelves, Listener listener) {
+    this.job = job;
+    this.puller = puller;
+    this.uplink = uplink;
+    this.shelves = shelves;
+    this.listener = listener;
+    Thread.startVirtualThread(this::run);
+  }
+
+  public synchronized void assign(
+      Set<Integer> assigned, Set<Integer> elsewhere, List<WorkerInfo> liveMappers) {
+    shelves.scratch.giveUp(elsewhere);
+    if (shelves.alone.getAsBoolean()) {
+      shelves.records.giveUp(elsewhere);
+    }
+    if (!assigned.equals(partitions)) {
+      reportAgain();
+    }
+    partitions = assigned;
+    mappers = liveMappers.stream().collect(Collectors.toMap(WorkerInfo::getName, mapper -> mapper));
+    findLots();
+  }
+
+  public synchronized void name(MapOutputs outputs) {
+    named = outputs;
+    plans.values().forEach(plan -> plan.name(outputs, System.nanoTime()));
+    notifyAll();
+  }
+
+  public synchronized Set<Integer> partitions() {
+    return partitions;
+  }
+
+  public synchronized void reportAgain() {
+    reported = PartitionsReady.getDefaultInstance();
+    notifyAll();
+  }
+
+  private void findLots() {
+    if (closed) {
+      return;
+    }
+    Set<Integer> records = new HashSet<>(partitions);
+    Set<Integer> notices = records.remove(shelves.notices) ? Set.of(shelves.notices) : Set.of();
+    Map<Lot, Boolean> takesClaims = new LinkedHashMap<>();
+    shelves.scratch.covering(notices).forEach(lot -> takesClaims.put(lot, false));
+    shelves.records.covering(records).forEach(lot -> takesClaims.put(lot, true));
+    plans.keySet().retainAll(takesClaims.keySet());
+    long now = System.nanoTime();
+    takesClaims.forEach(
+        (lot, claims) -> {
+          PullPlan plan =
+              plans.computeIfAbsent(
+                  lot, _ -> new PullPlan(lot::receipt, claims, lot.partitions().getFirst()));
+          plan.mappers(mappers.keySet(), now);
+          if (named != null) {
+            plan.name(named, now);
+          }
+        });
+    notifyAll();
+  }
+
+  private synchronized void run() {
+    try {
+      while (!closed) {
+        if (plans.keySet().stream().anyMatch(Lot::discarded)) {
+          findLots();
+        }
+        long now = System.nanoTime();
+        long idle = SPACE_REPORTS.toNanos();
+        for (Map.Entry<Lot, PullPlan> entry : plans.entrySet()) {
+          advance(entry.getKey(), entry.getValue(), now);
+          idle = Math.min(idle, entry.getValue().idleNanos(now));
+        }
+        reportReady();
+        reportSpace(now);
+        TimeUnit.NANOSECONDS.timedWait(this, idle);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void advance(Lot lot, PullPlan plan, long now) {
+    for (PullPlan.Order next = plan.next(now); next != null; next = plan.next(now)) {
+      PullPlan.Order order = next;
+      WorkerInfo source = Objects.requireNonNull(mappers.get(order.source()));
+      Thread.startVirtualThread(() -> pull(lot, plan, order, source));
+    }
+    for (OutputsMissing.Builder missing : plan.missing(now)) {
+      listener.send(WorkerEvent.newBuilder().setOutputsMissing(missing.setJob(job)).build());
+    }
+  }
+
+  private void pull(Lot lot, PullPlan plan, PullPlan.Order order, WorkerInfo source) {
+    Puller.Outcome outcome = new Puller.Outcome(false, 0);
+    try {
+      outcome =
+          puller.pull(job, lot, order, source, uplink, message -> received(plan, order, message));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      ended(plan, order, outcome);
+    }
+  }
+
+  private synchronized void received(PullPlan plan, PullPlan.Order order, Pulled message) {
+    plan.received(order, message, System.nanoTime());
+  }
+
+  private synchronized void ended(PullPlan plan, PullPlan.Order order, Puller.Outcome outcome) {
+    plan.ended(order, outcome.answered(), outcome.bytes(), System.nanoTime());
+    notifyAll();
+  }
+
+  private void reportReady() {
+    if (named == null) {
+      return;
+    }
+    long digest = named.getDigest();
+    PartitionsReady.Builder ready = PartitionsReady.newBuilder().setJob(job).setDigest(digest);
+    List<Selection> selections = new ArrayList<>();
+    plans.forEach(
+        (lot, plan) -> {
+          Selection selection = plan.selection(digest);
+          if (selection != null) {
+            selections.add(selection);
+            lot.partitions().stream().filter(partitions::contains).forEach(ready::addPartitions);
+          }
+        });
+    if (!ready.build().equals(reported)) {
+      reported = ready.build();
+      listener.send(WorkerEvent.newBuilder().setReady(reported).build());
+      selections.forEach(selection -> listener.adopted(selection.claimedOutputs()));
+      notifyAll();
+    }
+  }
+
+  private void reportSpace(long now) {
+    if (now - spaceReportDue >= 0 && plans.keySet().stream().anyMatch(Lot::outOfSpace)) {
+      spaceReportDue = now + SPACE_REPORTS.toNanos();
+      ShuffleOutOfSpace.Builder report =
+          ShuffleOutOfSpace.newBuilder().setJob(job).setHeldBytes(listener.heldBytes());
+      listener.send(WorkerEvent.newBuilder().setOutOfSpace(report).build());
+    }
+  }
+
+  /** Sends the section that the request asks for, but for its last piece. */
+  public void read(ReadPartition request, PartitionReader.Sink sink)
+      throws IOException, InterruptedException {
+    PartitionReader reader = awaitReady(request);
+    try {
+      reader.sendTo(sink);
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.UNAVAILABLE) {
+        lookAgain();
+      }
+      throw e;
+    }
+  }
+
+  /** Tells the scheduler before the reducer's failure does, so that it isn't launched in vain. */
+  private synchronized void lookAgain() {
+    findLots();
+    plans.values().forEach(PullPlan::startOver);
+    reportReady();
+  }
+
+  private synchronized PartitionReader awaitReady(ReadPartition request)
+      throws RoostException, InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE_FOR_READY.toNanos();
+    for (long left = 1; left > 0 && !closed; left = deadline - System.nanoTime()) {
+      for (Map.Entry<Lot, PullPlan> entry : plans.entrySet()) {
+        Selection selection = entry.getValue().selection(request.getDigest());
+        if (selection != null && entry.getKey().partitions().contains(request.getPartition())) {
+          return new PartitionReader(entry.getKey(), selection, request);
+        }
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+    throw new RoostException(
+        ErrorCode.UNAVAILABLE,
+        "Partition %d is not ready at its home".formatted(request.getPartition()));
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+}

@@ -1,0 +1,307 @@
+package roost.shuffle.home;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.records.Batch;
+import roost.shuffle.records.BitSets;
+import roost.shuffle.records.KeyRange;
+import roost.shuffle.records.MergeCursor;
+import roost.shuffle.records.RecordCursor;
+import roost.shuffle.records.SortedRecords;
+import roost.shuffle.records.Stretch;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.Receipt;
+import roost.wire.proto.RunIndex;
+import roost.wire.proto.SavedLot;
+import roost.wire.proto.Traffic;
+
+/**
+ * Partitions that came to a home together, and so are pulled together: what has arrived for them,
+ * the runs that earlier arrivals became, and a receipt for each output.
+ *
+ * <p>An output's batches are taken in order and once, and runs stay in the order of arrival. That
+ * is what keeps a key's values in the order of their emission. A lot with a damaged run is
+ * discarded whole, and its partitions are pulled again. Thread-safe.
+ */
+public final class Lot {
+  private static final int BYTES_PER_BATCH = 256;
+
+  final ShuffleFolder folder;
+  final HomeMemory memory;
+
+  /** Held while runs are added or replaced, and taken before the lot's own lock. */
+  private final Object writing = new Object();
+
+  /** Held through a whole compaction, so that the runs that it merges stay where they are. */
+  final ReentrantLock compacting = new ReentrantLock();
+
+  private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final List<Batch> arrivals = new ArrayList<>();
+  private final List<Run> runs = new ArrayList<>();
+
+  /** What to let go of once nobody reads the lot. */
+  private final List<Runnable> retired = new ArrayList<>();
+
+  private volatile List<Integer> partitions;
+  private final AtomicLong arrivedBytes = new AtomicLong();
+  private volatile boolean discarded;
+  private volatile boolean outOfSpace;
+  private int readers;
+
+  /** What the lot held at one moment. It stays readable until it is closed. */
+  record Snapshot(Lot lot, List<Run> runs, List<Batch> arrivals) implements AutoCloseable {
+    @Override
+    public void close() {
+      lot.change(() -> lot.readers--);
+    }
+  }
+
+  Lot(List<Integer> partitions, ShuffleFolder folder, HomeMemory memory) {
+    this.partitions = List.copyOf(partitions);
+    this.folder = folder;
+    this.memory = memory;
+  }
+
+  /** As it was saved, unless a run is gone. */
+  static Optional<Lot> load(SavedLot saved, ShuffleFolder folder, HomeMemory memory)
+      throws IOException {
+    Lot lot = new Lot(saved.getPartitionsList(), folder, memory);
+    lot.receipts.putAll(saved.getReceiptsMap());
+    for (RunIndex index : saved.getRunsList()) {
+      folder.find(index.getFile()).ifPresent(file -> lot.runs.add(new Run(index, file)));
+    }
+    if (lot.runs.size() < saved.getRunsCount()) {
+      lot.discard();
+      return Optional.empty();
+    }
+    return Optional.of(lot);
+  }
+
+  /** In rising order. */
+  public List<Integer> partitions() {
+    return partitions;
+  }
+
+  /** Their records go with the next compaction. */
+  void giveUp(Set<Integer> elsewhere) {
+    List<Integer> left =
+        partitions.stream().filter(partition -> !elsewhere.contains(partition)).toList();
+    if (left.isEmpty()) {
+      discard();
+    } else {
+      partitions = left;
+    }
+  }
+
+  public synchronized Receipt receipt(long output) {
+    return receipts.getOrDefault(output, Receipt.getDefaultInstance());
+  }
+
+  public synchronized Map<Long, Receipt> receipts() {
+    return new HashMap<>(receipts);
+  }
+
+  boolean discarded() {
+    return discarded;
+  }
+
+  boolean outOfSpace() {
+    return outOfSpace;
+  }
+
+  long arrivedBytes() {
+    return arrivedBytes.get();
+  }
+
+  /** Ignores a batch that is not the next of its output. */
+  void accept(String source, Batch batch) {
+    boolean empty = batch.bytes().length == 0;
+    synchronized (this) {
+      Receipt receipt = receipt(batch.output());
+      if (discarded || receipt.getNextBatch() != batch.number()) {
+        return;
+      }
+      receipts.put(
+          batch.output(),
+          receipt.toBuilder()
+              .setSource(source)
+              .setNextBatch(batch.number() + 1)
+              .setHasRecords(receipt.getHasRecords() || !empty)
+              .build());
+      if (empty) {
+        return;
+      }
+      arrivals.add(batch);
+      arrivedBytes.addAndGet(weight(batch));
+    }
+    memory.arrived(this, weight(batch));
+  }
+
+  synchronized void acceptEnd(String source, long output, OutputEnd end) {
+    Receipt receipt = receipt(output);
+    if (!discarded && !receipt.getWhole() && receipt.getNextBatch() == end.getBatches()) {
+      BitSet purged = BitSets.of(receipt.getPurged());
+      purged.or(BitSets.of(end.getPurged()));
+      receipts.put(
+          output,
+          receipt.toBuilder()
+              .setSource(source)
+              .setWhole(true)
+              .setPurged(BitSets.bytes(purged))
+              .build());
+    }
+  }
+
+  private static long weight(Batch batch) {
+    return BYTES_PER_BATCH
+        + batch.bytes().length
+        + batch.records() * SortedRecords.BYTES_PER_RECORD;
+  }
+
+  /** Empty unless the lot has all of the selection. */
+  synchronized Optional<Snapshot> snapshot(Selection selection, int partition) {
+    if (discarded || !partitions.contains(partition) || !selection.isCoveredBy(this::receipt)) {
+      return Optional.empty();
+    }
+    readers++;
+    return Optional.of(new Snapshot(this, List.copyOf(runs), List.copyOf(arrivals)));
+  }
+
+  synchronized List<Run> runs() {
+    return List.copyOf(runs);
+  }
+
+  static List<RecordCursor> sort(List<Batch> batches, int partition, KeyRange range) {
+    List<Stretch> stretches = new ArrayList<>();
+    batches.forEach(batch -> batch.addStretches(partition, stretches));
+    return SortedRecords.of(stretches, range);
+  }
+
+  /** Writes what has arrived as a run. */
+  void flush() throws IOException {
+    synchronized (writing) {
+      List<Batch> batches;
+      synchronized (this) {
+        batches = List.copyOf(arrivals);
+      }
+      write(batches);
+    }
+  }
+
+  /** Puts the lot on the disk, and describes it as it was when the call began. */
+  public SavedLot save() throws IOException {
+    synchronized (writing) {
+      SavedLot.Builder saved = SavedLot.newBuilder();
+      List<Batch> batches;
+      synchronized (this) {
+        batches = List.copyOf(arrivals);
+        saved.putAllReceipts(receipts).addAllPartitions(partitions);
+      }
+      write(batches);
+      for (Run run : runs()) {
+        run.file().sync(Traffic.FOREGROUND);
+        saved.addRuns(run.index());
+      }
+      // Either may have taken records away that the receipts count.
+      return discarded || saved.getPartitionsCount() != partitions.size()
+          ? SavedLot.getDefaultInstance()
+          : saved.build();
+    }
+  }
+
+  private void write(List<Batch> batches) throws IOException {
+    if (batches.isEmpty()) {
+      return;
+    }
+    Run run;
+    try {
+      run =
+          Run.write(
+              folder,
+              partitions,
+              partition -> MergeCursor.ofAll(sort(batches, partition, KeyRange.ALL)),
+              memory.writeRequestBytes(),
+              Traffic.FOREGROUND);
+      outOfSpace = false;
+    } catch (IOException e) {
+      outOfSpace = true;
+      throw e;
+    }
+    change(
+        () -> {
+          if (discarded) {
+            run.file().delete();
+          } else {
+            runs.add(run);
+            retire(arrivals.subList(0, batches.size()));
+          }
+        });
+  }
+
+  private void retire(List<Batch> batches) {
+    long bytes = batches.stream().mapToLong(Lot::weight).sum();
+    batches.clear();
+    arrivedBytes.addAndGet(-bytes);
+    retired.add(() -> memory.freed(bytes));
+  }
+
+  /**
+   * Puts merged runs in the place of some neighbours, and changes the receipts of the outputs that
+   * they lack records of. Does nothing if more of those outputs has arrived meanwhile.
+   *
+   * @param after a default instance for an output that is to be forgotten
+   */
+  void replace(
+      List<Run> old, List<Run> merged, Map<Long, Receipt> before, Map<Long, Receipt> after) {
+    synchronized (writing) {
+      change(
+          () -> {
+            boolean valid =
+                !discarded
+                    && after.keySet().stream().allMatch(id -> receipt(id).equals(before.get(id)));
+            if (valid) {
+              int at = old.isEmpty() ? 0 : runs.indexOf(old.getFirst());
+              runs.subList(at, at + old.size()).clear();
+              runs.addAll(at, merged);
+              receipts.putAll(after);
+              receipts.values().removeIf(Receipt.getDefaultInstance()::equals);
+            }
+            (valid ? old : merged).forEach(run -> retired.add(run.file()::delete));
+          });
+    }
+  }
+
+  /** Doesn't wait for the disk. */
+  public void discard() {
+    change(
+        () -> {
+          discarded = true;
+          receipts.clear();
+          retire(arrivals);
+          runs.forEach(run -> retired.add(run.file()::delete));
+          runs.clear();
+        });
+  }
+
+  /** Makes a change under the lock, and then lets go of what nobody reads any more. */
+  private void change(Runnable change) {
+    List<Runnable> due = new ArrayList<>();
+    synchronized (this) {
+      change.run();
+      if (readers == 0) {
+        due.addAll(retired);
+        retired.clear();
+      }
+    }
+    due.forEach(Runnable::run);
+  }
+}

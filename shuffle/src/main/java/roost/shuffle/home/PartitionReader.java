@@ -1,0 +1,111 @@
+package roost.shuffle.home;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.api.Bytes;
+import roost.shuffle.files.PlatformThreads;
+import roost.shuffle.records.KeyRange;
+import roost.shuffle.records.MergeCursor;
+import roost.shuffle.records.RecordCursor;
+import roost.shuffle.records.SectionWriter;
+import roost.shuffle.task.SectionInput;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.ReadPartition;
+import roost.wire.proto.SectionPiece;
+import roost.wire.proto.Traffic;
+
+/** Merges one partition's runs and latest arrivals for a reducer. */
+public final class PartitionReader {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionReader.class);
+  private static final int PIECE_BYTES = 256 << 10;
+
+  /** Takes the pieces of a section. */
+  public interface Sink {
+    void send(SectionPiece piece, ByteBuffer bytes) throws RoostException;
+  }
+
+  private final Lot lot;
+  private final Selection selection;
+  private final int partition;
+  private final long identity;
+  private final KeyRange range;
+
+  PartitionReader(Lot lot, Selection selection, ReadPartition request) {
+    this.lot = lot;
+    this.selection = selection;
+    partition = request.getPartition();
+    identity = SectionInput.identityOf(request);
+    range =
+        new KeyRange(
+            request.hasFromKey() ? Bytes.of(request.getFromKey().toByteArray()) : null,
+            request.hasToKey() ? Bytes.of(request.getToKey().toByteArray()) : null);
+  }
+
+  void sendTo(Sink sink) throws IOException, InterruptedException {
+    HomeMemory memory = lot.memory;
+    long share =
+        Math.min(
+            memory.mergeShare(),
+            PIECE_BYTES + Run.usefulMemory(Run.spans(lot.runs(), partition, range)));
+    memory.awaitMerge(share);
+    try {
+      memory.awaitRoom(Duration.ofMinutes(1));
+      PlatformThreads.run(() -> merge(sink, share));
+    } catch (RoostException e) {
+      if (e.code() == ErrorCode.CORRUPT) {
+        LOG.warn("Pulling partitions {} again: {}", lot.partitions(), e.getMessage());
+        lot.discard();
+      }
+      throw e;
+    } finally {
+      memory.endMerge(share);
+    }
+  }
+
+  private void merge(Sink sink, long share) throws IOException {
+    try (Lot.Snapshot held =
+        lot.snapshot(selection, partition)
+            .orElseThrow(
+                () ->
+                    new RoostException(
+                        ErrorCode.UNAVAILABLE,
+                        "The home has lost some of partition " + partition))) {
+      List<Run.Span> spans = Run.spans(held.runs(), partition, range);
+      List<RecordCursor> cursors = Run.open(spans, share, Traffic.FOREGROUND);
+      cursors.addAll(Lot.sort(held.arrivals(), partition, range));
+      long expected =
+          spans.stream().mapToLong(Run.Span::bytes).sum()
+              + held.arrivals().stream().mapToLong(batch -> batch.bytesFor(partition)).sum();
+      SectionPiece piece = SectionPiece.newBuilder().setExpectedBytes(expected).build();
+      OutputStream out =
+          new BufferedOutputStream(
+              pieces(sink, piece), Math.clamp(expected, SectionWriter.BLOCK_BYTES, PIECE_BYTES));
+      SectionWriter.write(new MergeCursor(cursors, selection, range), out, identity, 0);
+      out.flush();
+    }
+  }
+
+  private static OutputStream pieces(Sink sink, SectionPiece piece) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; done += PIECE_BYTES) {
+          sink.send(
+              piece, ByteBuffer.wrap(bytes, offset + done, Math.min(PIECE_BYTES, length - done)));
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package roost.shuffle.home;
+
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.records.Batch;
+import roost.shuffle.streams.Payloads;
+import roost.shuffle.streams.Uplink;
+import roost.wire.RoostException;
+import roost.wire.methods.ShuffleMethods;
+import roost.wire.proto.Pull;
+import roost.wire.proto.Pulled;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+
+/** Makes a worker's pulls, a few at a time whatever the number of jobs. Thread-safe. */
+public final class Puller {
+  private static final Logger LOG = LoggerFactory.getLogger(Puller.class);
+
+  /** For a source that shows life, and waits for its disk or its uplink. */
+  private static final Duration LONGEST_STALL = Duration.ofMinutes(1);
+
+  private static final Duration RECHECK = Duration.ofSeconds(1);
+
+  /** What came of a pull. */
+  record Outcome(boolean answered, long bytes) {}
+
+  private final Rpc rpc;
+  private final String rack;
+  private final HomeMemory memory;
+  private final Semaphore lanes = new Semaphore(PullPlan.LANES, true);
+
+  public Puller(Rpc rpc, String rack, HomeMemory memory) {
+    this.rpc = rpc;
+    this.rack = rack;
+    this.memory = memory;
+  }
+
+  /** Waits for room and a lane, gives the lot what the source sends, and passes each message on. */
+  Outcome pull(
+      long job,
+      Lot lot,
+      PullPlan.Order order,
+      WorkerInfo source,
+      Uplink uplink,
+      Consumer<Pulled> messages)
+      throws InterruptedException {
+    if (!memory.awaitRoom(RECHECK)) {
+      return new Outcome(true, 0);
+    }
+    if (!order.probe()) {
+      lanes.acquire();
+    }
+    Pull request =
+        Pull.newBuilder()
+            .setJob(job)
+            .setRack(rack)
+            .addAllPartitions(lot.partitions())
+            .setLimit(memory.pullBytes())
+            .addAllWanted(order.wanted())
+            .setCursor(order.cursor())
+            .build();
+    long bytes = 0;
+    try (Exchange exchange =
+        rpc.open(source.getAddress(), ShuffleMethods.PULL, request, Rpc.SILENCE)) {
+      exchange.timeout(Rpc.SILENCE, LONGEST_STALL);
+      Pulled message;
+      do {
+        message = exchange.receive(Pulled.parser());
+        if (message.hasSlices()) {
+          byte[] slices = Payloads.receive(exchange, Batch.bytesOf(message.getSlices()));
+          uplink.received(source.getRack(), slices.length);
+          Batch batch =
+              new Batch(message.getOutput(), message.getBatch(), message.getSlices(), slices);
+          batch.verify();
+          lot.accept(source.getName(), batch);
+          bytes += slices.length;
+        } else if (message.hasEnd()) {
+          lot.acceptEnd(source.getName(), message.getOutput(), message.getEnd());
+        }
+        messages.accept(message);
+      } while (!message.hasLast());
+      exchange.finish();
+      return new Outcome(true, message.getLast() ? Math.max(bytes, request.getLimit()) : bytes);
+    } catch (RoostException e) {
+      LOG.debug("Job {}: a pull from {} failed: {}", job, source.getName(), e.getMessage());
+      return new Outcome(bytes > 0, bytes);
+    } finally {
+      if (!order.probe()) {
+        lanes.release();
+      }
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package roost.shuffle.kept;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.files.Disks;
+import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.home.HomeMemory;
+import roost.shuffle.source.Outputs;
+import roost.wire.WorkerFolder;
+import roost.wire.proto.FindKept;
+import roost.wire.proto.FoundKept;
+import roost.wire.proto.KeptAnswer;
+import roost.wire.proto.KeptLayout;
+import roost.wire.proto.KeptQuestion;
+import roost.wire.proto.SavedShuffle;
+
+/**
+ * A worker's kept shuffles: loads them, lends them to jobs, saves them and evicts them.
+ * Thread-safe.
+ */
+public final class KeptShuffles {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptShuffles.class);
+
+  /** A shuffle or an output that no job has used for this long goes. */
+  static final Duration LIFETIME = Duration.ofDays(14);
+
+  private static final int MOST_SHUFFLES = 64;
+  private static final Duration PATIENCE_WITH_SAVING = Duration.ofSeconds(30);
+
+  private final Disks disks;
+  private final Outputs outputs;
+  private final HomeMemory memory;
+  private final Map<Long, KeptShuffle> shuffles = new ConcurrentHashMap<>();
+  private final ExecutorService saver =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("shuffle-saver").factory());
+
+  /** Removes whatever it can't load: all of it can be made again. */
+  public KeptShuffles(Disks disks, Outputs outputs, HomeMemory memory) throws IOException {
+    this.disks = disks;
+    this.outputs = outputs;
+    this.memory = memory;
+    Set<String> names = new TreeSet<>();
+    for (Path disk : disks.roots()) {
+      try (Stream<Path> folders = Files.list(Files.createDirectories(WorkerFolder.kept(disk)))) {
+        folders.forEach(folder -> names.add(folder.getFileName().toString()));
+      }
+    }
+    for (String name : names) {
+      load(name);
+    }
+    disks.whenFull(this::evictOne);
+  }
+
+  private void load(String name) throws IOException {
+    ShuffleFolder folder = folderOf(name);
+    try {
+      SavedShuffle saved = StateFile.read(folder);
+      if (!name.equals(nameOf(saved.getLayout()))) {
+        throw new IOException("Its state is another shuffle's");
+      }
+      shuffles.put(saved.getLayout().getId(), KeptShuffle.load(saved, folder, outputs, memory));
+    } catch (IOException e) {
+      LOG.info("Removing kept/{}: {}", name, e.toString());
+      folder.delete();
+    }
+  }
+
+  private static String nameOf(KeptLayout layout) {
+    return HexFormat.of().toHexDigits(layout.getId());
+  }
+
+  private ShuffleFolder folderOf(String name) {
+    return disks.folder(disk -> WorkerFolder.kept(disk).resolve(name));
+  }
+
+  List<KeptShuffle> all() {
+    return List.copyOf(shuffles.values());
+  }
+
+  /** Does no I/O. The shuffle stays until it is {@link #release released}. */
+  public synchronized KeptShuffle acquire(String form, KeptLayout layout) {
+    KeptShuffle shuffle =
+        shuffles.computeIfAbsent(
+            layout.getId(),
+            _ -> new KeptShuffle(form, layout, folderOf(nameOf(layout)), outputs, memory));
+    shuffle.jobs.incrementAndGet();
+    return shuffle;
+  }
+
+  /** Saves it in the background. The next job needn't wait for that. */
+  public synchronized void release(KeptShuffle shuffle) {
+    shuffle.jobs.decrementAndGet();
+    shuffle.usedMillis = System.currentTimeMillis();
+    if (!saver.isShutdown()) {
+      saver.execute(() -> save(shuffle));
+    }
+  }
+
+  /** One that can't be saved goes, since it would otherwise hold memory and stale files. */
+  void save(KeptShuffle shuffle) {
+    try {
+      shuffle.save();
+    } catch (IOException e) {
+      LOG.warn("Cannot save kept shuffle {}: {}", nameOf(shuffle.layout), e.toString());
+      evict(shuffle);
+    }
+  }
+
+  public KeptAnswer answer(KeptQuestion question) {
+    KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(question.getJob());
+    all().stream()
+        .filter(shuffle -> shuffle.form.equals(question.getForm()))
+        .forEach(shuffle -> answer.addShuffles(shuffle.holding()));
+    return answer.build();
+  }
+
+  public FoundKept find(FindKept request, String self) throws IOException {
+    KeptShuffle shuffle = shuffles.get(request.getShuffle());
+    return shuffle == null ? FoundKept.getDefaultInstance() : shuffle.find(request, self);
+  }
+
+  /** What would give way to files. */
+  public long evictableBytes() {
+    return unused().mapToLong(shuffle -> shuffle.folder().bytes()).sum();
+  }
+
+  private Stream<KeptShuffle> unused() {
+    return all().stream().filter(shuffle -> shuffle.jobs.get() == 0);
+  }
+
+  /** Removes those that are too old or too many, or that files need the room of. */
+  void trim() {
+    long oldest = System.currentTimeMillis() - LIFETIME.toMillis();
+    unused().filter(shuffle -> shuffle.usedMillis < oldest).forEach(this::evict);
+    unused()
+        .sorted(Comparator.comparingLong(shuffle -> shuffle.folder().bytes()))
+        .limit(Math.max(0, shuffles.size() - MOST_SHUFFLES))
+        .forEach(this::evict);
+    boolean evicted = true;
+    while (evicted && !shuffles.isEmpty() && disks.crowded()) {
+      evicted = evictOne();
+    }
+  }
+
+  private boolean evictOne() {
+    return unused()
+        .min(Comparator.comparingLong(shuffle -> shuffle.usedMillis))
+        .map(this::evict)
+        .orElse(false);
+  }
+
+  /** Returns false if a job uses it. */
+  private boolean evict(KeptShuffle shuffle) {
+    synchronized (this) {
+      if (shuffle.jobs.get() > 0 || !shuffles.remove(shuffle.layout.getId(), shuffle)) {
+        return false;
+      }
+    }
+    try {
+      shuffle.delete();
+    } catch (IOException e) {
+      LOG.warn("Cannot remove kept shuffle {}: {}", nameOf(shuffle.layout), e.toString());
+    }
+    return true;
+  }
+
+  /** Lets saves that have begun end, so that a stop straight after a job loses nothing. */
+  public void close() {
+    synchronized (this) {
+      saver.shutdown();
+    }
+    try {
+      var _ = saver.awaitTermination(PATIENCE_WITH_SAVING.toSeconds(), TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package roost.shuffle.kept;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.KeptCell;
+import roost.wire.proto.ManifestRequest;
+
+/** Which stored bytes files still use. It asks the metadata service once for each group. */
+final class LiveBytes {
+  private final MetaClient meta;
+  private final Set<Integer> groups = new HashSet<>();
+  private final Map<Long, List<Long>> rangesByBlock = new HashMap<>();
+
+  LiveBytes(MetaClient meta) {
+    this.meta = meta;
+  }
+
+  void load(Set<Integer> wanted) throws IOException {
+    for (int group : wanted) {
+      if (groups.add(group)) {
+        try {
+          meta.call(MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(group).build())
+              .getBlocksList()
+              .forEach(block -> rangesByBlock.put(block.getBlock(), block.getLiveList()));
+        } catch (RoostException e) {
+          // A group that a recovery lost has no files.
+          if (e.code() != ErrorCode.NOT_FOUND) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  /** The cell's group must have been loaded. */
+  boolean has(KeptCell cell) {
+    int at =
+        Collections.binarySearch(
+            rangesByBlock.getOrDefault(cell.getBlock(), List.of()), cell.getOffset() + 1);
+    // Starts are at even places, so an odd number of bounds lies at or before a live offset.
+    return (at < 0 ? -at - 1 : at) % 2 == 1;
+  }
+}

@@ -1,0 +1,220 @@
+package roost.shuffle.kept;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.home.Compaction;
+import roost.shuffle.home.Lot;
+import roost.shuffle.source.Output;
+import roost.shuffle.source.Outputs;
+import roost.throttle.Throttle;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.methods.ShuffleMethods;
+import roost.wire.proto.AskOutputs;
+import roost.wire.proto.Empty;
+import roost.wire.proto.KeptCells;
+import roost.wire.proto.LiveOutputs;
+import roost.wire.proto.Receipt;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerState;
+import roost.wire.rpc.Rpc;
+
+/**
+ * Takes the records of withdrawn files out of a worker's kept shuffles, and merges their runs.
+ *
+ * <p>A source asks the metadata service which of its cells still have a file, and a home asks its
+ * sources. Each does so within {@link #LONGEST_PAUSE} and an hour, so records outlive their file by
+ * nine hours at most, and the time to rewrite them. What can't be rewritten is removed whole.
+ */
+public final class Sweeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
+  private static final Duration TICK = Duration.ofSeconds(2);
+  private static final Duration LONGEST_PAUSE = Duration.ofHours(3);
+  private static final Duration LONGEST_WAIT_FOR_A_JOB = Duration.ofHours(1);
+
+  /** A home then drops what it has from a source, which may no longer be sweeping its own. */
+  private static final Duration LONGEST_SILENCE = Duration.ofHours(1);
+
+  /** The pause grows with what a sweep may cost: a rewrite, and a call to each source. */
+  private static final long BYTES_PER_SECOND_OF_PAUSE = 1 << 20;
+
+  private static final Duration PAUSE_PER_SOURCE = Duration.ofSeconds(2);
+
+  private final KeptShuffles shuffles;
+  private final Outputs outputs;
+  private final MetaClient meta;
+  private final long startedMillis = System.currentTimeMillis();
+  private final Map<KeptShuffle, Long> sweptAt = new HashMap<>();
+  private final Map<String, Long> silentSince = new HashMap<>();
+  private volatile boolean closed;
+
+  public Sweeper(KeptShuffles shuffles, Outputs outputs, MetaClient meta) {
+    this.shuffles = shuffles;
+    this.outputs = outputs;
+    this.meta = meta;
+  }
+
+  public void start() {
+    repeat("shuffle-trimmer", shuffles::trim);
+    repeat("shuffle-sweeper", this::sweepWhatIsDue);
+  }
+
+  private void repeat(String name, IORunnable chore) {
+    Thread.ofPlatform()
+        .daemon()
+        .name(name)
+        .start(
+            () -> {
+              while (!closed) {
+                try {
+                  chore.run();
+                } catch (IOException | RuntimeException e) {
+                  LOG.warn("Cannot sweep kept shuffles: {}", e.toString());
+                }
+                Throttle.awaitTime(System.nanoTime() + TICK.toNanos());
+              }
+            });
+  }
+
+  private void sweepWhatIsDue() throws IOException {
+    List<KeptShuffle> all = shuffles.all();
+    sweptAt.keySet().retainAll(all);
+    for (KeptShuffle shuffle : all) {
+      long now = System.nanoTime();
+      // One that was loaded has files that may have been withdrawn while the worker was down.
+      boolean loaded = shuffle.usedMillis < startedMillis;
+      long last =
+          sweptAt.computeIfAbsent(shuffle, _ -> loaded ? now - LONGEST_PAUSE.toNanos() : now);
+      long pause = pause(shuffle);
+      long forJobs =
+          shuffle.jobs.get() == 0 ? 0 : Math.min(10 * pause, LONGEST_WAIT_FOR_A_JOB.toNanos());
+      if (!closed && now - last >= pause + forJobs) {
+        sweep(shuffle);
+        sweptAt.put(shuffle, System.nanoTime());
+      }
+    }
+  }
+
+  private static long pause(KeptShuffle shuffle) {
+    Duration pause =
+        Duration.ofSeconds(shuffle.folder().bytes() / BYTES_PER_SECOND_OF_PAUSE)
+            .plus(PAUSE_PER_SOURCE.multipliedBy(1 + shuffle.layout.getKeysCount() / 4));
+    return Math.min(pause.toNanos(), LONGEST_PAUSE.toNanos());
+  }
+
+  /** Sweeps one shuffle now. */
+  void sweep(KeptShuffle shuffle) throws IOException {
+    boolean changed = false;
+    try {
+      // Outputs made from here on may be of files that are newer than what the sweep learns.
+      Map<Long, KeptOutput> kept = Map.copyOf(shuffle.liveOutputs());
+      LiveBytes live = new LiveBytes(meta);
+      for (Map.Entry<Long, KeptOutput> entry : kept.entrySet()) {
+        live.load(entry.getValue().bytesByGroup().keySet());
+        changed |= sweepOutput(shuffle, entry.getKey(), entry.getValue(), live);
+      }
+      for (Lot lot : shuffle.lots().all()) {
+        changed |= sweepLot(lot);
+      }
+    } finally {
+      if (changed && !closed) {
+        shuffles.save(shuffle);
+      }
+    }
+  }
+
+  private boolean sweepOutput(KeptShuffle shuffle, long id, KeptOutput described, LiveBytes live)
+      throws IOException {
+    Output output = outputs.get(id);
+    BitSet dead = new BitSet();
+    described
+        .cells(cell -> !live.has(cell))
+        .getCellsList()
+        .forEach(cell -> dead.set(cell.getNumber()));
+    boolean expired =
+        shuffle.jobs.get() == 0
+            && shuffle.usedMillis - described.usedMillis().get() > KeptShuffles.LIFETIME.toMillis();
+    if (output == null || (dead.isEmpty() && !expired)) {
+      return false;
+    }
+    KeptCells left = described.cells(live::has);
+    if (expired || left.getCellsCount() == 0) {
+      outputs.drop(output);
+      return true;
+    }
+    try {
+      shuffle.replace(
+          output,
+          output.without(dead),
+          KeptOutput.of(left, described.madeMillis(), described.usedMillis().get()));
+    } catch (IOException e) {
+      LOG.warn("Dropping map output {}: {}", Long.toHexString(id), e.toString());
+      outputs.drop(output);
+    }
+    return true;
+  }
+
+  private boolean sweepLot(Lot lot) throws IOException {
+    Map<Long, Receipt> asked = lot.receipts();
+    Map<String, List<Long>> bySource =
+        asked.keySet().stream()
+            .collect(
+                Collectors.groupingBy(id -> Objects.requireNonNull(asked.get(id)).getSource()));
+    Map<String, String> addresses =
+        meta.call(MetaMethods.PEERS, Empty.getDefaultInstance()).getWorkersList().stream()
+            .map(WorkerState::getWorker)
+            .collect(Collectors.toMap(WorkerInfo::getName, WorkerInfo::getAddress));
+    Map<Long, ByteString> purged = new HashMap<>();
+    bySource.forEach(
+        (source, ids) -> {
+          Optional<LiveOutputs> answer = ask(source, addresses.get(source), ids);
+          answer.ifPresentOrElse(
+              live -> purged.putAll(live.getPurgedByOutputMap()), () -> ids.forEach(asked::remove));
+        });
+    try {
+      boolean removed = Compaction.purge(lot, asked, purged);
+      return Compaction.tidy(lot) || removed;
+    } catch (IOException e) {
+      LOG.warn("Dropping kept partitions {}: {}", lot.partitions(), e.toString());
+      lot.discard();
+      return true;
+    }
+  }
+
+  /** Empty while there is hope of an answer later. */
+  private Optional<LiveOutputs> ask(String source, @Nullable String address, List<Long> ids) {
+    try {
+      if (address != null) {
+        AskOutputs request = AskOutputs.newBuilder().addAllOutputs(ids).build();
+        LiveOutputs answer =
+            meta.rpc().call(address, ShuffleMethods.ASK_OUTPUTS, request, Rpc.SILENCE);
+        silentSince.remove(source);
+        return Optional.of(answer);
+      }
+    } catch (RoostException e) {
+      LOG.debug("Cannot ask {} about its map outputs: {}", source, e.getMessage());
+    }
+    long silence = System.nanoTime() - silentSince.computeIfAbsent(source, _ -> System.nanoTime());
+    return silence > LONGEST_SILENCE.toNanos()
+        ? Optional.of(LiveOutputs.getDefaultInstance())
+        : Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,102 @@
+package roost.shuffle.records;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import roost.wire.RoostException;
+import roost.wire.proto.BatchIndex;
+import roost.wire.proto.BatchIndexOrBuilder;
+import roost.wire.proto.ErrorCode;
+
+/** Slices that a map handed over together, or those of them that one home wants. Immutable. */
+@SuppressWarnings("ArrayRecordComponent")
+public record Batch(long output, int number, BatchIndex index, byte[] bytes) {
+
+  /** Adds a slice to the index of a batch whose bytes it will follow. */
+  public static void describe(
+      BatchIndex.Builder index,
+      long output,
+      int number,
+      int partition,
+      int records,
+      ByteBuffer slice) {
+    index
+        .addPartitions(partition)
+        .addEnds(startOf(index, index.getEndsCount()) + slice.remaining())
+        .addRecords(records)
+        .addChecksums(checksum(output, number, partition, slice));
+  }
+
+  public static int startOf(BatchIndexOrBuilder index, int slice) {
+    return slice == 0 ? 0 : index.getEnds(slice - 1);
+  }
+
+  public static int bytesOf(BatchIndexOrBuilder index) {
+    return startOf(index, index.getEndsCount());
+  }
+
+  private static int checksum(long output, int number, int partition, ByteBuffer slice) {
+    return BoundChecksums.of(output, (long) number << Integer.SIZE | partition, slice);
+  }
+
+  public ByteBuffer slice(int slice) {
+    int start = startOf(index, slice);
+    return ByteBuffer.wrap(bytes, start, index.getEnds(slice) - start);
+  }
+
+  public void verify() throws RoostException {
+    for (int i = 0; i < index.getPartitionsCount(); i++) {
+      if (checksum(output, number, index.getPartitions(i), slice(i)) != index.getChecksums(i)) {
+        throw new RoostException(
+            ErrorCode.CORRUPT,
+            "Partition %d of batch %d of map output %x fails its checksum"
+                .formatted(index.getPartitions(i), number, output));
+      }
+    }
+  }
+
+  public long records() {
+    return index.getRecordsList().stream().mapToLong(count -> count).sum();
+  }
+
+  public int bytesFor(int partition) {
+    int slice = Collections.binarySearch(index.getPartitionsList(), partition);
+    return slice < 0 ? 0 : slice(slice).remaining();
+  }
+
+  /** Adds those of a partition, if the batch has any. */
+  public void addStretches(int partition, List<Stretch> into) {
+    int slice = Collections.binarySearch(index.getPartitionsList(), partition);
+    if (slice >= 0) {
+      Stretch.addAll(output, slice(slice), into);
+    }
+  }
+
+  /** A copy with only the records of some origins. */
+  public Batch filter(Predicate<Origin> keeps) {
+    BatchIndex.Builder kept = BatchIndex.newBuilder();
+    ByteBuffer out = ByteBuffer.allocate(bytes.length);
+    for (int partition : index.getPartitionsList()) {
+      List<Stretch> stretches = new ArrayList<>();
+      addStretches(partition, stretches);
+      int start = out.position();
+      int records = 0;
+      for (Stretch stretch : stretches) {
+        if (keeps.test(stretch.origin())) {
+          Stretch.writeHeader(
+              out, stretch.origin(), stretch.records(), stretch.bytes().remaining());
+          out.put(stretch.bytes());
+          records += stretch.records();
+        }
+      }
+      if (records > 0) {
+        describe(
+            kept, output, number, partition, records, out.slice(start, out.position() - start));
+      }
+    }
+    return new Batch(output, number, kept.build(), Arrays.copyOf(out.array(), out.position()));
+  }
+}

@@ -1,0 +1,21 @@
+package roost.shuffle.records;
+
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+
+/** The keys from one up to, but without, another. Either end may be open. */
+public record KeyRange(@Nullable Bytes from, @Nullable Bytes to) {
+  public static final KeyRange ALL = new KeyRange(null, null);
+
+  public boolean startsAfter(Bytes key) {
+    return from != null && Keys.compare(key, from) < 0;
+  }
+
+  public boolean endsBefore(Bytes key) {
+    return to != null && Keys.compare(key, to) >= 0;
+  }
+
+  boolean contains(Bytes key) {
+    return !startsAfter(key) && !endsBefore(key);
+  }
+}

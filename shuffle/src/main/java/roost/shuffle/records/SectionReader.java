@@ -1,0 +1,124 @@
+package roost.shuffle.records;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/**
+ * Reads what a {@link SectionWriter} wrote. A record's bytes stay intact through one further call
+ * of {@link #next}, so that a caller can look ahead without copying.
+ */
+public final class SectionReader extends RecordCursor {
+  private static final int LONGEST_BLOCK = Slice.MOST_RECORD_BYTES + SectionWriter.BLOCK_BYTES;
+
+  private final long identity;
+  private final Consumer<IOException> onDamage;
+  private final List<Origin> origins = new ArrayList<>();
+  private final ByteBuffer header = ByteBuffer.allocate(SectionWriter.HEADER_BYTES);
+  private InputStream in;
+  private long position;
+  private long limit = Long.MAX_VALUE;
+  private byte[] block = {};
+  private byte[] lastBlock = {};
+  private int length;
+  private int at;
+
+  /**
+   * Reads the table of origins, which starts at this position.
+   *
+   * @param onDamage hears of damage before it is thrown, since a job's code may swallow that
+   */
+  public SectionReader(InputStream in, long identity, long position, Consumer<IOException> onDamage)
+      throws IOException {
+    this.onDamage = onDamage;
+    this.in = in;
+    this.identity = identity;
+    this.position = position;
+    while (readBlock()) {
+      for (ByteBuffer table = ByteBuffer.wrap(block, 0, length); table.hasRemaining(); ) {
+        origins.add(Origin.read(table.getLong(), table));
+      }
+    }
+  }
+
+  /**
+   * Reads only the blocks between two indexed positions, from a stream that starts at the first.
+   */
+  public void restrict(InputStream blocks, long from, long to) {
+    in = blocks;
+    position = from;
+    limit = to;
+  }
+
+  @Override
+  public List<Origin> origins() {
+    return origins;
+  }
+
+  @Override
+  public boolean next() throws IOException {
+    if (at == length && (position >= limit || !readBlock())) {
+      limit = position;
+      return false;
+    }
+    origin = readVarint();
+    int keyCode = readVarint();
+    int valueLength = readVarint();
+    if (keyCode > 0) {
+      key.set(block, at, keyCode - 1);
+      at += keyCode - 1;
+    }
+    value.set(block, at, valueLength);
+    at += valueLength;
+    return true;
+  }
+
+  private int readVarint() {
+    int number = Varints.read(block, at);
+    at += Varints.length(number);
+    return number;
+  }
+
+  /** Returns false for an empty one. */
+  private boolean readBlock() throws IOException {
+    readFully(header.array(), header.capacity());
+    at = 0;
+    length = header.getInt(0);
+    if (length < 0 || length > LONGEST_BLOCK) {
+      throw damaged("has an impossible length");
+    }
+    byte[] free =
+        lastBlock.length >= length
+            ? lastBlock
+            : new byte[Math.max(length, SectionWriter.BLOCK_BYTES)];
+    lastBlock = block;
+    block = free;
+    readFully(block, length);
+    if (BoundChecksums.of(identity, position, ByteBuffer.wrap(block, 0, length))
+        != header.getInt(Integer.BYTES)) {
+      throw damaged("fails its checksum");
+    }
+    position += header.capacity() + length;
+    return length > 0;
+  }
+
+  private void readFully(byte[] into, int bytes) throws IOException {
+    if (in.readNBytes(into, 0, bytes) < bytes) {
+      throw damaged("is cut short");
+    }
+  }
+
+  private RoostException damaged(String how) {
+    RoostException damage =
+        new RoostException(
+            ErrorCode.CORRUPT,
+            "The block at %d of sorted run %x %s".formatted(position, identity, how));
+    onDamage.accept(damage);
+    return damage;
+  }
+}

@@ -1,0 +1,114 @@
+package roost.shuffle.records;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import roost.api.Bytes;
+import roost.wire.proto.SectionIndex;
+
+/**
+ * Writes one partition's sorted records as a section, to a run or to a reducer.
+ *
+ * <p>A section is a list of blocks, each after its length and a checksum that is bound to its
+ * place. First come those with the table of origins, then those with records, and each kind ends
+ * with an empty block. A record is three varints (its origin's number, its key's length plus one,
+ * and its value's length), the key and the value. A key length of 0 repeats the last key of the
+ * block.
+ */
+public final class SectionWriter {
+  public static final int BLOCK_BYTES = 32 << 10;
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** A reader of a key range wastes half of this in each run, and the index has 4,096 per GiB. */
+  private static final int INDEX_EVERY_BYTES = 256 << 10;
+
+  private static final int LONGEST_INDEXED_KEY = 256;
+
+  private final OutputStream out;
+  private final long identity;
+  private final SectionIndex.Builder index = SectionIndex.newBuilder();
+  private final Bytes lastKey = new Bytes();
+  private byte[] block = new byte[HEADER_BYTES + BLOCK_BYTES];
+  private int used = HEADER_BYTES;
+  private long position;
+  private long indexed;
+
+  private SectionWriter(OutputStream out, long identity, long position) {
+    this.out = out;
+    this.identity = identity;
+    this.position = position;
+  }
+
+  /** Writes all the records, from this position of the file or stream with this identity. */
+  public static SectionIndex.Builder write(
+      RecordCursor records, OutputStream out, long identity, long position) throws IOException {
+    SectionWriter writer = new SectionWriter(out, identity, position);
+    writer.writeOrigins(records.origins());
+    writer.index.setStart(position).setRecordsStart(writer.position);
+    writer.indexed = writer.position;
+    while (records.next()) {
+      writer.add(records.origin, records.key, records.value);
+    }
+    writer.endBlocks();
+    return writer.index.setEnd(writer.position);
+  }
+
+  private void writeOrigins(List<Origin> origins) throws IOException {
+    for (Origin origin : origins) {
+      makeRoom(Long.BYTES + Origin.BYTES);
+      origin.write(ByteBuffer.wrap(block).position(used).putLong(origin.output()));
+      used += Long.BYTES + Origin.BYTES;
+    }
+    endBlocks();
+  }
+
+  private void add(int origin, Bytes key, Bytes value) throws IOException {
+    makeRoom(3 * Varints.MOST_BYTES + key.length() + value.length());
+    boolean first = used == HEADER_BYTES;
+    if (first && position - indexed >= INDEX_EVERY_BYTES && key.length() <= LONGEST_INDEXED_KEY) {
+      index.addKeys(ByteString.copyFrom(key.array(), key.offset(), key.length()));
+      index.addPositions(position);
+      indexed = position;
+    }
+    boolean repeats = !first && Keys.equal(key, lastKey);
+    int at = Varints.write(block, used, origin);
+    at = Varints.write(block, at, repeats ? 0 : key.length() + 1);
+    at = Varints.write(block, at, value.length());
+    if (!repeats) {
+      System.arraycopy(key.array(), key.offset(), block, at, key.length());
+      lastKey.set(block, at, key.length());
+      at += key.length();
+    }
+    System.arraycopy(value.array(), value.offset(), block, at, value.length());
+    used = at + value.length();
+  }
+
+  private void makeRoom(int bytes) throws IOException {
+    if (used > HEADER_BYTES && used - HEADER_BYTES + bytes > BLOCK_BYTES) {
+      writeBlock();
+    }
+    if (used + bytes > block.length) {
+      block = new byte[HEADER_BYTES + bytes];
+    }
+  }
+
+  private void endBlocks() throws IOException {
+    if (used > HEADER_BYTES) {
+      writeBlock();
+    }
+    writeBlock();
+  }
+
+  private void writeBlock() throws IOException {
+    int length = used - HEADER_BYTES;
+    int checksum =
+        BoundChecksums.of(identity, position, ByteBuffer.wrap(block, HEADER_BYTES, length));
+    ByteBuffer.wrap(block).putInt(length).putInt(checksum);
+    out.write(block, 0, used);
+    index.setLongestBlock(Math.max(length, index.getLongestBlock()));
+    position += used;
+    used = HEADER_BYTES;
+  }
+}

@@ -1,0 +1,39 @@
+package roost.shuffle.records;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import roost.api.Bytes;
+
+/**
+ * Records of one origin that lie end to end, each as two varint lengths, a key and a value. A slice
+ * is a list of stretches, each after a header with its length, its count and its origin.
+ */
+public record Stretch(Origin origin, int records, ByteBuffer bytes) {
+  static final int HEADER_BYTES = 2 * Integer.BYTES + Origin.BYTES;
+
+  /** The stretches of a slice, as views of it. */
+  static void addAll(long output, ByteBuffer slice, List<Stretch> into) {
+    while (slice.hasRemaining()) {
+      int length = slice.getInt();
+      int records = slice.getInt();
+      Origin origin = Origin.read(output, slice);
+      into.add(new Stretch(origin, records, slice.slice(slice.position(), length)));
+      slice.position(slice.position() + length);
+    }
+  }
+
+  static void writeHeader(ByteBuffer out, Origin origin, int records, int length) {
+    origin.write(out.putInt(length).putInt(records));
+  }
+
+  /** Points the views at the record that starts here, and returns where the next one does. */
+  static int readRecord(byte[] array, int position, Bytes key, Bytes value) {
+    int keyLength = Varints.read(array, position);
+    position += Varints.length(keyLength);
+    int valueLength = Varints.read(array, position);
+    position += Varints.length(valueLength);
+    key.set(array, position, keyLength);
+    value.set(array, position + keyLength, valueLength);
+    return position + keyLength + valueLength;
+  }
+}

@@ -1,0 +1,36 @@
+package roost.shuffle.records;
+
+/** Unsigned numbers in groups of seven bits, straight in an array: this runs for each record. */
+final class Varints {
+  static final int MOST_BYTES = 5;
+
+  private Varints() {}
+
+  /** Returns the position after the number. */
+  static int write(byte[] array, int position, int value) {
+    for (; value >= 0x80; value >>>= 7) {
+      array[position++] = (byte) (value | 0x80);
+    }
+    array[position] = (byte) value;
+    return position + 1;
+  }
+
+  static int read(byte[] array, int position) {
+    int value = array[position];
+    if (value >= 0) {
+      return value;
+    }
+    value &= 0x7f;
+    for (int shift = 7; ; shift += 7) {
+      int next = array[++position];
+      value |= (next & 0x7f) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  static int length(int value) {
+    return value < 0x80 ? 1 : (38 - Integer.numberOfLeadingZeros(value)) / 7;
+  }
+}

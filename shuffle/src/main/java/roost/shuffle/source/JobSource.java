@@ -1,0 +1,112 @@
+package roost.shuffle.source;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.records.Batch;
+import roost.shuffle.streams.Payloads;
+import roost.wire.RoostException;
+import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.KeptCells;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.PutPart;
+import roost.wire.rpc.Exchange;
+
+/** Takes the output of one job's maps from their runners. Thread-safe. */
+public final class JobSource implements AutoCloseable {
+  /** Is offered each finished output. */
+  public interface Keeper {
+    /** Returns whether the output is now the keeper's to drop. */
+    boolean keep(Output output, KeptCells cells);
+  }
+
+  private final Outputs outputs;
+  private final ShuffleFolder folder;
+  private final Keeper keeper;
+  private final JobLog log;
+  private final Set<Output> own = new HashSet<>();
+  private boolean closed;
+
+  public JobSource(Outputs outputs, ShuffleFolder folder, int partitions, Keeper keeper) {
+    this.outputs = outputs;
+    this.folder = folder;
+    this.keeper = keeper;
+    log = new JobLog(partitions, System::nanoTime);
+  }
+
+  public JobLog log() {
+    return log;
+  }
+
+  /** Holds the conversation of {@link roost.wire.proto.PutMapOutput}. */
+  public void put(long id, Exchange runner) throws IOException, InterruptedException {
+    Output output = new Output(id, folder);
+    outputs.add(output);
+    try {
+      PutPart part = runner.receive(PutPart.parser());
+      for (; part.hasBatch(); part = runner.receive(PutPart.parser())) {
+        putBatch(output, part, runner);
+      }
+      KeptCells cells = KeptCells.parseFrom(receive(part, runner));
+      if (part.getEnd().getBatches() != output.batches()) {
+        throw new RoostException(ErrorCode.CORRUPT, "A map's output lacks some of its batches");
+      }
+      finish(output, part.getEnd(), cells);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      outputs.drop(output);
+      throw e;
+    }
+    runner.send(Empty.getDefaultInstance());
+  }
+
+  private void putBatch(Output output, PutPart part, Exchange runner)
+      throws IOException, InterruptedException {
+    check(output);
+    outputs.take(part.getBytes());
+    Batch batch;
+    try {
+      batch = new Batch(output.id(), output.batches(), part.getBatch(), receive(part, runner));
+      batch.verify();
+    } catch (IOException | RuntimeException e) {
+      outputs.giveBack(part.getBytes());
+      throw e;
+    }
+    output.add(batch);
+    int place = log.add(output, batch.number());
+    outputs.settle(output, batch, () -> log.awaited(place));
+  }
+
+  private static byte[] receive(PutPart part, Exchange runner) throws RoostException {
+    runner.send(Empty.getDefaultInstance());
+    byte[] bytes = Payloads.receive(runner, part.getBytes());
+    runner.receive(Empty.parser());
+    return bytes;
+  }
+
+  private synchronized void finish(Output output, OutputEnd end, KeptCells cells)
+      throws RoostException {
+    check(output);
+    output.finish(end);
+    log.add(output, JobLog.END);
+    if (!keeper.keep(output, cells)) {
+      own.add(output);
+    }
+  }
+
+  private synchronized void check(Output output) throws RoostException {
+    if (closed || output.dropped()) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          closed ? "The job has ended" : "This worker's disk damaged the map's output");
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    outputs.dropAll(own);
+    own.clear();
+  }
+}

@@ -1,0 +1,217 @@
+package roost.shuffle.source;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.shuffle.files.PlatformThreads;
+import roost.shuffle.files.ShuffleFile;
+import roost.shuffle.files.ShuffleFolder;
+import roost.shuffle.records.Batch;
+import roost.shuffle.records.BitSets;
+import roost.shuffle.records.Origin;
+import roost.wire.proto.BatchIndex;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.SavedOutput;
+import roost.wire.proto.Traffic;
+
+/**
+ * What one attempt of a map has made, at its source. Each batch is in memory, in the output's log
+ * file, or both. Thread-safe.
+ */
+public final class Output {
+  private static final long NOT_LOGGED = -1;
+
+  private final long id;
+  private final ShuffleFolder folder;
+  private final List<Held> batches = new ArrayList<>();
+
+  /** Held while the file is written, and taken before the output's own lock. */
+  private final Object logging = new Object();
+
+  private @Nullable ShuffleFile file;
+  private @Nullable OutputEnd end;
+  private boolean dropped;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Held(BatchIndex index, byte @Nullable [] bytes, long position) {}
+
+  public Output(long id, ShuffleFolder folder) {
+    this.id = id;
+    this.folder = folder;
+  }
+
+  /** As it was saved, unless its file is gone. */
+  public static Optional<Output> load(SavedOutput saved, ShuffleFolder folder) throws IOException {
+    Output output = new Output(saved.getId(), folder);
+    output.end = saved.getEnd();
+    for (int i = 0; i < saved.getBatchesCount(); i++) {
+      output.batches.add(new Held(saved.getBatches(i), null, saved.getPositions(i)));
+    }
+    output.file = folder.find(saved.getFile()).orElse(null);
+    return output.file != null || output.batches.isEmpty() ? Optional.of(output) : Optional.empty();
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public synchronized int batches() {
+    return batches.size();
+  }
+
+  /** Null until the attempt has handed over everything. */
+  public synchronized @Nullable OutputEnd end() {
+    return end;
+  }
+
+  public synchronized boolean dropped() {
+    return dropped;
+  }
+
+  synchronized void add(Batch batch) {
+    batches.add(new Held(batch.index(), batch.bytes(), NOT_LOGGED));
+  }
+
+  synchronized void finish(OutputEnd end) {
+    this.end = end;
+  }
+
+  synchronized boolean inMemory(int number) {
+    return batches.get(number).bytes != null;
+  }
+
+  /** A batch's slices for some partitions. Those from the log are verified. */
+  Batch read(int number, IntPredicate partitions, Traffic traffic) throws IOException {
+    Held held = held(number);
+    BatchIndex all = held.index;
+    int[] chosen =
+        IntStream.range(0, all.getPartitionsCount())
+            .filter(slice -> partitions.test(all.getPartitions(slice)))
+            .toArray();
+    if (chosen.length == 0) {
+      return new Batch(id, number, BatchIndex.getDefaultInstance(), new byte[0]);
+    }
+    int first = Batch.startOf(all, chosen[0]);
+    int length = all.getEnds(chosen[chosen.length - 1]) - first;
+    ByteBuffer span =
+        held.bytes != null
+            ? ByteBuffer.wrap(held.bytes).slice(first, length)
+            : ByteBuffer.allocate(length);
+    if (held.bytes == null) {
+      file().read(held.position + first, span.array(), 0, length, traffic);
+    }
+    BatchIndex.Builder index = BatchIndex.newBuilder();
+    ByteBuffer bytes =
+        ByteBuffer.allocate(
+            IntStream.of(chosen).map(i -> all.getEnds(i) - Batch.startOf(all, i)).sum());
+    for (int slice : chosen) {
+      int start = Batch.startOf(all, slice);
+      bytes.put(span.slice(start - first, all.getEnds(slice) - start));
+      index
+          .addPartitions(all.getPartitions(slice))
+          .addEnds(bytes.position())
+          .addRecords(all.getRecords(slice))
+          .addChecksums(all.getChecksums(slice));
+    }
+    Batch batch = new Batch(id, number, index.build(), bytes.array());
+    if (held.bytes == null) {
+      batch.verify();
+    }
+    return batch;
+  }
+
+  private synchronized Held held(int number) {
+    return batches.get(number);
+  }
+
+  private synchronized ShuffleFile file() {
+    return Objects.requireNonNull(file);
+  }
+
+  /** Moves a batch from memory to the log. */
+  void evict(int number, Traffic traffic) throws IOException {
+    synchronized (logging) {
+      Held held = held(number);
+      if (held.bytes == null || dropped()) {
+        return;
+      }
+      if (file == null) {
+        ShuffleFile made = folder.create();
+        synchronized (this) {
+          file = made;
+        }
+      }
+      long position = file().append(held.bytes, 0, held.bytes.length, traffic);
+      synchronized (this) {
+        batches.set(number, new Held(held.index, null, position));
+      }
+    }
+  }
+
+  /** Puts all of a finished output on the disk, and describes it. */
+  public SavedOutput.Builder save() throws IOException {
+    SavedOutput.Builder saved = SavedOutput.newBuilder().setId(id);
+    boolean written = false;
+    for (int number = 0; number < batches(); number++) {
+      written |= inMemory(number);
+      evict(number, Traffic.FOREGROUND);
+      saved.addBatches(held(number).index).addPositions(held(number).position);
+    }
+    synchronized (logging) {
+      if (file != null) {
+        saved.setFile(file.id());
+        if (written && !dropped()) {
+          file.sync(Traffic.FOREGROUND);
+        }
+      }
+    }
+    return saved.setEnd(Objects.requireNonNull(end()).toBuilder().clearClaims());
+  }
+
+  /** A copy of a finished output, in a log of its own, without the records of these cells. */
+  public Output without(BitSet cells) throws IOException {
+    Output copy = new Output(id, folder);
+    try {
+      for (int number = 0; number < batches(); number++) {
+        copy.add(
+            read(number, _ -> true, Traffic.REPAIR)
+                .filter(origin -> origin.cell() == Origin.NO_CELL || !cells.get(origin.cell())));
+        copy.evict(number, Traffic.REPAIR);
+      }
+      if (copy.file != null) {
+        copy.file.sync(Traffic.REPAIR);
+      }
+    } catch (IOException e) {
+      copy.drop();
+      throw e;
+    }
+    OutputEnd last = Objects.requireNonNull(end());
+    BitSet purged = BitSets.of(last.getPurged());
+    purged.or(cells);
+    copy.finish(last.toBuilder().setPurged(BitSets.bytes(purged)).build());
+    return copy;
+  }
+
+  /** Doesn't wait for the disk. */
+  void drop() {
+    synchronized (this) {
+      dropped = true;
+      batches.replaceAll(held -> new Held(BatchIndex.getDefaultInstance(), null, NOT_LOGGED));
+    }
+    PlatformThreads.start(
+        () -> {
+          synchronized (logging) {
+            if (file != null) {
+              file.delete();
+            }
+          }
+        });
+  }
+}

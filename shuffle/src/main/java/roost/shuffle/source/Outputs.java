@@ -1,0 +1,135 @@
+package roost.shuffle.source;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import roost.shuffle.files.PlatformThreads;
+import roost.shuffle.records.Batch;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Traffic;
+
+/**
+ * All the outputs of which a worker is the source, and the memory for their latest batches.
+ *
+ * <p>A batch leaves memory for its log only when another needs the room, and not while a home that
+ * keeps up has yet to pull it. So maps go at the pace of the links, and a log is read only for a
+ * home that is new or has stalled. Thread-safe.
+ */
+public final class Outputs {
+  private static final long RECHECK_MILLIS = 100;
+
+  private record Resident(Output output, int number, int bytes, BooleanSupplier awaited) {}
+
+  private final Map<Long, Output> byId = new ConcurrentHashMap<>();
+  private final Deque<Resident> residents = new ArrayDeque<>();
+  private final long capacity;
+  private long used;
+
+  public Outputs(long capacity) {
+    this.capacity = capacity;
+  }
+
+  public @Nullable Output get(long id) {
+    return byId.get(id);
+  }
+
+  public void add(Output output) throws RoostException {
+    if (byId.putIfAbsent(output.id(), output) != null) {
+      throw new RoostException(ErrorCode.INVALID, "Map output %x exists".formatted(output.id()));
+    }
+  }
+
+  /** Puts a copy in an output's place, unless that has been dropped. */
+  public void replace(Output output, Output copy) {
+    drop(byId.replace(output.id(), output, copy) ? output : copy);
+  }
+
+  public void drop(Output output) {
+    dropAll(List.of(output));
+  }
+
+  public void dropAll(Collection<Output> outputs) {
+    for (Output output : outputs) {
+      byId.remove(output.id(), output);
+      output.drop();
+    }
+    forgetEvicted();
+  }
+
+  /** Takes note of batches that have left memory by being saved or dropped. */
+  public synchronized void forgetEvicted() {
+    for (Iterator<Resident> all = residents.iterator(); all.hasNext(); ) {
+      Resident resident = all.next();
+      if (!resident.output.inMemory(resident.number)) {
+        all.remove();
+        giveBack(resident.bytes);
+      }
+    }
+  }
+
+  /** Waits for room, and takes it. One batch is let in however large it is. */
+  void take(int bytes) throws IOException, InterruptedException {
+    for (Resident victim = takeOrChooseVictim(bytes);
+        victim != null;
+        victim = takeOrChooseVictim(bytes)) {
+      evict(victim);
+    }
+  }
+
+  private synchronized @Nullable Resident takeOrChooseVictim(int bytes)
+      throws InterruptedException {
+    while (used > 0 && used + bytes > capacity) {
+      for (Iterator<Resident> all = residents.iterator(); all.hasNext(); ) {
+        Resident resident = all.next();
+        if (!resident.awaited.getAsBoolean()) {
+          all.remove();
+          return resident;
+        }
+      }
+      wait(RECHECK_MILLIS);
+    }
+    used += bytes;
+    return null;
+  }
+
+  private void evict(Resident victim) throws IOException {
+    try {
+      PlatformThreads.run(() -> victim.output.evict(victim.number, Traffic.FOREGROUND));
+      giveBack(victim.bytes);
+    } catch (IOException e) {
+      synchronized (this) {
+        residents.addLast(victim);
+      }
+      if (e instanceof RoostException refusal && refusal.code() == ErrorCode.NO_SPACE) {
+        forgetEvicted();
+      } else {
+        // Its log takes no more, so it would hold its memory for good.
+        drop(victim.output);
+      }
+      throw e;
+    }
+  }
+
+  /** Hands the room that was taken for a batch over to it. */
+  synchronized void settle(Output output, Batch batch, BooleanSupplier awaited) {
+    residents.add(new Resident(output, batch.number(), batch.bytes().length, awaited));
+  }
+
+  synchronized void giveBack(int bytes) {
+    used -= bytes;
+    notifyAll();
+  }
+
+  /** A home has pulled something, so a batch may no longer be awaited. */
+  synchronized void recheck() {
+    notifyAll();
+  }
+}

@@ -1,0 +1,159 @@
+package roost.shuffle.task;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import roost.api.BadInputException;
+import roost.api.Bytes;
+import roost.shuffle.records.Batch;
+import roost.shuffle.records.Origin;
+import roost.shuffle.records.Slice;
+import roost.shuffle.records.SortedRecords;
+import roost.shuffle.records.Stretch;
+import roost.shuffle.streams.Payloads;
+import roost.wire.RoostException;
+import roost.wire.proto.BatchIndex;
+import roost.wire.proto.Empty;
+import roost.wire.proto.KeptCells;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.PutPart;
+import roost.wire.rpc.Exchange;
+
+/** Cuts what a map emits into slices, and hands them to its worker in batches. For one thread. */
+public final class MapOutput implements AutoCloseable {
+  private static final SecureRandom IDS = new SecureRandom();
+  private static final long MULTIPLIER = 0xBF58476D1CE4E5B9L;
+
+  private final long id;
+  private final Exchange worker;
+  private final int batchBytes;
+  private final @Nullable Slice[] slices;
+  private final @Nullable Digest[] digests;
+  private final BitSet filled = new BitSet();
+  private int bytes;
+  private int records;
+  private int batches;
+  private long sent;
+
+  /** Two CRCs with different polynomials make 64 bits, at the speed of the processor's own. */
+  private record Digest(CRC32C first, CRC32 second) {}
+
+  /** Takes over an exchange that was opened with the same id. */
+  public MapOutput(long id, Exchange worker, int partitions, int batchBytes) {
+    this.id = id;
+    this.worker = worker;
+    this.batchBytes = batchBytes;
+    slices = new Slice[partitions];
+    digests = new Digest[partitions];
+  }
+
+  public static long newId() {
+    return IDS.nextLong();
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public long bytesSent() {
+    return sent;
+  }
+
+  /** Returns whether it is time to {@link #flush}. */
+  public boolean add(int partition, Origin origin, Bytes key, Bytes value)
+      throws BadInputException {
+    Slice.checkSize(key, value);
+    Slice slice = slices[partition];
+    if (slice == null) {
+      slice = new Slice();
+      slices[partition] = slice;
+    }
+    filled.set(partition);
+    bytes += slice.add(origin, key, value);
+    return ++records == SortedRecords.MOST_RECORDS || bytes >= batchBytes;
+  }
+
+  /** Waits for as long as the worker has no room. */
+  public void flush() throws RoostException {
+    if (records == 0) {
+      return;
+    }
+    BatchIndex.Builder index = BatchIndex.newBuilder();
+    List<ByteBuffer> contents = new ArrayList<>();
+    for (int partition : filled.stream().toArray()) {
+      Slice slice = Objects.requireNonNull(slices[partition]);
+      Batch.describe(index, id, batches, partition, slice.records(), slice.bytes());
+      contents.add(slice.bytes());
+      addToDigest(partition, slice);
+    }
+    put(PutPart.newBuilder().setBatch(index).setBytes(bytes), contents);
+    for (Slice slice : slices) {
+      if (slice != null) {
+        slice.clear();
+      }
+    }
+    filled.clear();
+    sent += bytes;
+    bytes = 0;
+    records = 0;
+    batches++;
+  }
+
+  /** Leaves the stretches' headers out, since where batches end depends on the worker. */
+  private void addToDigest(int partition, Slice slice) {
+    Digest digest = digests[partition];
+    if (digest == null) {
+      digest = new Digest(new CRC32C(), new CRC32());
+      digests[partition] = digest;
+    }
+    for (Stretch stretch : slice.stretches(id)) {
+      digest.first.update(stretch.bytes().duplicate());
+      digest.second.update(stretch.bytes());
+    }
+  }
+
+  /** A hash of the records that have been flushed, in each partition's order. */
+  public long digest() {
+    long hash = 1;
+    for (Digest digest : digests) {
+      hash ^=
+          digest == null ? 0 : digest.first.getValue() << Integer.SIZE | digest.second.getValue();
+      hash *= MULTIPLIER;
+      hash ^= hash >>> 31;
+    }
+    return hash;
+  }
+
+  /** Returns once the worker holds the whole output. */
+  public void finish(OutputEnd.Builder end, KeptCells cells) throws RoostException {
+    flush();
+    byte[] content = cells.toByteArray();
+    put(
+        PutPart.newBuilder().setEnd(end.setBatches(batches)).setBytes(content.length),
+        List.of(ByteBuffer.wrap(content)));
+    worker.receive(Empty.parser());
+    worker.finish();
+  }
+
+  private void put(PutPart.Builder part, List<ByteBuffer> contents) throws RoostException {
+    worker.send(part.build());
+    worker.receive(Empty.parser());
+    for (ByteBuffer content : contents) {
+      if (content.hasRemaining()) {
+        Payloads.send(worker, Empty.getDefaultInstance(), content);
+      }
+    }
+    worker.send(Empty.getDefaultInstance());
+  }
+
+  @Override
+  public void close() {
+    worker.close();
+  }
+}
