@@ -1,6 +1,7 @@
 package roost.formats;
 
 import java.io.IOException;
+import roost.api.Split;
 
 /**
  * The text of a split's gzip members. BGZF blocks are members that a search can find, so a split
@@ -12,6 +13,8 @@ import java.io.IOException;
  * member is skipped or made up without an error.
  */
 final class GzipSource implements TextSource {
+  private static final long NOWHERE = -1;
+
   private final StoredBytes stored;
   private final BgzfBlocks blocks;
   private final GzipMember plain;
@@ -22,6 +25,9 @@ final class GzipSource implements TextSource {
   private long border;
 
   private boolean pastSplit;
+
+  /** The member at which the last read past the split began, or at which the first would. */
+  private long resumeAt = NOWHERE;
 
   /** The last BGZF block held text, so an empty one must still come. */
   private boolean endBlockDue;
@@ -40,6 +46,7 @@ final class GzipSource implements TextSource {
 
   @Override
   public int read(byte[] into, int offset, int room) throws IOException {
+    resumeAt = pastSplit && !plain.isOpen() ? position : NOWHERE;
     if (position == stored.size()) {
       return -1;
     }
@@ -53,6 +60,19 @@ final class GzipSource implements TextSource {
   @Override
   public boolean pastSplit() {
     return pastSplit;
+  }
+
+  @Override
+  public boolean resume(Split next) throws IOException {
+    if (resumeAt == NOWHERE || plain.isOpen()) {
+      return false;
+    }
+    stored.use(next);
+    position = resumeAt;
+    border = next.end();
+    pastSplit = position >= border;
+    // A later split may search from the border, and must not pass over this member.
+    return !pastSplit || blocks.find(position, position + 1, scratch) == position;
   }
 
   /** Reads a block, or some of a plain member. */
@@ -101,6 +121,7 @@ final class GzipSource implements TextSource {
         throw stored.bad("its BGZF blocks overlap near byte " + member);
       }
       pastSplit = found == member;
+      resumeAt = pastSplit ? member : NOWHERE;
       border = member + 1;
     }
   }

@@ -50,6 +50,11 @@ public final class LineChunks implements AutoCloseable {
   private byte[] text = new byte[USUAL_CAPACITY + PADDING];
   private @Nullable TextSource source;
   private @Nullable Shortener shortener;
+
+  /** The source of the last split, once that has given all its lines. */
+  private @Nullable TextSource finished;
+
+  private long splitEnd;
   private String path = "";
   private int start;
   private int end;
@@ -70,6 +75,36 @@ public final class LineChunks implements AutoCloseable {
 
   public void shortenWith(Shortener shortener) {
     this.shortener = shortener;
+  }
+
+  /**
+   * Like {@link #open(Split)}, for a caller to whom a path always means the same file. If the split
+   * follows the last one, the line that crossed their border is not read again.
+   */
+  public void openNext(Split split) throws IOException {
+    TextSource last = finished;
+    finished = null;
+    if (last != null
+        && split.start() == splitEnd
+        && split.path().equals(path)
+        && last.resume(split)) {
+      startOver(false);
+      newlineAdded = false;
+      source = last;
+    } else {
+      open(split);
+    }
+    splitEnd = split.end();
+  }
+
+  private void startOver(boolean atTop) {
+    start = 0;
+    end = 0;
+    filled = 0;
+    atFileStart = atTop;
+    inForeignLine = !atTop;
+    finished = null;
+    splitEnd = -1;
   }
 
   /** Starts on the split's lines. */
@@ -96,11 +131,7 @@ public final class LineChunks implements AutoCloseable {
       throws IOException {
     readBytes = bytesPerRead;
     path = split.path();
-    start = 0;
-    end = 0;
-    filled = 0;
-    atFileStart = from == 0;
-    inForeignLine = !atFileStart;
+    startOver(from == 0);
     newlineAdded = false;
     source = opener.open(split, from, to, text, readBytes, anyCompression);
   }
@@ -141,6 +172,7 @@ public final class LineChunks implements AutoCloseable {
   private void readMore(TextSource from) throws IOException {
     boolean pastSplit = from.pastSplit();
     if (pastSplit && inForeignLine) {
+      finished = from;
       source = null;
       return;
     }
@@ -148,6 +180,7 @@ public final class LineChunks implements AutoCloseable {
     int fresh = filled;
     int read = from.read(text, fresh, Math.min(readBytes, capacity() - fresh));
     if (read < 0) {
+      finished = from;
       source = null;
       if (filled > start) {
         text[filled++] = '\n';
@@ -161,6 +194,7 @@ public final class LineChunks implements AutoCloseable {
       int newline = ByteSearch.first(text, fresh, filled, '\n');
       if (newline < filled) {
         end = newline + 1;
+        finished = from;
         source = null;
       }
       return;
@@ -218,6 +252,7 @@ public final class LineChunks implements AutoCloseable {
     }
     closed = true;
     shortener = null;
+    finished = null;
     source = null;
     opener.endFile();
     if (capacity() > USUAL_CAPACITY || !IDLE.offer(this)) {

@@ -11,7 +11,7 @@ final class StoredBytes {
   /** Outside the split, where only a header or the rest of a line is wanted. */
   private static final int LEAST_READ = 1 << 16;
 
-  private final Split split;
+  private Split split;
   private final byte[] window;
   private long windowStart;
   private int filled;
@@ -21,6 +21,11 @@ final class StoredBytes {
     this.split = split;
     this.window = window;
     this.filled = filled;
+  }
+
+  /** Goes on in another split of the same file. */
+  void use(Split next) {
+    split = next;
   }
 
   long size() {

@@ -1,6 +1,7 @@
 package roost.formats;
 
 import java.io.IOException;
+import roost.api.Split;
 
 /**
  * A split's text, followed by the rest of the file's. A split owns each line that follows a newline
@@ -15,4 +16,12 @@ interface TextSource {
 
   /** Whether the next read will give text from after the split. */
   boolean pastSplit();
+
+  /**
+   * Becomes the source of the file's next split, less what was read past this one before the last
+   * read. Returns false if it can't, and is then of no more use.
+   */
+  default boolean resume(Split next) throws IOException {
+    return false;
+  }
 }

@@ -9,6 +9,7 @@ final class MemorySplit implements Split {
   private final byte[] content;
   private final long start;
   private final long end;
+  private long bytesRead;
 
   MemorySplit(String path, long fileIndex, byte[] content, long start, long end) {
     this.path = path;
@@ -47,6 +48,11 @@ final class MemorySplit implements Split {
   public int read(long position, byte[] into, int offset, int length) {
     int count = (int) Math.min(length, content.length - position);
     System.arraycopy(content, (int) position, into, offset, count);
+    bytesRead += count;
     return count;
+  }
+
+  long bytesRead() {
+    return bytesRead;
   }
 }

@@ -115,6 +115,29 @@ class TextInputTest {
   }
 
   @Test
+  void splitsThatFollowEachOtherReadALongLineOnce() throws IOException {
+    Random random = new Random(3);
+    StringBuilder lines = new StringBuilder();
+    for (int i = 1; i <= 1_500_000; i++) {
+      lines.append(random.nextLong()).append(i % 400_000 == 0 ? '\n' : '\t');
+    }
+    byte[] text = lines.toString().getBytes(UTF_8);
+    for (byte[] file : List.of(text, bgzf(text, 65_280))) {
+      assertThat(read(file, 2 << 20)).hasSize(4);
+      assertThat(readInRuns(file, 2 << 20, Integer.MAX_VALUE, new ArrayList<>()))
+          .isLessThan(file.length * 11L / 10);
+    }
+  }
+
+  @Test
+  void namesALineThatIsTooLong() {
+    byte[] file = new byte[LineChunks.MAX_LINE_BYTES + (1 << 20)];
+    System.arraycopy("chr7\t1234\t".getBytes(UTF_8), 0, file, 0, 10);
+    assertThatThrownBy(() -> read(file, file.length))
+        .hasMessageContainingAll("/in/file", "chr7 1234", "256 MiB");
+  }
+
+  @Test
   void readsFilesLargerThanItsBuffers() throws IOException {
     List<String> lines = new Random(1).longs(100_000).mapToObj(Long::toString).toList();
     byte[] text = String.join("\n", lines).getBytes(UTF_8);
@@ -200,6 +223,10 @@ class TextInputTest {
       assertThatThrownBy(() -> read(file, splitSize))
           .isInstanceOf(BadInputException.class)
           .hasMessageContainingAll("/in/file", cause);
+      for (int run : new int[] {2, 3, Integer.MAX_VALUE}) {
+        assertThatThrownBy(() -> readInRuns(file, splitSize, run, new ArrayList<>()))
+            .hasMessageContainingAll("/in/file", cause);
+      }
     }
   }
 
@@ -220,7 +247,35 @@ class TextInputTest {
     for (long start = 0; start < file.length; start += splitSize) {
       readSplit(file, start, Math.min(file.length, start + splitSize), lines);
     }
+    for (int run : new int[] {3, Integer.MAX_VALUE}) {
+      List<String> resumed = new ArrayList<>();
+      readInRuns(file, splitSize, run, resumed);
+      assertThat(resumed.equals(lines)).as("runs of %d splits of %d", run, splitSize).isTrue();
+    }
     return lines;
+  }
+
+  /** Each split of a run resumes the one before it. Returns the bytes that were read. */
+  private static long readInRuns(byte[] file, int splitSize, int run, List<String> lines)
+      throws IOException {
+    long bytesRead = 0;
+    for (long start = 0; start < file.length; ) {
+      try (LineChunks chunks = LineChunks.borrow()) {
+        for (int i = 0; i < run && start < file.length; i++, start += splitSize) {
+          var split =
+              new MemorySplit("/in/file", 0, file, start, Math.min(file.length, start + splitSize));
+          for (chunks.openNext(split); chunks.next(); ) {
+            String text =
+                new String(
+                    chunks.array(), chunks.start(), chunks.end() - chunks.start(), ISO_8859_1);
+            List<String> parts = List.of(text.split("\r?\n", -1));
+            lines.addAll(parts.subList(0, parts.size() - 1));
+          }
+          bytesRead += split.bytesRead();
+        }
+      }
+    }
+    return bytesRead;
   }
 
   private static void readSplit(byte[] file, long start, long end, List<String> lines)

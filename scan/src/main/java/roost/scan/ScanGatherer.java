@@ -47,7 +47,7 @@ final class ScanGatherer implements Gatherer {
 
   private SampleLists.Listed readHeader(Example example) throws IOException {
     Split file = context.inputFile(example.file());
-    VcfHeader header = headers.of(file);
+    VcfHeader header = VcfHeader.read(file, headers);
     if (header.digest() != example.digest()) {
       throw new IllegalStateException(file.path() + " has another header than its map found");
     }

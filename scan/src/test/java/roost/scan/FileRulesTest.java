@@ -188,13 +188,14 @@ class FileRulesTest extends ScanFixture {
   @Test
   void countsEachDroppedSampleOnce() throws IOException {
     flags += " --covar-name X";
-    table = "IID Y X\nA 1.5 1\nB 2 3\nC NA 4\nD 3 NA\nE NA NA\n7 4 9\nG 5 2\n";
+    table = "IID Y X\nA 1.5 1\nB 2 3\nC NA 4\nD 3 NA\nE NA NA\n7 4 9\nG 5 2\nH 1 7\nI 8 5\n";
     file("a.vcf", vcf("A B C D E 007", record(1, CALLS)));
     file("b.vcf", vcf("A B C D E Q", record(2, CALLS)));
     file("c.vcf", vcf("007 Q", record(3, "GT 0/0 0/1")));
+    file("d.vcf", vcf("H I", record(1, "GT 0/0 1/1")));
     assertThat(counted("Samples in the VCFs only")).isEqualTo(2);
     assertThat(counted("Samples in the table only")).isEqualTo(2);
-    assertThat(counted("Samples used")).isEqualTo(2);
+    assertThat(counted("Samples used")).isEqualTo(4);
     assertThat(counted("Samples left out for a missing phenotype")).isEqualTo(2);
     assertThat(counted("Samples left out for a missing covariate")).isEqualTo(1);
   }

@@ -21,7 +21,7 @@ public record Alleles(String ref, String alt, long end) implements Comparable<Al
   }
 
   public Alleles turnedRound() {
-    return new Alleles(alt, ref, end);
+    return new Alleles(/* ref= */ alt, /* alt= */ ref, end);
   }
 
   @Override

@@ -15,8 +15,7 @@ final class MalformedLine extends IOException {
         "this is a gVCF reference block, whose samples would count as missing; joint-call the gVCFs first");
   }
 
-  @Override
-  public String toString() {
+  String problem() {
     return String.valueOf(getMessage());
   }
 }

@@ -37,7 +37,7 @@ public final class VcfHeader {
   }
 
   /** Reads the header from the top of a file. */
-  static VcfHeader read(Split file, HeaderCache cache) throws IOException {
+  public static VcfHeader read(Split file, HeaderCache cache) throws IOException {
     long line = 1;
     try (LineChunks top = LineChunks.borrow()) {
       top.openTop(file);
@@ -52,7 +52,7 @@ public final class VcfHeader {
         }
       }
     } catch (MalformedLine e) {
-      throw new BadFile(0, line, "", e.toString());
+      throw new BadFile(0, line, "", e.problem());
     }
     throw BadFile.whole(
         file.fileSize() == 0
@@ -120,6 +120,7 @@ public final class VcfHeader {
 
   MalformedLine inColumn(int column, MalformedLine cause) {
     return new MalformedLine(
-        "for sample %s, %s".formatted(Names.shown(split(sampleIds()).get(column)), cause));
+        "for sample %s, %s"
+            .formatted(Names.shown(split(sampleIds()).get(column)), cause.problem()));
   }
 }

@@ -17,6 +17,8 @@ public final class VcfReader implements AutoCloseable {
   @FunctionalInterface
   public interface Sink {
     /**
+     * Takes one ALT.
+     *
      * @param allAlts the copies of any ALT, for a provisional record that has several. Turned
      *     round, those are the copies of its REF.
      */
@@ -28,6 +30,9 @@ public final class VcfReader implements AutoCloseable {
   private final Counts<ReadCount> counts = new Counts<>(ReadCount.class);
   private final HeaderCache headers;
   private final RecordParser records;
+  private String path = "";
+
+  /** That of the file with this path, once it is known. */
   private @Nullable VcfHeader header;
 
   public VcfReader(DecodeOptions options, HeaderCache headers) {
@@ -43,7 +48,10 @@ public final class VcfReader implements AutoCloseable {
    */
   public void read(Split split, Sink sink) throws IOException {
     counts.clear();
-    header = null;
+    if (split.start() == 0 || !split.path().equals(path)) {
+      header = null;
+      path = split.path();
+    }
     try {
       readLines(split, sink);
       if (split.start() == 0) {
@@ -59,7 +67,7 @@ public final class VcfReader implements AutoCloseable {
 
   private void readLines(Split split, Sink sink) throws IOException {
     long line = 1;
-    chunks.open(split);
+    chunks.openNext(split);
     while (chunks.next()) {
       byte[] text = chunks.array();
       for (int at = chunks.start(); at < chunks.end(); line++) {
@@ -67,7 +75,7 @@ public final class VcfReader implements AutoCloseable {
           at = readLine(split, text, at, sink);
         } catch (MalformedLine e) {
           String variant = header == null || isHeaderLine(text, at) ? "" : variantAt(text, at);
-          throw new BadFile(split.start(), line, variant, e.toString());
+          throw new BadFile(split.start(), line, variant, e.problem());
         }
       }
     }
@@ -83,7 +91,6 @@ public final class VcfReader implements AutoCloseable {
     int end = Fields.withoutReturn(text, start, newline);
     if (!ignored && headerDue) {
       header = headers.get(text, start, end);
-      headers.remember(split, header);
     } else if (!ignored && !header(split).hasText(text, start, end)) {
       throw new MalformedLine(
           "this second #CHROM line differs from the first, so two files seem to be joined");
@@ -105,7 +112,7 @@ public final class VcfReader implements AutoCloseable {
   /** The header of the file whose split was read last. */
   public VcfHeader header(Split split) throws IOException {
     if (header == null) {
-      header = headers.of(split);
+      header = VcfHeader.read(split, headers);
     }
     return header;
   }

@@ -1,0 +1,160 @@
+package roost.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which records of which files are one variant. Batch a has samples A to C, and b has D to F. */
+class VariantIdentityTest extends ScanFixture {
+  private static final String A_CALLS = " GT 0/0 0/1 0/1";
+  private static final String B_CALLS = " GT 0/0 1/1 1/1";
+  private static final String REFERENCE = " GT 0/0 0/0 0/0";
+
+  private void batchA(String... records) {
+    file("a.vcf", vcf("A B C", records));
+  }
+
+  private void batchB(String... records) {
+    file("b.vcf", vcf("D E F", records));
+  }
+
+  /** The results of one file that has these calls for all six samples. */
+  private List<String> resultsOf(String... calls) throws IOException {
+    files.clear();
+    String[] records = new String[calls.length];
+    for (int i = 0; i < calls.length; i++) {
+      records[i] = record(i, "GT " + calls[i]);
+    }
+    records(records);
+    return results();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10 . CAG TAG, 1 10 . C T",
+    "10 . CAG CTG, 1 11 . A T",
+    "10 . cag CAt, 1 12 . G T",
+    "10 . CAAA CAA, 1 10 . CA C",
+    "10 . GCAT GCACAT, 1 10 . G GCA",
+    "10 . GGCA GGT, 1 12 . CA T",
+    "10 . ACGT ATTT, 1 11 . CG TT",
+    "10 . CNG TNG, 1 10 . C T",
+    "10 . CRG TRG, 1 10 . CRG TRG",
+    "10 . CA *, 1 10 . CA *",
+    "10 . CA CA[2:5[, 1 10 . CA CA[2:5["
+  })
+  void allelesTakeTheirShortestForm(String written, String printed) throws IOException {
+    batchA("1 " + written + " . . ." + A_CALLS);
+    batchB(printed + " . . ." + B_CALLS);
+    assertThat(firstColumns(5)).containsExactly(printed);
+    assertThat(results().getFirst()).startsWith("6 ");
+  }
+
+  @Test
+  void aPaddedAndAPlainFormInOneFileAreARepeat() throws IOException {
+    batchA(
+        "1 1 . A C . . ." + A_CALLS, "1 9 . GC GT . . ." + A_CALLS, "1 10 . C T . . ." + A_CALLS);
+    assertThat(results().getLast()).isEqualTo("0 NA NA NA NA NA");
+  }
+
+  @Test
+  void symbolicAllelesDifferByTheirEnds() throws IOException {
+    batchA(
+        "1 10 far N <DEL> . . CIEND=0,5;END=1000;SVLEN=-5" + A_CALLS,
+        "1 10 near N <DEL> . . END=90" + A_CALLS,
+        "1 10 open N <DEL> . . END=.;SVEND=7" + A_CALLS);
+    batchB(
+        "1 10 x N <DUP>,<DEL> . . SVLEN=7,-80 GT 0/0 2/2 1/2",
+        "1 10 y N <DUP> . . SVLEN=8" + B_CALLS);
+    assertThat(firstColumns(7))
+        .containsExactly(
+            "1 10 open N <DEL> <DEL> 3",
+            "1 10 near N <DEL> <DEL> 6",
+            "1 10 far N <DEL> <DEL> 3",
+            "1 10 x N <DUP> <DUP> 3",
+            "1 10 y N <DUP> <DUP> 3");
+    batchB("1 10 . N <DEL> . . END=9e3" + B_CALLS);
+    assertFails("b.vcf, line 3 (1:10)", "END '9e3'");
+  }
+
+  @Test
+  void noAltCountsForEachVariantThatItsBatchDoesNotList() throws IOException {
+    batchA("1 1 . A C,G . . . GT 0/2 0/1 0/1", "1 1 . AT A . . ." + A_CALLS);
+    batchB("1 1 . A . . . . GT 0/0 0/0 ./.", "1 2 . C . . . ." + REFERENCE);
+    file("b2.vcf", vcf("F E D", "1 1 . A G . . . GT 1/1 0/1 0/0"));
+    assertThat(firstColumns(7))
+        .containsExactly("1 1 . A C C 5", "1 1 . A G G 6", "1 1 . AT A A 3", "1 2 . C . . 3");
+    assertThat(results().subList(0, 2))
+        .isEqualTo(resultsOf("0/0 0/1 0/1 0/0 0/0 ./.", "0/1 0/0 0/0 0/0 0/1 1/1"));
+  }
+
+  @Test
+  void aCallOfAnAlleleThatAltLacksIsMissing() throws IOException {
+    batchA("1 1 . A C . . ." + A_CALLS);
+    batchB("1 1 . A . . . . GT 0/0 0/1 1");
+    assertThat(counted("Calls of allele 1 where ALT is a dot")).isEqualTo(2);
+    assertThat(results()).isEqualTo(resultsOf("0/0 0/1 0/1 0/0 ./. ./."));
+  }
+
+  @Test
+  void noAltDoesNotHideASampleThatTwoBatchesHave() {
+    batchA("1 1 . A C . . ." + A_CALLS);
+    file("b.vcf", vcf("C D E", "1 1 . A . . . ." + REFERENCE));
+    assertFails("Sample C", "1:1 A>C", "/in/a.vcf and /in/b.vcf");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "C A . . PR GT 1/1 0/0 0/0, ''",
+    "CT AT . . AC=2;PR GT 1 0|0 0, ''",
+    "'C G,A . . PR GT 1/2 0/0 0/0', ''",
+    "C A . . PR GT:DS 0/0:2 0/1:0 0/0:0, --dosage DS"
+  })
+  void aProvisionalRecordIsTurnedRound(String record, String flag) throws IOException {
+    flags += " " + flag;
+    batchA("1 1 rs2 A C . . ." + A_CALLS);
+    batchB("1 1 rs1 " + record);
+    assertThat(firstColumns(7).getFirst()).isEqualTo("1 1 rs1 A C C 6");
+    assertThat(counted("Records with PR that were turned round")).isEqualTo(1);
+    assertThat(results().subList(0, 1)).isEqualTo(resultsOf("0/0 0/1 0/1 0/0 1/1 1/1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "A C . . ., C A . . .",
+    "A C . . PR, C A . . PR",
+    "A C . . ., C A . . PRECISE",
+    "A C . . ., G T . . PR"
+  })
+  void anyOtherDisagreementKeepsItsRowsApart(String first, String second) throws IOException {
+    batchA("1 1 . " + first + A_CALLS, "1 2 . A C . . ." + A_CALLS);
+    batchB("1 1 . " + second + B_CALLS, "1 2 . N <DEL> . . ." + B_CALLS);
+    assertThat(rows()).hasSize(4);
+    assertThat(counted("Positions whose rows disagree")).isEqualTo(1);
+  }
+
+  @Test
+  void aProvisionalRecordStaysWithItsOwnFormIfABatchVouchesForThat() throws IOException {
+    batchA("1 1 . A AT . . ." + A_CALLS, "1 1 . AT A . . ." + A_CALLS);
+    batchB("1 1 . AT A . . PR" + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rs9, rs10",
+    "rs1, rs007",
+    "rs1, rs",
+    "., rs1x",
+    "rs99999999999999999999, rs999999999999999999"
+  })
+  void theSmallestIdIsBytewise(String larger, String smaller) throws IOException {
+    batchA("1 1 " + larger + " A C . . ." + A_CALLS);
+    batchB("1 1 " + smaller + " A C . . ." + B_CALLS);
+    assertThat(firstColumns(3)).containsExactly("1 1 " + smaller);
+  }
+}
