@@ -3,6 +3,7 @@
 One file for each design decision: the problem, the options tried, their numbers, and what failed.
 
 - [Backup and restore](backup-and-restore.md)
+- [bzip2, xz and zstd](other-compression.md)
 - [The baseline](baseline.md)
 - [Tests that were changed](changed-tests.md)
 - [How a task reads its input](client-reads.md)
