@@ -15,7 +15,10 @@ public record WorkerMemory(long totalBytes, long shuffleBytes) {
   private static final long MIB = 1 << 20;
   private static final long LEAST_TOTAL = 1024 * MIB;
   private static final long LEAST_SHUFFLE = MIB;
-  private static final long LEAST_FOR_RUNNERS = 256 * MIB;
+  private static final long LEAST_FOR_RUNNERS = 192 * MIB;
+
+  /** More gains a shuffle little, and would make a full collection pause the worker for seconds. */
+  private static final long MOST_USUAL_SHUFFLE = 4096 * MIB;
 
   /** The worker's heap beside the shuffle: the block store, the rack cache and the task agent. */
   private static final long OTHER_HEAP = 256 * MIB;
@@ -81,12 +84,12 @@ public record WorkerMemory(long totalBytes, long shuffleBytes) {
   }
 
   private static long usualShuffleBytes(long totalBytes) {
-    return totalBytes / 5;
+    return Math.min(totalBytes / 5, MOST_USUAL_SHUFFLE);
   }
 
   /** A smaller buffer leaves the rest as it is, so that a benchmark changes one thing. */
   private static long workerHeapBytes(long totalBytes, long shuffleBytes) {
-    return Math.max(shuffleBytes, usualShuffleBytes(totalBytes)) / 5 * 7 + OTHER_HEAP;
+    return Math.max(shuffleBytes, usualShuffleBytes(totalBytes)) / 5 * 8 + OTHER_HEAP;
   }
 
   private static long runnersBytes(long totalBytes, long shuffleBytes) {

@@ -111,6 +111,7 @@ public final class WorkerNode implements AutoCloseable {
     RunnerProcesses runners =
         new RunnerProcesses(
             config.confinement().around(config.runnerCommand(), folder),
+            config.memory().runnersBytes(),
             runnerConfig(config, self, folder, budgets),
             server);
     parts.push(runners::close);

@@ -19,7 +19,9 @@ class WorkerMemoryTest {
 
     assertThat(worker + memory.runnersBytes()).isLessThan(gib * GIB);
     assertThat(heapBytes(memory.runnerOptions())).isPositive().isLessThan(memory.runnersBytes());
-    assertThat(worker * 5 / 6).as("the old generation").isGreaterThan(memory.shuffleBytes());
+    assertThat(worker * 5 / 6)
+        .as("the old generation")
+        .isGreaterThan(memory.shuffleBytes() * 5 / 4);
   }
 
   @Test

@@ -19,6 +19,6 @@ public final class MemoryOptions {
       names = "--shuffle-memory",
       paramLabel = "SIZE",
       converter = SizeConverter.class,
-      description = "The shuffle's part of it, for benchmarks. Default: a fifth.")
+      description = "The shuffle's part of it, for benchmarks. Default: a fifth, and 4g at most.")
   public @Nullable Long shuffleBytes;
 }

@@ -10,6 +10,9 @@ public interface Runner {
   /** Whether it has come up. Orders may be sent before. */
   boolean attached();
 
+  /** How much of the memory for all runners it has taken, where 1 is all. */
+  double memoryShare();
+
   void send(RunnerOrder order);
 
   /** Ends it, with every process that it started. */

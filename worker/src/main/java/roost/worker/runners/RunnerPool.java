@@ -19,6 +19,12 @@ final class RunnerPool {
   private static final int START_SECONDS = 120;
   private static final int SECONDS_BETWEEN_WARM_STARTS = 5;
 
+  /** Once runners have taken this much of their memory, idle ones must give theirs back. */
+  private static final double CROWDED_SHARE = 0.7;
+
+  /** A runner that has only just started has less, so stopping it would gain nothing. */
+  private static final double LARGE_SHARE = 0.1;
+
   private static final class Use {
     final String code;
     final Map<Long, RunnableJob> jobs = new HashMap<>();
@@ -133,9 +139,24 @@ final class RunnerPool {
         remove(spare.get(i).getKey());
       }
     }
+    makeRoom();
     if (++secondsSinceWarmStart > SECONDS_BETWEEN_WARM_STARTS && warm == null) {
       secondsSinceWarmStart = 0;
       start(RunnableJob.BUILT_IN);
+    }
+  }
+
+  /** A JVM keeps the largest heap that it has needed, and any one runner may need all there is. */
+  private void makeRoom() {
+    List<Runner> idle =
+        runners.entrySet().stream()
+            .filter(entry -> entry.getValue().idleSeconds > 1)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (runners.size() > 1
+        && !idle.isEmpty()
+        && runners.keySet().stream().mapToDouble(Runner::memoryShare).sum() > CROWDED_SHARE) {
+      idle.stream().filter(runner -> runner.memoryShare() > LARGE_SHARE).forEach(this::remove);
     }
   }
 

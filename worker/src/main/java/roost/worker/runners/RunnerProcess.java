@@ -33,13 +33,16 @@ final class RunnerProcess implements Runner {
   private static final int TAIL_BYTES = 4096;
 
   private final RunnerConfig config;
+  private final long runnersBytes;
   private final Listener listener;
   private final Outbox<RunnerOrder> orders = new Outbox<>(RunnerOrder.getDefaultInstance());
   private final CompletableFuture<String> ending = new CompletableFuture<>();
-  private volatile boolean attached;
+  private final CompletableFuture<Boolean> attached = new CompletableFuture<>();
+  private volatile Footprint footprint = Footprint.NONE;
   private volatile byte[] tail = {};
 
-  RunnerProcess(RunnerConfig config, Listener listener) {
+  RunnerProcess(RunnerConfig config, long runnersBytes, Listener listener) {
+    this.runnersBytes = runnersBytes;
     this.config = config;
     this.listener = listener;
   }
@@ -51,7 +54,12 @@ final class RunnerProcess implements Runner {
 
   @Override
   public boolean attached() {
-    return attached;
+    return attached.isDone();
+  }
+
+  @Override
+  public double memoryShare() {
+    return (double) footprint.bytes() / runnersBytes;
   }
 
   @Override
@@ -83,6 +91,9 @@ final class RunnerProcess implements Runner {
     Thread drainer =
         Thread.ofPlatform().daemon().name("runner-output").start(() -> keepTail(process));
     var _ = process.onExit().thenRun(() -> ending.complete(exitCause(process)));
+    var _ =
+        attached.thenRunAsync(
+            () -> footprint = Footprint.of(process.toHandle()), Thread::startVirtualThread);
     String cause;
     List<ProcessHandle> family;
     try (var input = process.getOutputStream()) {
@@ -118,7 +129,7 @@ final class RunnerProcess implements Runner {
 
   /** Holds the runner's session. The runner does not outlive it. */
   void converse(Exchange session) throws RoostException {
-    attached = true;
+    attached.complete(true);
     session.timeout(SILENCE_TIMEOUT);
     orders.drainTo(session);
     try (session) {

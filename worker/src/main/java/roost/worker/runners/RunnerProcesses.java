@@ -19,6 +19,7 @@ import roost.wire.rpc.RpcServer;
 /** Starts runner JVMs, and joins each to the session that it opens. */
 public final class RunnerProcesses implements AutoCloseable {
   private final List<String> command;
+  private final long memoryBytes;
   private final RunnerConfig template;
   private final Map<Long, RunnerProcess> live = new ConcurrentHashMap<>();
   private final ExecutorService lives = Executors.newVirtualThreadPerTaskExecutor();
@@ -26,15 +27,21 @@ public final class RunnerProcesses implements AutoCloseable {
   /** Starts from the clock, so that a dying runner of an earlier start matches no id. */
   private final AtomicLong ids = new AtomicLong(System.currentTimeMillis());
 
-  public RunnerProcesses(List<String> command, RunnerConfig template, RpcServer server) {
+  /**
+   * @param memoryBytes for all runners together
+   */
+  public RunnerProcesses(
+      List<String> command, long memoryBytes, RunnerConfig template, RpcServer server) {
     this.command = command;
+    this.memoryBytes = memoryBytes;
     this.template = template;
     server.stream(RunnerMethods.ATTACH, this::attach);
   }
 
   public Runner start(Runner.Listener listener) {
     long id = ids.incrementAndGet();
-    RunnerProcess runner = new RunnerProcess(template.toBuilder().setRunner(id).build(), listener);
+    RunnerProcess runner =
+        new RunnerProcess(template.toBuilder().setRunner(id).build(), memoryBytes, listener);
     live.put(id, runner);
     lives.execute(
         () -> {

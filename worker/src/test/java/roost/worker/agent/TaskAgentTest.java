@@ -328,6 +328,11 @@ class TaskAgentTest {
     }
 
     @Override
+    public double memoryShare() {
+      return 0;
+    }
+
+    @Override
     public boolean attached() {
       return true;
     }

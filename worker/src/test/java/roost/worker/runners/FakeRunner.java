@@ -9,6 +9,7 @@ final class FakeRunner implements Runner {
   final List<RunnerOrder> orders = new CopyOnWriteArrayList<>();
   boolean attached = true;
   boolean killed;
+  double memoryShare;
   private final long id;
 
   FakeRunner(long id) {
@@ -30,6 +31,11 @@ final class FakeRunner implements Runner {
   @Override
   public boolean attached() {
     return attached;
+  }
+
+  @Override
+  public double memoryShare() {
+    return memoryShare;
   }
 
   @Override

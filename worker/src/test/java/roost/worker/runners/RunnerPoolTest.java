@@ -1,0 +1,51 @@
+package roost.worker.runners;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.wire.proto.RunnerJob;
+
+class RunnerPoolTest {
+  private final List<FakeRunner> runners = new ArrayList<>();
+  private final RunnerPool pool =
+      new RunnerPool(
+          () -> {
+            runners.add(new FakeRunner(runners.size()));
+            return runners.getLast();
+          });
+
+  @Test
+  void anIdleRunnerGivesItsMemoryUpOnlyWhenAnotherNeedsIt() {
+    pool.prepare(RunnableJob.BUILT_IN);
+    FakeRunner warm = runners.getFirst();
+    warm.memoryShare = 0.8;
+    tickAWhile();
+    assertThat(warm.killed).isFalse();
+
+    pool.take(new RunnableJob(RunnerJob.getDefaultInstance(), "jar"), false);
+    FakeRunner busy = runners.getLast();
+    busy.memoryShare = 0.9;
+    tickAWhile();
+
+    assertThat(warm.killed).isTrue();
+    assertThat(busy.killed).isFalse();
+    assertThat(runners.getLast())
+        .as("the next warm runner")
+        .isNotIn(warm, busy)
+        .matches(runner -> !runner.killed);
+  }
+
+  @Test
+  void aFootprintCountsAProcessAndForgetsOneThatIsGone() {
+    assertThat(Footprint.of(ProcessHandle.current()).bytes()).isGreaterThan(8 << 20);
+    assertThat(new Footprint(List.of(Long.MAX_VALUE)).bytes()).isZero();
+  }
+
+  private void tickAWhile() {
+    for (int second = 0; second < 20; second++) {
+      pool.tick();
+    }
+  }
+}
