@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
 import roost.client.cluster.Suspects;
 import roost.client.read.HolderReader.Sink;
@@ -32,6 +33,9 @@ import roost.wire.rpc.Rpc;
  */
 final class HedgedRead {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final int WAITS_FOR_THE_LIVING = 10;
 
   /** A worker that fetches shows life even when it is cut off from every holder. */
   private static final int WAITS_FOR_A_FETCH = 5;
@@ -83,8 +87,7 @@ final class HedgedRead {
                   .formatted(
                       Frames.blockName(request.getBlock()), next, String.join("; ", reasons)));
         }
-        long patience = running.getLast().source.hedgeAfter().toNanos();
-        Event event = events.poll(patience, TimeUnit.NANOSECONDS);
+        Event event = awaitEvent(running.getLast().source);
         if (event == null) {
           askAnother();
         } else if (running.contains(event.stream())) {
@@ -99,6 +102,25 @@ final class HedgedRead {
       throw Pause.interrupted();
     } finally {
       running.forEach(stream -> stream.thread.interrupt());
+    }
+  }
+
+  /**
+   * Null once it is time to ask another source. One that shows life is behind a full link, which a
+   * second stream would only fill further. A small read from a holder is cheap to repeat anyway.
+   */
+  private @Nullable Event awaitEvent(Source source) throws InterruptedException {
+    Duration patience = source.hedgeAfter();
+    if (HolderReader.isSmall(request) && !source.method().equals(StoreMethods.READ_CACHED)) {
+      return events.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    for (Duration quiet = LOOK_EVERY; ; quiet = quiet.plus(LOOK_EVERY)) {
+      Event event = events.poll(LOOK_EVERY.toNanos(), TimeUnit.NANOSECONDS);
+      if (event != null
+          || rpc.silence(source.worker().getAddress(), quiet).compareTo(patience) >= 0
+          || quiet.dividedBy(patience) >= WAITS_FOR_THE_LIVING) {
+        return event;
+      }
     }
   }
 

@@ -79,18 +79,19 @@ public final class HolderReader {
     return sources;
   }
 
-  /** Whether a worker is silent, or has lately failed this reader. */
+  /** Whether a worker is silent or cut off, or has lately failed this reader. */
   public boolean doubts(WorkerInfo worker) {
-    return worker.getSilent() || suspects.names().contains(worker.getName());
+    return worker.getSilent() || worker.getCutOff() || suspects.names().contains(worker.getName());
   }
 
-  private static boolean isSmall(ReadRequest request) {
+  static boolean isSmall(ReadRequest request) {
     return request.getTraffic() == Traffic.FOREGROUND
         && request.getStoredLength() <= Patience.SMALL_BYTES;
   }
 
   private static int rank(WorkerInfo holder, ReadRequest reader, List<String> doubted) {
-    int doubt = holder.getSilent() ? 2 : doubted.contains(holder.getName()) ? 1 : 0;
+    boolean doubtful = holder.getCutOff() || doubted.contains(holder.getName());
+    int doubt = holder.getSilent() ? 2 : doubtful ? 1 : 0;
     return doubt * Distance.COUNT + Distance.between(reader, holder).steps;
   }
 }

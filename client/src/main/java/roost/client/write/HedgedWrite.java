@@ -33,9 +33,10 @@ final class HedgedWrite {
       Future<Synced> first = null;
       for (int started = 1; first == null; started++) {
         var _ = tries.submit(() -> writeOnce(batch, contents));
+        // Each try waits twice as long, since what holds them up may be a full link.
         first =
             started < MOST_TRIES
-                ? tries.poll(patience.current().toNanos(), NANOSECONDS)
+                ? tries.poll(patience.current().toNanos() << (started - 1), NANOSECONDS)
                 : tries.take();
       }
       // A try fails only after it has been round the cluster, so the others are no better off.

@@ -9,8 +9,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +32,17 @@ final class ChunkCache {
   private static final Duration IDLE_ON_DISK = Duration.ofMinutes(10);
   private static final int CONCURRENT_LOADS = 16;
 
-  /** Loads wait for other workers' loads, so a wait for room must end. */
+  /** Loads wait for other workers' loads, so a wait for room must end once all have stalled. */
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(5);
+
+  /** Ends a cycle of waiting caches, which readers with different locations could bring about. */
+  private static final Duration WAIT_FOR_LOAD = Duration.ofSeconds(30);
+
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+
+  private interface TimedWait {
+    boolean succeedsWithin(long time, TimeUnit unit) throws InterruptedException;
+  }
 
   /** Fills a buffer with a chunk's verified frames, and says how far they came. */
   interface Loader {
@@ -87,6 +98,7 @@ final class ChunkCache {
   private final Tier memory;
   private final Tier disk;
   private final Semaphore loads = new Semaphore(CONCURRENT_LOADS, true);
+  private final AtomicLong piecesReceived = new AtomicLong();
   private long filesNamed;
 
   ChunkCache(Site site, long memoryBytes, long diskBytes) {
@@ -109,6 +121,36 @@ final class ChunkCache {
     memory.touch(entry);
     disk.touch(entry);
     return entry;
+  }
+
+  /** For loaders to call whenever bytes arrive. */
+  void noteProgress() {
+    piecesReceived.incrementAndGet();
+  }
+
+  void awaitLoad(CachedChunk entry) throws RoostException, InterruptedException {
+    CountDownLatch settled = new CountDownLatch(1);
+    var _ = entry.loaded().whenComplete((_, _) -> settled.countDown());
+    boolean done = waitWhileBytesCome(WAIT_FOR_LOAD, settled::await);
+    if (!done || entry.loaded().isCompletedExceptionally()) {
+      String cause = done ? entry.loaded().exceptionNow().toString() : "no bytes came";
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE, "its cache could not load the chunk: " + cause);
+    }
+  }
+
+  /** A refusal sends the reader to a second cache, and the chunk over the same full link again. */
+  private boolean waitWhileBytesCome(Duration stall, TimedWait wait) throws InterruptedException {
+    for (long round = 0; round < LONGEST_WAIT.dividedBy(stall); round++) {
+      long before = piecesReceived.get();
+      if (wait.succeedsWithin(stall.toNanos(), TimeUnit.NANOSECONDS)) {
+        return true;
+      }
+      if (piecesReceived.get() == before) {
+        break;
+      }
+    }
+    return false;
   }
 
   synchronized List<CachedChunk> onDisk() {
@@ -159,7 +201,7 @@ final class ChunkCache {
 
   private void load(CachedChunk entry, Loader loader) {
     try {
-      if (!loads.tryAcquire(WAIT_FOR_ROOM.toNanos(), TimeUnit.NANOSECONDS)) {
+      if (!waitWhileBytesCome(WAIT_FOR_ROOM, loads::tryAcquire)) {
         throw new RoostException(ErrorCode.UNAVAILABLE, "its cache is busy with other chunks");
       }
       try {

@@ -7,10 +7,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.read.Distance;
@@ -39,9 +36,6 @@ public final class FetchService {
   private static final int CONCURRENT_FETCHES = 32;
   private static final int CHUNKS_AHEAD = 4;
   private static final Duration HINT_TIMEOUT = Duration.ofSeconds(1);
-
-  /** Ends a cycle of waiting caches, which readers with different locations could bring about. */
-  private static final Duration LONGEST_LOAD = Duration.ofSeconds(30);
 
   private final Site site;
   private final Rpc rpc;
@@ -170,7 +164,7 @@ public final class FetchService {
       if (stream.end() > entry.chunk().end()) {
         throw new RoostException(ErrorCode.INVALID, "A cached read must lie within one chunk");
       }
-      awaitLoad(entry);
+      cache.awaitLoad(entry);
       try {
         entry.send(stream);
       } catch (IOException e) {
@@ -179,15 +173,6 @@ public final class FetchService {
         }
         throw e;
       }
-    }
-  }
-
-  private static void awaitLoad(CachedChunk entry) throws RoostException, InterruptedException {
-    try {
-      entry.loaded().get(LONGEST_LOAD.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      throw new RoostException(
-          ErrorCode.UNAVAILABLE, "its cache could not load the chunk: " + e, e);
     }
   }
 
@@ -205,6 +190,7 @@ public final class FetchService {
         routes.forOwner(chunk, whole),
         (frames, _, cameFrom) -> {
           into.put(frames.duplicate());
+          cache.noteProgress();
           origins.add(Distance.of(cameFrom));
         });
     return Collections.max(origins);
