@@ -53,7 +53,7 @@ public final class MetaNode implements AutoCloseable {
             rpc,
             state,
             new Roles(ready));
-    services = new Services(config, member, state, server);
+    services = new Services(config, member, state, server, rpc);
     ready.complete(services);
     server.relayTo(() -> member.notLeader().failure().getLeader(), rpc);
     server.start();

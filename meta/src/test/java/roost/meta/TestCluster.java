@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import roost.meta.blocks.Catalog;
 import roost.meta.leader.Controller;
 import roost.meta.stored.GroupRecord;
@@ -22,6 +23,7 @@ import roost.wire.proto.GroupCopy;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.SetDraining;
 
@@ -39,6 +41,7 @@ final class TestCluster {
 
     final Set<Long> damaged = new TreeSet<>();
     final Set<Long> open = new TreeSet<>();
+    final Set<String> lost = new TreeSet<>();
     boolean up = true;
     long freeBytes = 1L << 40;
 
@@ -57,6 +60,7 @@ final class TestCluster {
   Controller leader;
   long nowMillis;
   boolean copying = true;
+  BiPredicate<String, String> cut = (_, _) -> false;
   private int files;
 
   TestCluster(int racks, int workersPerRack, long seed) throws RoostException {
@@ -156,6 +160,7 @@ final class TestCluster {
   }
 
   List<Assignment> beat(Worker worker) throws RoostException {
+    worker.lost.removeIf(other -> !cut.test(worker.name, other));
     Heartbeat.Builder beat =
         Heartbeat.newBuilder()
             .setWorker(worker.name)
@@ -163,12 +168,15 @@ final class TestCluster {
             .setFreeBytes(worker.freeBytes)
             .setCapacityBytes(worker.capacityBytes)
             .addAllOpenBlocks(worker.open)
+            .addAllOutOfReach(worker.lost)
             .addAllDamagedBlocks(worker.damaged);
     worker.copies.forEach(
         (id, epoch) ->
             beat.addComplete(
                 GroupCopy.newBuilder().setGroup(id).setEpoch(epoch).setBytes(bytes(group(id)))));
-    List<Assignment> assignments = leader.heartbeat(beat.build()).getAssignmentsList();
+    HeartbeatReply reply = leader.heartbeat(beat.build());
+    worker.lost.addAll(reply.getToCheckList());
+    List<Assignment> assignments = reply.getAssignmentsList();
     worker.copies.keySet().retainAll(assignments.stream().map(Assignment::getGroup).toList());
     for (Assignment assignment : assignments) {
       int id = assignment.getGroup();

@@ -50,9 +50,9 @@ final class Heartbeats {
   /** Sends one heartbeat, which is made afresh for each member that it tries. */
   void beat() {
     try {
-      onReply.accept(
-          meta.retry(
-              address -> meta.rpc().call(address, MetaMethods.HEARTBEAT, report.get(), TIMEOUT)));
+      HeartbeatReply reply = meta.retry(this::send);
+      reply.getToCheckList().forEach(meta.rpc()::check);
+      onReply.accept(reply);
     } catch (IOException e) {
       if (e instanceof RoostException refusal && refusal.code() == ErrorCode.FENCED) {
         LOG.error("Another process has taken this worker's name: {}", e.getMessage());
@@ -61,6 +61,11 @@ final class Heartbeats {
         LOG.warn("A heartbeat failed: {}", e.getMessage());
       }
     }
+  }
+
+  private HeartbeatReply send(String member) throws RoostException {
+    Heartbeat beat = report.get().toBuilder().addAllOutOfReach(meta.rpc().outOfReach()).build();
+    return meta.rpc().call(member, MetaMethods.HEARTBEAT, beat, TIMEOUT);
   }
 
   /** Beats until the worker is fenced or the thread is interrupted. */

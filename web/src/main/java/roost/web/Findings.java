@@ -38,6 +38,10 @@ final class Findings {
         workers(overview, state -> state.getWorker().getSilent() && !state.getDrain().getDone()));
     warnOf(
         overview,
+        "Workers that are cut off from others",
+        workers(overview, state -> state.getWorker().getCutOff()));
+    warnOf(
+        overview,
         "Workers that have lost a disk",
         workers(overview, state -> state.getLostDisksCount() > 0));
   }

@@ -118,6 +118,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
     String space =
         "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
+            + (info.getCutOff() ? "; cut off from other workers" : "")
             + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());
     String state = worker.getCaughtUp() ? READY : CATCHING_UP;
     return new Row(info.getName(), info.getRack(), info.getAddress(), state, space);

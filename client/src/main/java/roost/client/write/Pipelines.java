@@ -47,6 +47,12 @@ final class Pipelines {
     suspects.add(worker);
   }
 
+  /** For a head whose pipelines keep breaking: it may be the one that has lost its links. */
+  void distrust(WorkerInfo head) {
+    blame(head.getName());
+    workers.forget();
+  }
+
   /** Borrows a block from the wanted head, else from the client's own worker, else from any. */
   WriteSession open(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
     List<String> tried = new ArrayList<>();
@@ -94,6 +100,7 @@ final class Pipelines {
     if (first != null
         && !first.getSilent()
         && !first.getDraining()
+        && !first.getCutOff()
         && !avoid.contains(first.getName())
         && !tried.contains(first.getName())) {
       return first;
@@ -101,7 +108,7 @@ final class Pipelines {
     List<WorkerInfo> untried = new ArrayList<>(workers.heads());
     untried.removeIf(worker -> tried.contains(worker.getName()));
     List<WorkerInfo> trusted = new ArrayList<>(untried);
-    trusted.removeIf(worker -> avoid.contains(worker.getName()));
+    trusted.removeIf(worker -> worker.getCutOff() || avoid.contains(worker.getName()));
     List<WorkerInfo> near = new ArrayList<>(trusted);
     near.removeIf(worker -> first == null || !worker.getRack().equals(first.getRack()));
     for (List<WorkerInfo> choice : List.of(near, trusted, untried)) {

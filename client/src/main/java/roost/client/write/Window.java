@@ -184,6 +184,9 @@ final class Window {
           "Cannot write: " + breaks + " pipelines broke in a row. " + broken.getMessage(),
           broken);
     }
+    if (breaks > 1 && head != null) {
+      pipelines.distrust(head);
+    }
     // When many workers die at once, the leader needs a few seconds to stop choosing them.
     Pause.millis((breaks - 1) * PAUSE_MILLIS);
   }

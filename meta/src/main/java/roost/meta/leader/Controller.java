@@ -3,6 +3,8 @@ package roost.meta.leader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -39,12 +41,16 @@ public final class Controller {
   /** A heartbeat's period and some slack. After it, placement makes do with those who reported. */
   private static final long GATHER_MILLIS = 1500;
 
+  /** For each report while any link is lost, so that the whole cut is known within seconds. */
+  private static final int LINKS_TO_CHECK = 2;
+
   /** The leader's part of a node's settings. */
   public record Settings(long blockSize, Duration repairDelay, Duration deleteDelay) {}
 
   private final Topology topology;
   private final Settings settings;
   private final LongSupplier monotonicMillis;
+  private final RandomGenerator random;
   private final Roster roster;
   private final Copies copies;
   private final Leases leases;
@@ -56,6 +62,7 @@ public final class Controller {
     this.topology = topology;
     this.settings = settings;
     this.monotonicMillis = monotonicMillis;
+    this.random = random;
     roster = new Roster(topology, 2 * settings.blockSize, monotonicMillis.getAsLong());
     copies = new Copies(topology, roster);
     leases = new Leases(topology, settings.deleteDelay);
@@ -81,7 +88,26 @@ public final class Controller {
     beat.getOpenBlocksList().stream()
         .filter(block -> !topology.isOpen(block))
         .forEach(reply::addSealedBlocks);
+    if (!roster.cutOff().isEmpty()) {
+      List<WorkerInfo> all = List.copyOf(topology.workers());
+      random
+          .ints(LINKS_TO_CHECK, 0, all.size())
+          .mapToObj(all::get)
+          .filter(other -> !other.getName().equals(beat.getWorker()))
+          .forEach(other -> reply.addToCheck(other.getAddress()));
+    }
     return reply.build();
+  }
+
+  /** Call it every {@link #TICK}, whatever the log is doing. See {@link Roster#pingOverdue}. */
+  public void pingOverdue(BiFunction<String, Duration, Duration> silence) {
+    readClock();
+    roster.pingOverdue(silence);
+  }
+
+  /** The live workers that have lost their links to others. Any thread may ask. */
+  public Set<String> cutOff() {
+    return roster.cutOff();
   }
 
   public void keep(List<Long> blocks) {
@@ -116,6 +142,7 @@ public final class Controller {
   /** The seals and moves that are due, if any. */
   public Optional<Upkeep> upkeep() {
     readClock();
+    roster.findCuts();
     Upkeep.Builder upkeep = Upkeep.newBuilder();
     leases.expire(roster.nowMillis(), upkeep);
     upkeep.addAllSteps(moves.plan());
@@ -204,7 +231,10 @@ public final class Controller {
   }
 
   private WorkerInfo withHint(WorkerInfo worker) {
-    return worker.toBuilder().setSilent(roster.status(worker.getName()) == Status.SILENT).build();
+    return worker.toBuilder()
+        .setSilent(roster.status(worker.getName()) == Status.SILENT)
+        .setCutOff(roster.cutOff().contains(worker.getName()))
+        .build();
   }
 
   private void readClock() {

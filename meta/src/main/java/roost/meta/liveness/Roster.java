@@ -1,14 +1,20 @@
 package roost.meta.liveness;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
+import roost.wire.AwakeClock;
 import roost.wire.Frames;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.Heartbeat;
@@ -25,7 +31,13 @@ public final class Roster {
   public static final long FIRST_CONTACT_MILLIS = 5000;
 
   /** The leader looks at the time several times a second, so a longer gap was a pause. */
-  private static final long LONGEST_GAP_MILLIS = 500;
+  private static final Duration LONGEST_GAP = Duration.ofMillis(500);
+
+  /** A report's period and some slack. After it, the worker is pinged. */
+  private static final long OVERDUE_MILLIS = 1250;
+
+  /** Answering pings excuses a worker from reporting for no longer than this. */
+  private static final long LONGEST_OVERDUE_MILLIS = 30_000;
 
   /** How a worker stands with this leader. */
   public enum Status {
@@ -45,6 +57,8 @@ public final class Roster {
     boolean restarted;
 
     long lastMillis;
+    long lastAnswerMillis;
+    List<String> outOfReach = List.of();
     long usedBytes;
     long freeBytes;
     long capacityBytes;
@@ -62,7 +76,8 @@ public final class Roster {
   private final long reserveBytes;
   private final int lastInheritedGroup;
   private final Map<String, Contact> contacts = new HashMap<>();
-  private long lastReadingMillis;
+  private final AwakeClock clock;
+  private volatile Set<String> cutOff = Set.of();
   private long nowMillis;
   private long returns;
 
@@ -71,13 +86,12 @@ public final class Roster {
     this.topology = topology;
     this.reserveBytes = reserveBytes;
     this.lastInheritedGroup = topology.lastGroupId();
-    this.lastReadingMillis = monotonicMillis;
+    clock = new AwakeClock(LONGEST_GAP, MILLISECONDS.toNanos(monotonicMillis));
     topology.workers().forEach(worker -> contact(worker.getName()));
   }
 
   public void advance(long monotonicMillis) {
-    nowMillis += Math.clamp(monotonicMillis - lastReadingMillis, 0, LONGEST_GAP_MILLIS);
-    lastReadingMillis = Math.max(lastReadingMillis, monotonicMillis);
+    nowMillis = NANOSECONDS.toMillis(clock.advance(MILLISECONDS.toNanos(monotonicMillis)));
   }
 
   /** How long this leader has been awake. */
@@ -96,6 +110,7 @@ public final class Roster {
     }
     contact.reported = true;
     contact.lastMillis = nowMillis;
+    contact.outOfReach = beat.getOutOfReachList();
     contact.usedBytes = beat.getUsedBytes();
     contact.freeBytes = beat.getFreeBytes();
     contact.capacityBytes = beat.getCapacityBytes();
@@ -110,6 +125,41 @@ public final class Roster {
     contact.wasCaughtUp = isCaughtUp(beat.getWorker(), groups);
   }
 
+  /** {@code silence} takes an address and how long it has not reported, and must not block. */
+  public void pingOverdue(BiFunction<String, Duration, Duration> silence) {
+    for (WorkerInfo worker : topology.workers()) {
+      Contact contact = contact(worker.getName());
+      long quiet = nowMillis - contact.lastMillis;
+      if (quiet >= OVERDUE_MILLIS && status(contact) == Status.LIVE) {
+        Duration unheard = silence.apply(worker.getAddress(), Duration.ofMillis(quiet));
+        contact.lastAnswerMillis = nowMillis - unheard.toMillis();
+      }
+    }
+  }
+
+  /** Brings {@link #cutOff} up to date with the links that live workers have lost to each other. */
+  public void findCuts() {
+    Map<String, String> liveByAddress = new HashMap<>();
+    for (WorkerInfo worker : topology.workers()) {
+      if (isLive(worker.getName())) {
+        liveByAddress.put(worker.getAddress(), worker.getName());
+      }
+    }
+    Map<String, List<String>> lost = new HashMap<>();
+    for (String worker : liveByAddress.values()) {
+      List<String> addresses = contact(worker).outOfReach;
+      lost.put(
+          worker,
+          addresses.stream().filter(liveByAddress::containsKey).map(liveByAddress::get).toList());
+    }
+    cutOff = Cuts.cutOff(lost);
+  }
+
+  /** The live workers that the others should do without. Any thread may ask. */
+  public Set<String> cutOff() {
+    return cutOff;
+  }
+
   /** How often a worker has come back from silence or a restart. */
   public long returns() {
     return returns;
@@ -122,7 +172,9 @@ public final class Roster {
   private Status status(Contact contact) {
     long quiet = nowMillis - contact.lastMillis;
     if (contact.reported) {
-      return quiet < SILENT_AFTER_MILLIS ? Status.LIVE : Status.SILENT;
+      long unheard = Math.min(quiet, nowMillis - contact.lastAnswerMillis);
+      boolean live = unheard < SILENT_AFTER_MILLIS && quiet < LONGEST_OVERDUE_MILLIS;
+      return live ? Status.LIVE : Status.SILENT;
     }
     return quiet < FIRST_CONTACT_MILLIS ? Status.AWAITED : Status.SILENT;
   }

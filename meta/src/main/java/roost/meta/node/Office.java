@@ -1,20 +1,24 @@
 package roost.meta.node;
 
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
 import roost.wire.proto.GroupLocation;
+import roost.wire.rpc.Rpc;
 
 /** Holds this node's term while it leads, and makes sure that it still does. Thread-safe. */
 final class Office {
   private final Proposer proposer;
   private final MetaState state;
   private final Controller.Settings settings;
+  private final Rpc rpc;
   private volatile @Nullable Term term;
 
-  Office(Proposer proposer, MetaState state, Controller.Settings settings) {
+  Office(Proposer proposer, MetaState state, Controller.Settings settings, Rpc rpc) {
+    this.rpc = rpc;
     this.proposer = proposer;
     this.state = state;
     this.settings = settings;
@@ -28,7 +32,7 @@ final class Office {
             settings,
             () -> System.nanoTime() / 1_000_000,
             new SplittableRandom());
-    Term next = new Term(controller, proposer);
+    Term next = new Term(controller, proposer, rpc);
     next.start();
     term = next;
   }
@@ -45,6 +49,12 @@ final class Office {
   GroupLocation withHints(GroupLocation location) {
     Term current = term;
     return current == null ? location : current.call(leader -> leader.withHints(location));
+  }
+
+  /** The live workers that have lost their links to others. It takes no lock. */
+  Set<String> cutOff() {
+    Term current = term;
+    return current == null ? Set.of() : current.cutOff();
   }
 
   Term term() throws RoostException {

@@ -8,6 +8,7 @@ import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.scheduler.SchedulerHost;
 import roost.wire.proto.JobRecord;
+import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
 /** All that a metadata node serves on top of its log, the scheduler included. */
@@ -15,15 +16,15 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   private final Office office;
   private final SchedulerHost scheduler;
 
-  public Services(MetaConfig config, ReplicatedLog log, MetaState state, RpcServer server)
+  public Services(MetaConfig config, ReplicatedLog log, MetaState state, RpcServer server, Rpc rpc)
       throws IOException {
     Proposer proposer = new Proposer(log, InstantSource.system());
     office =
         new Office(
             proposer,
             state,
-            new Controller.Settings(
-                config.blockSize(), config.repairDelay(), config.deleteDelay()));
+            new Controller.Settings(config.blockSize(), config.repairDelay(), config.deleteDelay()),
+            rpc);
     new LeaderService(office, proposer, state, config.deleteDelay()).serveOn(server);
     new StatusService(office, log, state).serveOn(server);
     new ReadService(log, office::withHints).serveOn(server);

@@ -2,6 +2,8 @@ package roost.meta.node;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,8 +18,9 @@ import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.Upkeep;
+import roost.wire.rpc.Rpc;
 
-/** One spell as leader: the lock around its controller, and its two background threads. */
+/** One spell as leader: the lock around its controller, and its background threads. */
 final class Term implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Term.class);
 
@@ -42,10 +45,12 @@ final class Term implements AutoCloseable {
 
   private final Controller controller;
   private final Proposer proposer;
+  private final Rpc rpc;
   private final ReentrantLock lock = new ReentrantLock();
   private final CountDownLatch over = new CountDownLatch(1);
 
-  Term(Controller controller, Proposer proposer) {
+  Term(Controller controller, Proposer proposer, Rpc rpc) {
+    this.rpc = rpc;
     this.controller = controller;
     this.proposer = proposer;
   }
@@ -53,6 +58,11 @@ final class Term implements AutoCloseable {
   void start() {
     Thread.ofPlatform().daemon().name("meta-upkeep").start(() -> repeat(this::upkeep));
     Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
+    Thread.ofPlatform().daemon().name("meta-pings").start(() -> repeat(this::ping));
+  }
+
+  Set<String> cutOff() {
+    return controller.cutOff();
   }
 
   <R, E extends Exception> R call(Call<R, E> call) throws E {
@@ -90,13 +100,25 @@ final class Term implements AutoCloseable {
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {
+    Set<String> before = cutOff();
     Optional<Upkeep> work = call(Controller::upkeep);
+    if (!cutOff().equals(before)) {
+      LOG.info("Workers that have lost their links to others: {}", new TreeSet<>(cutOff()));
+    }
     if (work.isPresent()) {
       work.get().getStepsList().forEach(Term::log);
       work.get().getForgetWorkersMap().keySet().forEach(name -> LOG.info("Forgetting {}", name));
       proposer.await(Command.newBuilder().setUpkeep(work.get()));
     }
     return false;
+  }
+
+  private boolean ping() {
+    return call(
+        leader -> {
+          leader.pingOverdue(rpc::silence);
+          return false;
+        });
   }
 
   private boolean reap() throws RoostException, InterruptedException {

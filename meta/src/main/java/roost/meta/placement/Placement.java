@@ -78,8 +78,12 @@ public final class Placement {
     }
     List<String> avoid =
         request.getAvoidList().stream().filter(name -> !name.equals(request.getHead())).toList();
+    List<String> doubted = new ArrayList<>(roster.cutOff());
+    doubted.remove(request.getHead());
+    doubted.addAll(avoid);
     Trio trio =
-        preferred(request, avoid, pool)
+        preferred(request, doubted, pool)
+            .or(() -> takeTurn(request.getHead(), doubted, pool))
             .or(() -> takeTurn(request.getHead(), avoid, pool))
             // A worker that failed one writer but still reports is better than no write.
             .or(() -> takeTurn(request.getHead(), List.of(), pool))

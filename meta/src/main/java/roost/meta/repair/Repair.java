@@ -60,7 +60,9 @@ public final class Repair {
     topology = round.topology;
     roster = round.roster;
     copies = round.copies;
-    targets = new Candidates(roster.workersTakingData());
+    targets =
+        new Candidates(roster.workersTakingData())
+            .prefer(worker -> !roster.cutOff().contains(worker.getName()));
     hasSecondRack = targets.workers().stream().map(WorkerInfo::getRack).distinct().count() > 1;
     vanishedRacks =
         topology.workers().stream()

@@ -39,7 +39,9 @@ final class Downstream implements AutoCloseable {
       Thread.startVirtualThread(downstream::listen);
       return downstream;
     } catch (RoostException e) {
-      upstream.fail(worker.getName(), e.failure().getMessage());
+      String self = request.getPipeline(request.getHop() - 1).getName();
+      upstream.fail(
+          worker.getName(), "the link to it from " + self + " is down. " + e.getMessage());
       throw e;
     }
   }

@@ -30,6 +30,9 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   /** A long wait draws pings only towards its end. */
   private static final long PINGING_NANOS = 5_000_000_000L;
 
+  /** A hastier caller's time-out says nothing of the node. */
+  private static final long TELLING_SILENCE_NANOS = 1_500_000_000;
+
   private final SocketChannel socket;
 
   /** Known only at the calling end. */
@@ -62,10 +65,11 @@ final class Link implements AutoCloseable, Watchdog.Watched {
 
   /** The link is timed by the node's signs of life, and counts as one. */
   static Link connect(Peer node, Duration timeout) throws IOException {
+    Link link = new Link(SocketChannel.open(), node.address(), node, timeout);
     try {
-      return new Link(SocketChannel.open(), node.address(), node, timeout).dial(node::resolve);
+      return link.dial(node::resolve);
     } catch (RoostException e) {
-      if (!Thread.currentThread().isInterrupted()) {
+      if (!link.expired && !Thread.currentThread().isInterrupted()) {
         node.lost();
       }
       throw e;
@@ -294,7 +298,9 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     long since = Math.min(readingSince, Math.max(writingSince, readAt));
     long waited = since == NEVER ? 0 : now - since;
     if (node != null && hasGoneSilent(node, waited)) {
-      node.lost();
+      if (silenceNanos >= TELLING_SILENCE_NANOS) {
+        node.lost();
+      }
       expire();
     } else if (waited >= stallNanos || now >= closeAt) {
       expire();

@@ -83,10 +83,8 @@ public final class Rpc implements AutoCloseable {
     Link known = peer.isOutOfReach() ? null : idle.wake(address);
     if (known != null) {
       idle.add(known);
-      return;
-    }
-    try (Link link = Link.connect(peer, timeout)) {
-      var _ = Greeting.read(link);
+    } else {
+      greet(peer, timeout);
     }
   }
 
@@ -106,11 +104,29 @@ public final class Rpc implements AutoCloseable {
     return peers.values().stream().filter(Peer::isOutOfReach).map(Peer::address).toList();
   }
 
+  /** Finds out in the background whether an address belongs in {@link #outOfReach}. */
+  public void check(String address) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            greet(peer(address), SILENCE);
+          } catch (IOException ignored) {
+            // The link has noted the loss.
+          }
+        });
+  }
+
   /** If a node is out of reach, calls go through {@code via} until it is back or that fails. */
   public void offerDetour(String address, String via) {
     Peer peer = peer(address);
     if (peer.isOutOfReach()) {
       peer.detour(peer(via));
+    }
+  }
+
+  private static void greet(Peer peer, Duration timeout) throws IOException {
+    try (Link link = Link.connect(peer, timeout)) {
+      var _ = Greeting.read(link);
     }
   }
 

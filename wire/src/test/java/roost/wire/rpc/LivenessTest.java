@@ -26,8 +26,8 @@ import roost.wire.access.Tls;
 @Timeout(60)
 class LivenessTest {
   private static final Security PLAIN = new Security(SECRET, Tls.OFF, List.of());
-  private static final Duration SILENCE = Duration.ofSeconds(1);
-  private static final Duration ANSWER_TAKES = Duration.ofSeconds(4);
+  private static final Duration SILENCE = Duration.ofMillis(1500);
+  private static final Duration ANSWER_TAKES = Duration.ofSeconds(5);
 
   private final Rpc rpc = new Rpc(PLAIN);
   private RpcServer slow;

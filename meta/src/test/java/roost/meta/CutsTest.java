@@ -1,0 +1,80 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import roost.wire.RoostException;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerState;
+
+class CutsTest {
+  @Test
+  void oneLostCallLeadsToTheWholeRackThatIsCutOffAndToNoOther() throws RoostException {
+    for (int seed = 0; seed < 10; seed++) {
+      TestCluster cluster = new TestCluster(5, 6, seed);
+      cluster.cut = (from, to) -> from.startsWith("r3") != to.startsWith("r3");
+      cluster.workers.get("r3w1").lost.add("r1w1");
+      cluster.run(6);
+      assertThat(cluster.leader.cutOff())
+          .containsExactlyInAnyOrder("r3w1", "r3w2", "r3w3", "r3w4", "r3w5", "r3w6");
+      for (int i = 0; i < 30; i++) {
+        assertThat(cluster.write("r1w1").getHoldersList()).noneMatch(name -> name.startsWith("r3"));
+      }
+
+      cluster.cut = (_, _) -> false;
+      cluster.run(2);
+      assertThat(cluster.leader.cutOff()).isEmpty();
+    }
+  }
+
+  @Test
+  void aWorkerThatAccusesManyIsTheOneThatIsCutOff() throws RoostException {
+    TestCluster cluster = new TestCluster(3, 3, 1);
+    cluster.cut = (from, _) -> from.equals("r2w2");
+    cluster.workers.get("r2w2").lost.addAll(List.of("r2w1", "r1w3"));
+    cluster.run(2);
+
+    assertThat(workers(cluster))
+        .filteredOn(WorkerInfo::getCutOff)
+        .extracting(WorkerInfo::getName)
+        .containsExactly("r2w2");
+  }
+
+  @Test
+  void aDeadWorkerCutsNobodyOff() throws RoostException {
+    TestCluster cluster = new TestCluster(3, 3, 1);
+    cluster.cut = (_, to) -> to.equals("r1w1");
+    cluster.workers.get("r2w2").lost.add("r1w1");
+    cluster.stop("r1w1");
+    cluster.run(5);
+    assertThat(cluster.leader.cutOff()).isEmpty();
+  }
+
+  @Test
+  void aWriteThatNeedsAWorkerTriesItThoughItSeemsCutOff() throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    cluster.cut = (from, to) -> from.equals("r1w1") && to.equals("r1w2");
+    cluster.workers.get("r1w1").lost.add("r1w2");
+    cluster.run(2);
+
+    assertThat(cluster.leader.cutOff()).containsExactly("r1w2");
+    assertThat(cluster.write("r1w3").getHoldersList()).hasSize(3);
+  }
+
+  @Test
+  void aWorkerWhoseReportsAreLateIsLiveWhileItAnswersPingsButNotForEver() throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    cluster.stop("r1w1");
+    for (int second = 1; second <= 35; second++) {
+      cluster.run(1);
+      cluster.leader.pingOverdue((_, _) -> Duration.ZERO);
+      assertThat(workers(cluster).stream().anyMatch(WorkerInfo::getSilent)).isEqualTo(second >= 30);
+    }
+  }
+
+  private static List<WorkerInfo> workers(TestCluster cluster) {
+    return cluster.leader.peers().getWorkersList().stream().map(WorkerState::getWorker).toList();
+  }
+}
