@@ -115,6 +115,8 @@ public final class WorkerNode implements AutoCloseable {
             server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
+    identity.setDiskBytes(
+        folder.disks().stream().mapToLong(disk -> disk.toFile().getTotalSpace()).sum());
     TaskAgent agent =
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),

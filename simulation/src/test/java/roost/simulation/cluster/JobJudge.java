@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +19,7 @@ import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
 
 /** Judges one job by the input that it was submitted on. */
@@ -48,8 +48,16 @@ final class JobJudge {
 
   void recorded(TaskResult result) {
     if (!recordedParts.add(result.getFiles(0).getPath())) {
-      world.reach(RarePath.RECORDED_PART_REPLACED);
+      boolean gathers = result.getAttempt().getPhase() == Phase.GATHER;
+      world.reach(gathers ? RarePath.GATHERED_AGAIN : RarePath.RECORDED_PART_REPLACED);
     }
+    require(
+        !spec.getHasGatherer()
+            || spec.getReduces() == 0
+            || result.getAttempt().getPhase() == Phase.GATHER
+            || result.getSummary().equals(Integer.toString(records.size())),
+        "Reduces and the finisher read each map's notice once",
+        result);
   }
 
   void failed(JobReport report, boolean outputFree) {
@@ -77,9 +85,8 @@ final class JobJudge {
         "Each record counts once",
         spec);
     if (spec.getReduces() > 0 && !spec.getArgsList().contains(Sums.FICKLE)) {
-      Boundaries logged = Objects.requireNonNullElse(boundaries, Boundaries.getDefaultInstance());
       require(
-          parts.equals(Sums.map(records, count, logged, 0)),
+          parts.equals(Sums.parts(records, count, boundaries)),
           "Parts are those of a clean run",
           spec);
     }

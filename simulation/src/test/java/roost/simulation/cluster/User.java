@@ -124,15 +124,19 @@ final class User {
   }
 
   private JobSpec.Builder anyJob() {
+    boolean fickle = world.chance(0.5);
+    boolean kept = !fickle && world.chance(0.6);
     return JobSpec.newBuilder()
         .setInput(world.pick(FOLDERS))
         .setOutput("/out/" + world.random.nextInt(12))
         .setMaps(1 + world.random.nextInt(12))
         .setReduces(world.pick(List.of(0, 1, 2, 5, 12)))
         .setSplittable(world.chance(0.7))
-        .setRangePartitioned(world.chance(0.3))
+        .setRangePartitioned(kept || world.chance(0.3))
+        .setKeptForm(kept ? "sums" : "")
+        .setHasGatherer(world.chance(0.4))
         .setHasFinisher(world.chance(0.5))
-        .addArgs(world.chance(0.04) ? Sums.DOOMED : world.chance(0.5) ? Sums.FICKLE : "");
+        .addArgs(world.chance(0.04) ? Sums.DOOMED : fickle ? Sums.FICKLE : "");
   }
 
   private String anyPath() {

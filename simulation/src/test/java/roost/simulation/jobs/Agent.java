@@ -17,6 +17,7 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JobSetup;
+import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
@@ -34,6 +35,7 @@ final class Agent implements SchedulerLink.Party {
   final SchedulerLink link;
   final Supervisor supervisor;
   final Map<Long, HostedJob> jobs = new TreeMap<>();
+  final Map<Long, Kept> kept = new TreeMap<>();
   private final Attach identity;
   private Amendments amendments = new Amendments();
   private long runners;
@@ -47,6 +49,7 @@ final class Agent implements SchedulerLink.Party {
     link = new SchedulerLink(meta.service, node, this);
     supervisor = new Supervisor(agents.slots, () -> new FakeRunner(this, ++runners), this::ended);
     node.every(SECOND, this::tick);
+    node.every(Home.STEP, () -> jobs.values().forEach(job -> job.home.step()));
   }
 
   boolean isIdle() {
@@ -56,7 +59,7 @@ final class Agent implements SchedulerLink.Party {
   @Override
   public Attach.Builder state() {
     Attach.Builder state = identity.toBuilder().addAllRunning(supervisor.attempts());
-    jobs.values().forEach(job -> job.describe(state, node.name));
+    jobs.values().forEach(job -> job.describe(state));
     return state;
   }
 
@@ -66,7 +69,7 @@ final class Agent implements SchedulerLink.Party {
     for (HostedJob job : jobs.values()) {
       job.outcomes.forNewSession().forEach(this::report);
       job.outcomes.takeUnsent();
-      job.pushes.forEach(pushed -> link.send(WorkerEvent.newBuilder().setOutputsPushed(pushed)));
+      job.home.reportAgain();
     }
   }
 
@@ -80,7 +83,12 @@ final class Agent implements SchedulerLink.Party {
       case SETUP -> setUp(order.getSetup());
       case LAUNCH -> launch(order.getLaunch());
       case KILL -> supervisor.kill(order.getKill());
-      case MAP_OUTPUTS -> known(order.getMapOutputs().getJob()).sources = order.getMapOutputs();
+      case MAP_OUTPUTS -> known(order.getMapOutputs().getJob()).home.name(order.getMapOutputs());
+      case KEPT -> {
+        KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(order.getKept().getJob());
+        kept.values().forEach(shuffle -> answer.addShuffles(shuffle.holding()));
+        link.send(WorkerEvent.newBuilder().setKept(answer));
+      }
       case FORGET_JOB -> {
         jobs.remove(order.getForgetJob());
         supervisor.forget(order.getForgetJob());
@@ -98,15 +106,16 @@ final class Agent implements SchedulerLink.Party {
   }
 
   private void setUp(JobSetup setup) {
-    jobs.computeIfAbsent(setup.getJob().getId(), _ -> new HostedJob()).setup = setup;
+    HostedJob hosted = jobs.computeIfAbsent(setup.getJob().getId(), _ -> new HostedJob(this));
+    hosted.setup = setup;
+    hosted.home.assign();
     RunnerJob job = RunnerJob.newBuilder().setJob(setup.getJob()).build();
     supervisor.admit(new RunnableJob(job, RunnableJob.BUILT_IN));
   }
 
   private void launch(Launch launch) {
     AttemptId id = launch.getAttempt();
-    HostedJob job = known(id.getJob());
-    require(id.getPhase() != Phase.REDUCE || job.sources != null, "Sources precede a reduce", id);
+    known(id.getJob());
     long reducers =
         supervisor.attempts().stream().filter(other -> other.getPhase() == Phase.REDUCE).count();
     if (id.getPhase() == Phase.MAP && launch.getAtOnce() && reducers >= agents.slots) {

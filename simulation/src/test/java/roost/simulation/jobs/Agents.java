@@ -11,15 +11,15 @@ import roost.wire.proto.Attach;
 /** The task side of every worker's latest process. */
 public final class Agents implements Machines.Tenant {
   final int slots;
-  final double pushChance;
+  final double eagerness;
   final long longestTaskNanos;
   private final Map<String, Agent> byName = new TreeMap<>();
   private Machines machines;
 
-  /** A map's output is pushed to its homes with {@code pushChance}, and otherwise only pulled. */
-  public Agents(int slots, double pushChance, long longestTaskNanos) {
+  /** While maps run, a home takes each chance to pull with a probability of {@code eagerness}. */
+  public Agents(int slots, double eagerness, long longestTaskNanos) {
     this.slots = slots;
-    this.pushChance = pushChance;
+    this.eagerness = eagerness;
     this.longestTaskNanos = longestTaskNanos;
   }
 
@@ -42,10 +42,15 @@ public final class Agents implements Machines.Tenant {
     return byName.get(worker);
   }
 
-  /** As when bits flip in shuffle files. */
+  /** As when bits flip in a worker's logs, or in its runs. */
   public void spoilShuffleData(String worker) {
-    if (byName.containsKey(worker)) {
-      get(worker).jobs.values().forEach(job -> job.slices.clear());
+    Agent agent = get(worker);
+    if (agent != null && agent.node.world.chance(0.5)) {
+      agent.kept.values().forEach(kept -> kept.outputs.clear());
+      agent.jobs.values().forEach(HostedJob::loseLog);
+    } else if (agent != null) {
+      agent.kept.values().forEach(kept -> kept.lots.clear());
+      agent.jobs.values().forEach(job -> job.home.startAfresh());
     }
   }
 

@@ -1,94 +1,82 @@
 package roost.simulation.jobs;
 
-import static roost.simulation.world.World.MILLI;
 import static roost.simulation.world.World.SECOND;
 
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import roost.simulation.world.RarePath;
+import roost.wire.Layout;
 import roost.wire.proto.Launch;
-import roost.wire.proto.MapOutputs;
-import roost.wire.proto.OutputsMissing;
-import roost.wire.proto.WorkerEvent;
+import roost.wire.proto.Phase;
 
-/** Sums a reducer's slices, from its own worker or from the sources that the scheduler names. */
+/** Sums what a gatherer or a reducer reads, from the homes that its worker's setup names. */
 final class Fetch {
   private static final long TIMEOUT = 2 * SECOND;
-  private static final long PAUSE = 400 * MILLI;
 
   private final Agent agent;
   private final HostedJob job;
   private final Launch launch;
-  private final BooleanSupplier killed;
-  private final Consumer<Optional<Long>> done;
-  private int map;
+  private final Consumer<OptionalLong> done;
+  private final Iterator<Integer> partitions;
+  private final ByteString from;
+  private final ByteString to;
   private long sum;
 
-  /** {@code done} gets nothing if the reducer's digest is no longer the job's. */
-  Fetch(
-      Agent agent,
-      HostedJob job,
-      Launch launch,
-      BooleanSupplier killed,
-      Consumer<Optional<Long>> done) {
+  /** {@code done} gets nothing if a home did not deliver. */
+  Fetch(Agent agent, HostedJob job, Launch launch, Consumer<OptionalLong> done) {
     this.agent = agent;
     this.job = job;
     this.launch = launch;
-    this.killed = killed;
     this.done = done;
+    Layout layout = job.layout();
+    int task = launch.getAttempt().getTask();
+    boolean gathers = launch.getAttempt().getPhase() == Phase.GATHER;
+    partitions = (gathers ? List.of(layout.notices()) : layout.partitionsOf(task)).iterator();
+    from = gathers || !partitions.hasNext() ? null : layout.from(task);
+    to = gathers ? null : layout.to(task);
   }
 
   void next() {
-    MapOutputs sources = job.sources;
-    if (killed.getAsBoolean() || sources.getDigest() != launch.getDigest()) {
-      done.accept(Optional.empty());
+    if (!partitions.hasNext()) {
+      done.accept(OptionalLong.of(sum));
       return;
     }
-    if (map == sources.getSourcesCount()) {
-      done.accept(Optional.of(sum));
-      return;
-    }
-    var slice = new HostedJob.Slice(map, sources.getMapDigests(map), launch.getAttempt().getTask());
-    if (job.slices.containsKey(slice)) {
-      add(job.slices.get(slice));
-    } else if (sources.getSources(map) < 0) {
-      agent.node.after(PAUSE, this::next);
-    } else {
-      pull(slice, agent.agents.get(sources.getWorkers(sources.getSources(map)).getName()));
-    }
+    int partition = partitions.next();
+    job.setup.getHomesList().stream()
+        .filter(home -> home.getPartitionsList().contains(partition))
+        .findAny()
+        .ifPresentOrElse(
+            home -> read(partition, agent.agents.get(home.getWorker().getName())),
+            () -> done.accept(OptionalLong.empty()));
   }
 
-  private void pull(HostedJob.Slice slice, Agent source) {
-    agent.meta.service.network.<Long>call(
+  private void read(int partition, Agent home) {
+    agent.meta.service.network.<List<Output.Entry>>call(
         agent.node,
-        source.node,
+        home.node,
         TIMEOUT,
-        reply -> reply.accept(serve(source.jobs.get(job.id()), slice)),
-        value -> {
-          if (value != null) {
-            add(value);
+        reply -> {
+          HostedJob there = home.jobs.get(job.id());
+          reply.accept(there == null ? null : there.home.read(partition, launch.getDigest()));
+        },
+        entries -> {
+          if (entries == null) {
+            done.accept(OptionalLong.empty());
             return;
           }
-          agent.node.world.reach(RarePath.OUTPUT_MISSING);
-          OutputsMissing.Builder missing =
-              OutputsMissing.newBuilder().setJob(job.id()).setSource(source.node.name).addMaps(map);
-          agent.link.send(WorkerEvent.newBuilder().setOutputsMissing(missing));
-          agent.node.after(PAUSE, this::next);
+          if (!home.equals(agent)) {
+            agent.node.world.reach(RarePath.PARTITION_READ_AWAY_FROM_ITS_HOME);
+          }
+          sum += entries.stream().filter(this::inRange).mapToLong(Output.Entry::value).sum();
+          next();
         });
   }
 
-  private Long serve(HostedJob there, HostedJob.Slice slice) {
-    Long value = there == null ? null : there.slices.get(slice);
-    if (value != null && there.pushedHere.contains(slice)) {
-      agent.node.world.reach(RarePath.SECOND_COPY_OF_OUTPUT_READ);
-    }
-    return value;
-  }
-
-  private void add(long value) {
-    sum += value;
-    map++;
-    next();
+  private boolean inRange(Output.Entry entry) {
+    return (from == null || Sums.KEY_ORDER.compare(from, entry.key()) <= 0)
+        && (to == null || Sums.KEY_ORDER.compare(entry.key(), to) < 0);
   }
 }

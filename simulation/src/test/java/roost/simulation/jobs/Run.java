@@ -5,7 +5,7 @@ import static roost.simulation.world.World.MILLI;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.LongConsumer;
 import roost.simulation.store.Frame;
 import roost.simulation.store.Place;
 import roost.simulation.store.Reader;
@@ -21,6 +21,7 @@ import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Counter;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.Launch;
+import roost.wire.proto.MapOutputs;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerEvent;
@@ -73,10 +74,36 @@ final class Run {
   private void work() {
     switch (id.getPhase()) {
       case SAMPLE -> sample();
-      case MAP -> Reader.read(agent.machines, agent.meta, input(), this::map);
-      case REDUCE -> new Fetch(agent, job, launch, () -> over, this::reduce).next();
-      default -> summarize();
+      case MAP -> {
+        Mapping mapping = new Mapping(agent, job, launch, input());
+        Reader.read(agent.machines, agent.meta, mapping.toRead(), read -> map(mapping, read));
+      }
+      case GATHER -> fetch(records -> write("gathered", records, 1));
+      case REDUCE -> withGathered(() -> fetch(this::writePart));
+      default -> withGathered(this::summarize);
     }
+  }
+
+  /** The result's summary is the number in the gatherer's file. */
+  private void withGathered(Runnable next) {
+    Reader.read(
+        agent.machines,
+        agent.meta,
+        Place.of(launch.getGathered()),
+        frames -> {
+          if (frames == null) {
+            fail(Blame.CLUSTER, "No holder gave what was gathered");
+          } else {
+            frames.forEach(frame -> result.setSummary(Long.toString(frame.content())));
+            next.run();
+          }
+        });
+  }
+
+  private void fetch(LongConsumer next) {
+    result.setDigest(launch.getDigest());
+    Runnable failure = () -> fail(Blame.CLUSTER, "A home did not deliver");
+    new Fetch(agent, job, launch, sum -> sum.ifPresentOrElse(next, failure)).next();
   }
 
   /** The frames that start in a split. */
@@ -100,46 +127,32 @@ final class Run {
     succeed();
   }
 
-  private void map(List<Frame> records) {
-    int reduces = job.setup.getReduces();
-    if (records == null) {
+  private void map(Mapping mapping, List<Frame> read) {
+    if (read == null) {
       fail(Blame.CLUSTER, "No holder gave the input");
     } else if (job.has(Sums.DOOMED)) {
       fail(Blame.TASK, Sums.DOOMED);
     } else {
-      result.addCounters(Counter.newBuilder().setName(Sums.RECORDS).setValue(records.size()));
-      long salt = job.has(Sums.FICKLE) ? world.random.nextLong(3) : 0;
-      List<Long> sums =
-          Sums.map(records, Math.max(1, reduces), job.setup.getJob().getBoundaries(), salt);
-      if (reduces == 0) {
-        writePart(sums.getFirst());
+      result.addCounters(Counter.newBuilder().setName(Sums.RECORDS).setValue(mapping.records()));
+      if (job.setup.getReduces() == 0) {
+        writePart(read.stream().mapToLong(Sums::value).sum());
       } else {
-        shuffle(sums);
+        shuffle(mapping.output(read, job.has(Sums.FICKLE) ? world.random.nextLong(3) : 0));
       }
     }
   }
 
-  private void shuffle(List<Long> sums) {
-    long digest = Sums.hash(sums);
-    if (job.sources != null && job.sources.getMapDigests(id.getTask()) != digest) {
+  private void shuffle(Output output) {
+    MapOutputs named = job.home.named();
+    if (named != null && named.getMapDigests(id.getTask()) != output.end().getDigest()) {
       world.reach(RarePath.MAP_RERUN_GAVE_OTHER_BYTES);
     }
     if (over) {
       world.reach(RarePath.KILLED_ATTEMPT_LEFT_OUTPUT);
     }
-    for (int partition = 0; partition < sums.size(); partition++) {
-      job.slices.put(new HostedJob.Slice(id.getTask(), digest, partition), sums.get(partition));
-    }
-    if (world.chance(agent.agents.pushChance)) {
-      new Push(agent, job, id.getTask(), digest, sums).next();
-    }
-    result.setDigest(digest);
+    job.hold(output);
+    result.setDigest(output.end().getDigest()).setOutput(output.id());
     succeed();
-  }
-
-  private void reduce(Optional<Long> sum) {
-    result.setDigest(launch.getDigest());
-    sum.ifPresentOrElse(this::writePart, () -> fail(Blame.CLUSTER, "The map outputs changed"));
   }
 
   /** Each attempt's part has another size, so that its note tells the attempts apart. */

@@ -1,7 +1,10 @@
 package roost.simulation.jobs;
 
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import roost.simulation.store.Frame;
@@ -21,20 +24,33 @@ public final class Sums {
   public static final String RECORDS = "records";
   public static final String SUMMARY = "summary";
 
+  static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
+
   private Sums() {}
 
   public static long value(Frame record) {
     return mix(record.content() + mix(record.position()));
   }
 
-  /** The sum for each partition. {@code salt} is 0 unless the job is fickle. */
-  public static List<Long> map(
-      List<Frame> records, int partitions, Boundaries boundaries, long salt) {
-    List<Long> sums = new ArrayList<>(Collections.nCopies(partitions, 0L));
-    long dealing = salt + boundaries.getKeysList().hashCode();
+  /** {@code salt} is 0 unless the job is fickle. */
+  static ByteString key(Frame record, long salt) {
+    return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(0, mix(value(record) + salt)));
+  }
+
+  /** By range, or by hash if there are no boundaries. */
+  static int partOf(ByteString key, List<ByteString> boundaries, int parts) {
+    return boundaries == null
+        ? Math.floorMod(key.asReadOnlyByteBuffer().getLong(), parts)
+        : (int) boundaries.stream().filter(start -> KEY_ORDER.compare(start, key) <= 0).count();
+  }
+
+  /** The sum in each part of a clean run. The boundaries are null for a job that has none. */
+  public static List<Long> parts(List<Frame> records, int parts, Boundaries boundaries) {
+    List<Long> sums = new ArrayList<>(Collections.nCopies(parts, 0L));
     for (Frame record : records) {
-      int partition = Math.floorMod(mix(value(record) + dealing), partitions);
-      sums.set(partition, sums.get(partition) + value(record));
+      int part =
+          partOf(key(record, 0), boundaries == null ? null : boundaries.getKeysList(), parts);
+      sums.set(part, sums.get(part) + value(record));
     }
     return sums;
   }

@@ -22,6 +22,7 @@ import roost.wire.proto.Attach;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
+import roost.wire.proto.Launch;
 import roost.wire.proto.SchedulerOrder;
 
 /** Feeds the production scheduler and planner, and carries out their actions. */
@@ -127,10 +128,9 @@ final class SchedulerShell {
 
   private SchedulerOrder launch(Action.Start start) {
     try {
-      List<InputSplit> splits = start.input() == null ? List.of() : start.input().splits();
-      return inEpoch()
-          .setLaunch(start.launch().toBuilder().addAllSplits(FileRuns.expand(splits)))
-          .build();
+      Launch launch = start.whole(leader::locate);
+      List<InputSplit> splits = FileRuns.expand(launch.getSplitsList());
+      return inEpoch().setLaunch(launch.toBuilder().clearSplits().addAllSplits(splits)).build();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,6 +13,7 @@ import roost.simulation.meta.MetaCaller;
 import roost.simulation.meta.MetaService;
 import roost.simulation.meta.SchedulerLink;
 import roost.simulation.world.Node;
+import roost.wire.Amendments;
 import roost.wire.Frames;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.Attach;
@@ -26,6 +27,8 @@ import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Locality;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.SchedulerOrder;
@@ -36,7 +39,7 @@ import roost.wire.proto.WorkerInfo;
 
 /**
  * A worker that holds no bytes, but sends the leader all that a real one would. Its attempts share
- * one disk, and it pushes no map output, so its death reruns all its maps.
+ * one disk, and as a home it has all map output as soon as that is named.
  */
 final class PaperWorker implements SchedulerLink.Party {
   static final double DISK_BYTES_PER_SECOND = 200e6;
@@ -75,6 +78,9 @@ final class PaperWorker implements SchedulerLink.Party {
   private final List<Attempt> attempts = new ArrayList<>();
   private final Map<Long, Long> reduceBytesByJob = new HashMap<>();
   private final Map<Integer, Long> completeAt = new HashMap<>();
+  private final Map<Long, List<Integer>> partitionsByJob = new HashMap<>();
+  private final Map<Long, MapOutputs> outputsByJob = new HashMap<>();
+  private Amendments amendments = new Amendments();
   private List<Assignment> assignments = List.of();
 
   PaperWorker(MetaService service, WorkerInfo info) {
@@ -95,20 +101,45 @@ final class PaperWorker implements SchedulerLink.Party {
   }
 
   @Override
-  public void attached() {}
+  public void attached() {
+    amendments = new Amendments();
+  }
 
   @Override
-  public void obey(SchedulerOrder order) {
+  public void obey(SchedulerOrder sent) {
+    SchedulerOrder order = amendments.expand(sent);
     switch (order.getKindCase()) {
       case SETUP -> {
         JobRecord job = order.getSetup().getJob();
         long shuffled = Long.parseLong(job.getSpec().getArgs(0));
         reduceBytesByJob.put(job.getId(), shuffled / order.getSetup().getReduces());
+        order.getSetup().getHomesList().stream()
+            .filter(home -> home.getWorker().getName().equals(info.getName()))
+            .forEach(home -> partitionsByJob.put(job.getId(), home.getPartitionsList()));
+        reportReady(job.getId());
+      }
+      case MAP_OUTPUTS -> {
+        outputsByJob.put(order.getMapOutputs().getJob(), order.getMapOutputs());
+        reportReady(order.getMapOutputs().getJob());
       }
       case LAUNCH -> launch(order.getLaunch());
       case KILL -> attempts.removeIf(attempt -> attempt.id.equals(order.getKill()));
-      case FORGET_JOB -> attempts.removeIf(attempt -> attempt.id.getJob() == order.getForgetJob());
+      case FORGET_JOB -> {
+        attempts.removeIf(attempt -> attempt.id.getJob() == order.getForgetJob());
+        outputsByJob.remove(order.getForgetJob());
+        partitionsByJob.remove(order.getForgetJob());
+      }
       default -> {}
+    }
+  }
+
+  private void reportReady(long job) {
+    MapOutputs outputs = outputsByJob.get(job);
+    if (outputs != null && !outputs.getSourcesList().contains(-1)) {
+      PartitionsReady.Builder ready =
+          PartitionsReady.newBuilder().setJob(job).setDigest(outputs.getDigest());
+      ready.addAllPartitions(partitionsByJob.getOrDefault(job, List.of()));
+      link.send(WorkerEvent.newBuilder().setReady(ready));
     }
   }
 

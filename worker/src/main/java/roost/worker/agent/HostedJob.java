@@ -5,18 +5,23 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.JobShuffle;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.AttemptId;
 import roost.wire.proto.FileData;
 import roost.wire.proto.HomePartitions;
 import roost.wire.proto.JobSetup;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.RunnerJob;
 import roost.wire.proto.Usage;
 import roost.worker.runners.RunnableJob;
+import roost.worker.runners.Supervisor;
 import roost.worker.staging.StagedFolder;
 import roost.worker.staging.StagingCache;
 
@@ -36,6 +41,10 @@ final class HostedJob {
   volatile JobSetup setup;
   volatile boolean forgotten;
   volatile @Nullable Staged staged;
+
+  /** Its jar alone, if that is all that its maps need. */
+  volatile @Nullable Staged stagedCode;
+
   boolean staging;
 
   private final AtomicLong crossRackReferenceBytes = new AtomicLong();
@@ -49,11 +58,27 @@ final class HostedJob {
     this.shuffle = shuffle;
   }
 
-  /** Copies the job's files to this machine. One call at a time. */
-  Staged stage(StagingCache cache, SharedReader reader) throws IOException, InterruptedException {
+  /** Whether some of its tasks can start before all its files are here. */
+  boolean startsOnCodeAlone() {
+    JobSpec spec = setup.getJob().getSpec();
+    return !spec.getKeptForm().isEmpty() && spec.getReferencesCount() > 0;
+  }
+
+  /** Copies the job's jar to this machine, if it has one. The cache is free to drop its copy. */
+  Staged stageCode(StagingCache cache, SharedReader reader)
+      throws IOException, InterruptedException {
+    String jar = setup.getJob().getSpec().getJar();
+    Staged code = stage(cache, reader, file -> file.getPath().equals(jar));
+    code.folder.close();
+    return code;
+  }
+
+  /** Copies some of the job's files to this machine, into a new folder. One call at a time. */
+  Staged stage(StagingCache cache, SharedReader reader, Predicate<NamedFile> wanted)
+      throws IOException, InterruptedException {
     StagedFolder files =
         cache.stage(
-            setup.getJob().getStagedList(),
+            setup.getJob().getStagedList().stream().filter(wanted).toList(),
             folder.resolve("staged-" + ++stagings),
             (file, position, into) -> read(reader, file, position, into));
     String jar = setup.getJob().getSpec().getJar();
@@ -73,11 +98,10 @@ final class HostedJob {
     crossRackReferenceBytes.addAndGet(reader.read(file, setup.getLocationsList(), position, into));
   }
 
-  /**
-   * Reads the staged files. If one has changed, returns the failure of the attempt that used it.
-   */
-  @Nullable AttemptFailure checkStagedFiles() {
-    Staged files = staged;
+  /** Reads the files that an attempt may have used. If one has changed, returns its failure. */
+  @Nullable AttemptFailure checkStagedFiles(AttemptId attempt) {
+    Staged code = stagedCode;
+    Staged files = code != null && Supervisor.runsOnCodeAlone(attempt) ? code : staged;
     String changed = files == null ? null : files.folder().changedFile().orElse(null);
     if (files == null || changed == null) {
       return null;
@@ -103,6 +127,7 @@ final class HostedJob {
   void unstage() {
     Staged files = staged;
     staged = null;
+    stagedCode = null;
     if (files != null) {
       files.folder().close();
     }

@@ -18,7 +18,6 @@ import roost.wire.Trees;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
-import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.KeptQuestion;
@@ -153,17 +152,33 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       if (job.reducesOn(identity.getWorker().getName())) {
         supervisor.expect(staged.code());
       }
-    } else if (!job.staging) {
+      return;
+    }
+    if (job.stagedCode != null) {
+      supervisor.admitWithoutReferences(job.runnable(job.stagedCode));
+    }
+    if (!job.staging) {
       job.staging = true;
-      Thread.startVirtualThread(() -> stage(job));
+      boolean codeFirst = job.stagedCode == null && job.startsOnCodeAlone();
+      Thread.startVirtualThread(() -> stage(job, codeFirst));
     }
   }
 
-  private void stage(HostedJob job) {
+  private void stage(HostedJob job, boolean codeFirst) {
     try {
-      onStaged(job, job.stage(cache, reader));
+      if (codeFirst) {
+        onCodeStaged(job, job.stageCode(cache, reader));
+      }
+      onStaged(job, job.stage(cache, reader, _ -> true));
     } catch (IOException | InterruptedException | RuntimeException e) {
       onStagingFailed(job, e);
+    }
+  }
+
+  private synchronized void onCodeStaged(HostedJob job, Staged code) {
+    if (!job.forgotten) {
+      job.stagedCode = code;
+      prepare(job);
     }
   }
 
@@ -184,7 +199,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     job.staging = false;
     if (!job.forgotten) {
       LOG.warn("Job {}: cannot stage its files: {}", job.id, cause.toString());
-      supervisor.fail(job.id, Blame.CLUSTER, "Cannot copy the job's files to the worker: " + cause);
+      supervisor.failUnstaged(job.id, "Cannot copy the job's files to the worker: " + cause);
     }
   }
 
@@ -194,7 +209,10 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       onProgress(runner, event);
     } else if (event.hasEnded()) {
       HostedJob job = jobs.get(event.getEnded().getAttempt().getJob());
-      onRunnerEnded(runner, event.getEnded(), job == null ? null : job.checkStagedFiles());
+      onRunnerEnded(
+          runner,
+          event.getEnded(),
+          job == null ? null : job.checkStagedFiles(event.getEnded().getAttempt()));
     }
   }
 

@@ -1,9 +1,11 @@
 package roost.worker.runners;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,6 +28,10 @@ import roost.wire.proto.RunnerOrder;
  */
 public final class Supervisor {
   private static final int KILL_GRACE_SECONDS = 5;
+
+  /** Under load a sound task is slow to stop too, and its neighbours would lose all their work. */
+  private static final int SHARED_KILL_GRACE_SECONDS = 60;
+
   private static final int MOST_ALONE = 2;
   private static final int MOST_STARTS = 4;
 
@@ -51,16 +57,13 @@ public final class Supervisor {
     long job() {
       return id().getJob();
     }
-
-    boolean reduces() {
-      return id().getPhase() == Phase.REDUCE;
-    }
   }
 
   private final int slots;
   private final RunnerPool pool;
   private final Consumer<AttemptEnded> ends;
   private final Map<Long, RunnableJob> runnable = new HashMap<>();
+  private final Set<Long> lackingReferences = new HashSet<>();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
 
   public Supervisor(int slots, Supplier<Runner> starter, Consumer<AttemptEnded> ends) {
@@ -77,6 +80,14 @@ public final class Supervisor {
   /** Lets a job's attempts start. */
   public void admit(RunnableJob job) {
     runnable.put(job.id(), job);
+    lackingReferences.remove(job.id());
+    startWhatFits();
+  }
+
+  /** Lets a kept pipeline's maps and samples start, which need its code alone. */
+  public void admitWithoutReferences(RunnableJob job) {
+    runnable.put(job.id(), job);
+    lackingReferences.add(job.id());
     startWhatFits();
   }
 
@@ -97,14 +108,17 @@ public final class Supervisor {
     }
   }
 
-  /** Ends all of a job's attempts. */
-  public void fail(long job, Blame blame, String message) {
-    select(attempt -> attempt.job() == job).forEach(attempt -> stop(attempt, blame, message));
+  /** Ends a job's attempts that wait for its files. */
+  public void failUnstaged(long job, String message) {
+    select(each -> each.job() == job && (!runnable.containsKey(job) || !hasItsFiles(each)))
+        .forEach(attempt -> stop(attempt, Blame.CLUSTER, message));
   }
 
   public void forget(long job) {
     runnable.remove(job);
-    fail(job, Blame.CLUSTER, "The job has ended");
+    lackingReferences.remove(job);
+    select(attempt -> attempt.job() == job)
+        .forEach(attempt -> stop(attempt, Blame.CLUSTER, "The job has ended"));
     pool.forget(job);
   }
 
@@ -163,7 +177,7 @@ public final class Supervisor {
         continue;
       }
       attempt.quietSeconds++;
-      if (attempt.verdict != null && attempt.quietSeconds > KILL_GRACE_SECONDS) {
+      if (attempt.verdict != null && attempt.quietSeconds > graceSeconds(attempt.verdict, runner)) {
         replace(runner);
       } else if (attempt.verdict == null && attempt.quietSeconds > attempt.timeoutSeconds) {
         stop(
@@ -173,6 +187,14 @@ public final class Supervisor {
                 .formatted(attempt.timeoutSeconds));
       }
     }
+  }
+
+  private int graceSeconds(AttemptFailure verdict, Runner runner) {
+    boolean shared =
+        !select(other -> runner.equals(other.runner) && other.verdict == null).isEmpty();
+    return shared && verdict.getBlame() == Blame.CLUSTER
+        ? SHARED_KILL_GRACE_SECONDS
+        : KILL_GRACE_SECONDS;
   }
 
   private void stop(Attempt attempt, Blame blame, String message) {
@@ -202,7 +224,7 @@ public final class Supervisor {
   private void startWhatFits() {
     for (Attempt attempt : select(candidate -> candidate.runner == null)) {
       RunnableJob job = runnable.get(attempt.job());
-      if (job != null && fits(attempt)) {
+      if (job != null && hasItsFiles(attempt) && fits(attempt)) {
         Runner runner = pool.take(job, attempt.alone);
         attempt.runner = runner;
         attempt.starts++;
@@ -213,15 +235,22 @@ public final class Supervisor {
     }
   }
 
-  /** A job's reducers may be waiting for its maps, so they never hold those up. */
+  private boolean hasItsFiles(Attempt attempt) {
+    return !lackingReferences.contains(attempt.job()) || runsOnCodeAlone(attempt.id());
+  }
+
+  /** In a kept pipeline. The first sample task runs the job's check, which reads references. */
+  public static boolean runsOnCodeAlone(AttemptId id) {
+    return id.getPhase() == Phase.MAP || (id.getPhase() == Phase.SAMPLE && id.getTask() > 0);
+  }
+
   private boolean fits(Attempt candidate) {
     int slotsTaken = 0;
     int alone = 0;
     for (Attempt other : attempts.values()) {
       if (other.runner != null) {
-        boolean yields = other.reduces() && !candidate.reduces() && other.job() == candidate.job();
-        slotsTaken += yields || other.launch.getAtOnce() ? 0 : 1;
-        alone += other.alone && other.reduces() == candidate.reduces() ? 1 : 0;
+        slotsTaken += other.launch.getAtOnce() ? 0 : 1;
+        alone += other.alone ? 1 : 0;
       }
     }
     return (candidate.launch.getAtOnce() || slotsTaken < slots)

@@ -33,6 +33,7 @@ import roost.wire.proto.Failure;
 import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobSetup;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
@@ -63,6 +64,7 @@ class TaskAgentTest {
   private final BlockingQueue<RunnerOrder> runnerOrders = new LinkedBlockingQueue<>();
   private final CountDownLatch testOver = new CountDownLatch(1);
   private final Runner runner = new QueueRunner();
+  private final JobSpec.Builder spec = JobSpec.newBuilder();
   private volatile boolean referenceReadable = true;
   private RpcServer paused;
   private RpcServer scheduler;
@@ -244,6 +246,17 @@ class TaskAgentTest {
   }
 
   @Test
+  void aKeptPipelinesMapRunsWhileItsReferenceCannotBeRead() throws Exception {
+    referenceReadable = false;
+    spec.setKeptForm("form").addReferences("/reference");
+    setUpAndLaunch(0);
+
+    succeed(0);
+
+    assertThat(ended().hasResult()).isTrue();
+  }
+
+  @Test
   void aResultIsRefusedIfAStagedFileWasRemoved() throws Exception {
     setUpAndLaunch(0);
     Files.delete(Path.of(runnerOrder(RunnerOrder::hasJob).getJob().getStagedFolder(), "reference"));
@@ -282,6 +295,7 @@ class TaskAgentTest {
 
   private void setUpAndLaunch(int... tasks) {
     JobSetup.Builder setup = JobSetup.newBuilder();
+    setup.getJobBuilder().setSpec(spec);
     var reference = setup.getJobBuilder().setId(JOB).addStagedBuilder().setPath("reference");
     reference.getDataBuilder().setSize(REFERENCE_BYTES);
     order(SchedulerOrder.newBuilder().setSetup(setup));

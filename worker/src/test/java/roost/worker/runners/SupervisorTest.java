@@ -9,6 +9,7 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
@@ -46,11 +47,33 @@ class SupervisorTest {
   }
 
   @Test
-  void waitingReducersDoNotHoldUpARerun() {
-    admit(1, "");
-    launch(reduce(10), reduce(11), reduce(12), map(0));
+  void onlyTheCheckAndTheReadersOfAKeptPipelineWaitForReferences() {
+    RunnerJob job = RunnerJob.newBuilder().setJob(JobRecord.newBuilder().setId(1)).build();
+    supervisor.admitWithoutReferences(new RunnableJob(job, ""));
+    launch(sample(0), reduce(10), sample(1), map(2));
+    assertThat(runner(0).tasksRun()).containsExactly(1, 2);
 
-    assertThat(runner(0).tasksRun()).containsExactly(10, 11, 0);
+    succeed(runner(0), sample(1));
+    supervisor.admit(new RunnableJob(job, ""));
+    assertThat(runner(0).tasksRun()).containsExactly(1, 2, 0);
+
+    supervisor.failUnstaged(1, "no copy");
+    assertThat(ends).hasSize(1);
+  }
+
+  @Test
+  void aKilledAttemptThatIsSlowToStopDoesNotCostItsNeighboursTheirWorkAtOnce() {
+    admit(1, "");
+    launch(map(0), map(1));
+    supervisor.kill(map(0));
+    for (int second = 0; second < 60; second++) {
+      supervisor.progressed(runner(0), map(1));
+      tick(1);
+    }
+    assertThat(runner(0).killed).isFalse();
+
+    tick(1);
+    assertThat(runner(0).killed).isTrue();
   }
 
   @Test
@@ -223,6 +246,10 @@ class SupervisorTest {
 
   private static AttemptId map(int task) {
     return AttemptId.newBuilder().setJob(1).setPhase(Phase.MAP).setTask(task).build();
+  }
+
+  private static AttemptId sample(int task) {
+    return map(task).toBuilder().setPhase(Phase.SAMPLE).build();
   }
 
   private static AttemptId reduce(int task) {

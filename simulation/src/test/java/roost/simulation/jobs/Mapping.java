@@ -1,0 +1,69 @@
+package roost.simulation.jobs;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import roost.shuffle.records.Origin;
+import roost.simulation.store.Frame;
+import roost.simulation.store.Place;
+import roost.simulation.world.RarePath;
+import roost.wire.Layout;
+import roost.wire.proto.Claim;
+import roost.wire.proto.Launch;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.WorkerInfo;
+
+/** What one attempt of a map adopts, what is left for it to read, and the output of both. */
+final class Mapping {
+  private final Agent agent;
+  private final HostedJob job;
+  private final int map;
+  private final int records;
+  private final Set<Place> toRead;
+  private final List<Claim> claims = new ArrayList<>();
+
+  /** Sources answer at once, or not at all. */
+  Mapping(Agent agent, HostedJob job, Launch launch, List<Place> input) {
+    this.agent = agent;
+    this.job = job;
+    map = launch.getAttempt().getTask();
+    records = input.size();
+    toRead = new LinkedHashSet<>(input);
+    for (WorkerInfo source : launch.getKeptSourcesList()) {
+      Kept kept = agent.agents.get(source.getName()).kept.get(job.kept().layout.getId());
+      if (kept != null && agent.node.world.chance(0.9)) {
+        claims.addAll(kept.claim(source.getName(), job.id(), toRead));
+      }
+    }
+  }
+
+  int records() {
+    return records;
+  }
+
+  List<Place> toRead() {
+    return List.copyOf(toRead);
+  }
+
+  /** Its one notice is the number of its records. */
+  Output output(List<Frame> read, long salt) {
+    Layout layout = job.layout();
+    boolean ranged = job.setup.getJob().getSpec().getRangePartitioned();
+    List<Output.Entry> entries = new ArrayList<>();
+    for (Frame record : read) {
+      ByteString key = Sums.key(record, salt);
+      int partition = Sums.partOf(key, ranged ? layout.partitionKeys() : null, layout.notices());
+      entries.add(new Output.Entry(partition, key, Sums.value(record), entries.size()));
+    }
+    entries.add(new Output.Entry(layout.notices(), ByteString.EMPTY, records, Origin.NO_CELL));
+    if (!claims.isEmpty()) {
+      agent.node.world.reach(RarePath.KEPT_OUTPUT_ADOPTED);
+    }
+    OutputEnd.Builder end =
+        OutputEnd.newBuilder().setMap(map).setDigest(Sums.hash(List.of((long) map, salt)));
+    end.setBatches(1).addAllClaims(claims);
+    return new Output(agent.node.world.random.nextLong(), end.build(), entries, toRead());
+  }
+}
