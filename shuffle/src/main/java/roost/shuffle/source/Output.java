@@ -16,7 +16,9 @@ import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
+import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.OutputEnd;
 import roost.wire.proto.SavedOutput;
 import roost.wire.proto.Traffic;
@@ -148,10 +150,22 @@ public final class Output {
           file = made;
         }
       }
-      long position = file().append(held.bytes, 0, held.bytes.length, traffic);
+      long position = append(held.bytes, traffic);
       synchronized (this) {
         batches.set(number, new Held(held.index, null, position));
       }
+    }
+  }
+
+  private long append(byte[] bytes, Traffic traffic) throws IOException {
+    try {
+      return file().append(bytes, 0, bytes.length, traffic);
+    } catch (IOException e) {
+      if (!(e instanceof RoostException refusal && refusal.code() == ErrorCode.NO_SPACE)) {
+        // The log takes no more, so its other batches would hold their memory for good.
+        drop();
+      }
+      throw e;
     }
   }
 
@@ -184,6 +198,9 @@ public final class Output {
             read(number, _ -> true, Traffic.REPAIR)
                 .filter(origin -> origin.cell() == Origin.NO_CELL || !cells.get(origin.cell())));
         copy.evict(number, Traffic.REPAIR);
+      }
+      if (dropped()) {
+        throw new IOException("It was dropped while it was copied");
       }
       if (copy.file != null) {
         copy.file.sync(Traffic.REPAIR);

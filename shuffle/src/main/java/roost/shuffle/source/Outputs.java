@@ -38,7 +38,7 @@ public final class Outputs {
   }
 
   public @Nullable Output get(long id) {
-    return byId.get(id);
+    return byId.computeIfPresent(id, (_, output) -> output.dropped() ? null : output);
   }
 
   public void add(Output output) throws RoostException {
@@ -108,12 +108,7 @@ public final class Outputs {
       synchronized (this) {
         residents.addLast(victim);
       }
-      if (e instanceof RoostException refusal && refusal.code() == ErrorCode.NO_SPACE) {
-        forgetEvicted();
-      } else {
-        // Its log takes no more, so it would hold its memory for good.
-        drop(victim.output);
-      }
+      forgetEvicted();
       throw e;
     }
   }

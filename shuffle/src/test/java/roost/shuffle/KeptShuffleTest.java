@@ -1,0 +1,247 @@
+package roost.shuffle;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.shuffle.TestCluster.Worker;
+import roost.shuffle.TestJob.Pair;
+import roost.shuffle.kept.StateFile;
+import roost.wire.RoostException;
+import roost.wire.WorkerFolder;
+
+/** Later jobs get the same records with all, some or none of what earlier ones kept. */
+class KeptShuffleTest {
+  private static final List<String> PARTITIONS = List.of("3", "6");
+  private static final int MAPS = 6;
+
+  @TempDir Path folder;
+  private TestCluster cluster;
+  private final List<Integer> files = new ArrayList<>(IntStream.range(0, 30).boxed().toList());
+  private final Set<Integer> mapped = new TreeSet<>();
+  private long crossRackBytes;
+  private int nights;
+
+  @BeforeEach
+  void firstNight() throws Exception {
+    cluster = new TestCluster(folder, 3, 2 << 20);
+    assertThat(night(PARTITIONS)).hasSize(30);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  private static List<Pair> pairs(int file) {
+    Random random = new Random(file);
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 1500; i++) {
+      String key = "%03d".formatted(random.nextInt(1000));
+      int partition = (int) PARTITIONS.stream().filter(first -> first.compareTo(key) <= 0).count();
+      pairs.add(new Pair(partition, key, "<file" + file + ">" + i + "x".repeat(100)));
+    }
+    return pairs;
+  }
+
+  /** Checks a job over the files, whose maps differ each night. Returns those that it mapped. */
+  private Set<Integer> night(List<String> parts) throws Exception {
+    mapped.clear();
+    nights++;
+    try (TestJob job = cluster.keptJob(PARTITIONS, parts)) {
+      mapAll(job);
+      List<String> expected =
+          TestJob.sorted(files.stream().sorted().flatMap(file -> pairs(file).stream()));
+      List<String> got = null;
+      for (int tries = 0; got == null; tries++) {
+        assertThat(tries).isLessThan(20);
+        TestCluster.await(
+            () -> !job.missing.isEmpty() || IntStream.range(0, 3).allMatch(job::isReady));
+        got = reduceOrMapAgain(job);
+      }
+      assertThat(got.equals(expected)).as("every record, once and in order").isTrue();
+      crossRackBytes = job.crossRackBytes();
+    }
+    return Set.copyOf(mapped);
+  }
+
+  private List<String> reduceOrMapAgain(TestJob job) throws Exception {
+    if (!job.missing.isEmpty()) {
+      mapAll(job);
+      job.missing.clear();
+      return null;
+    }
+    try {
+      return job.reduceAll();
+    } catch (RoostException damaged) {
+      return null;
+    }
+  }
+
+  private void mapAll(TestJob job) throws IOException {
+    List<Worker> live = cluster.workers.stream().filter(worker -> worker.up).toList();
+    for (int i = 0; i < MAPS; i++) {
+      int map = i;
+      List<Integer> own =
+          files.reversed().stream().filter(file -> file / nights % MAPS == map).toList();
+      mapped.addAll(
+          job.mapKept(
+              map, live.get((map + nights - 1) % live.size()), own, KeptShuffleTest::pairs));
+    }
+    job.name();
+  }
+
+  private void restartAll() throws IOException {
+    for (Worker worker : cluster.workers) {
+      worker.stop();
+    }
+    for (Worker worker : cluster.workers) {
+      worker.start();
+    }
+  }
+
+  @Test
+  void aNightStartedAtOnceMapsAndMovesOnlyWhatIsNew() throws Exception {
+    long first = crossRackBytes;
+    assertThat(night(PARTITIONS)).isEmpty();
+    assertThat(crossRackBytes).isZero();
+    files.add(40);
+    files.remove(Integer.valueOf(7));
+    assertThat(night(PARTITIONS)).containsExactly(40);
+    assertThat(crossRackBytes).isBetween(1L, first / 15);
+  }
+
+  @Test
+  void partsNeedNotBeThePartitions() throws Exception {
+    assertThat(night(List.of())).isEmpty();
+    assertThat(night(List.of("000", "15", "3", "301", "301", "6", "999", "a"))).isEmpty();
+    try (TestJob job = cluster.keptJob(PARTITIONS, List.of("15", "45"))) {
+      mapAll(job);
+      job.awaitReady();
+      assertThat(job.reduce(1, null)).first().asString().startsWith("150 ");
+      assertThat(job.reduce(1, null)).last().asString().startsWith("449 ");
+    }
+  }
+
+  @Test
+  void aSubsetLeavesTheRestForLater() throws Exception {
+    List<Integer> all = List.copyOf(files);
+    files.retainAll(List.of(3, 4, 20));
+    assertThat(night(PARTITIONS)).isEmpty();
+    files.clear();
+    files.addAll(all);
+    assertThat(night(PARTITIONS)).isEmpty();
+  }
+
+  @Test
+  void aRestartOfAllWorkersLosesNothing() throws Exception {
+    restartAll();
+    assertThat(night(PARTITIONS)).isEmpty();
+    assertThat(crossRackBytes).isZero();
+  }
+
+  @Test
+  void aDeathCostsOnlyThatWorkersFilesAndIsMendedByTheNextNight() throws Exception {
+    cluster.worker(1).stop();
+    assertThat(night(PARTITIONS))
+        .containsExactlyInAnyOrderElementsOf(files.stream().filter(file -> file % 3 == 1).toList());
+    assertThat(night(PARTITIONS)).isEmpty();
+    cluster.worker(1).start();
+    assertThat(night(PARTITIONS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void damagedMissingAndSwappedFilesChangeNoRecord(int seed) throws Exception {
+    Random random = new Random(seed);
+    restartAll();
+    for (Worker worker : cluster.workers) {
+      worker.stop();
+      List<Path> kept = worker.files();
+      for (Path file : kept) {
+        byte[] bytes = Files.readAllBytes(file);
+        switch (random.nextInt(12)) {
+          case 0 -> bytes[random.nextInt(bytes.length)] ^= 1;
+          case 1 -> bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length));
+          case 2 -> bytes = Files.readAllBytes(kept.getLast());
+          case 3 -> Files.move(file, file.resolveSibling("lost" + random.nextInt()));
+          default -> {}
+        }
+        if (Files.exists(file)) {
+          Files.write(file, bytes);
+        }
+      }
+      worker.start();
+    }
+    night(PARTITIONS);
+    assertThat(night(PARTITIONS)).isEmpty();
+  }
+
+  @Test
+  void aWithdrawnFileLeavesEveryDiskAlsoOfAWorkerThatWasDown() throws Exception {
+    TestCluster.await(() -> copiesOf(4) == 3000 && copiesOf(5) == 3000);
+    cluster.worker(2).stop();
+    files.removeAll(List.of(4, 5));
+    cluster.withdrawn.addAll(List.of(4, 5));
+    TestCluster.await(
+        () -> copiesOf(4) == pairs(4).stream().filter(pair -> pair.partition() == 2).count());
+    cluster.worker(2).start();
+    TestCluster.await(() -> copiesOf(4) + copiesOf(5) == 0 && copiesOf(6) == 3000);
+    assertThat(night(PARTITIONS)).isEmpty();
+    restartAll();
+    assertThat(night(PARTITIONS)).isEmpty();
+    assertThat(crossRackBytes).isZero();
+  }
+
+  @Test
+  void theRunsOfManyNightsAreMerged() throws Exception {
+    for (int file = 30; file < 40; file++) {
+      files.add(file);
+      assertThat(night(PARTITIONS)).containsExactly(file);
+    }
+    Path state = WorkerFolder.kept(cluster.worker(0).folder).resolve("0000000000000007/state");
+    TestCluster.await(
+        () -> StateFile.decode(Files.readAllBytes(state)).getLots(0).getRunsCount() < 8);
+    assertThat(night(PARTITIONS)).isEmpty();
+  }
+
+  @Test
+  void whatAnEarlierReleaseKeptIsRemoved() throws Exception {
+    Worker worker = cluster.worker(0);
+    worker.stop();
+    Path old = Files.createDirectories(WorkerFolder.kept(worker.folder).resolve("12"));
+    Files.writeString(old.resolve("pack"), "genotypes");
+    worker.start();
+    assertThat(old).doesNotExist();
+  }
+
+  private long copiesOf(int file) throws IOException {
+    long copies = 0;
+    for (Worker worker : cluster.workers) {
+      for (Path path : worker.files()) {
+        try {
+          copies += Files.readString(path, ISO_8859_1).split("<file" + file + ">", -1).length - 1;
+        } catch (NoSuchFileException ignored) {
+          // It has just been rewritten.
+        }
+      }
+    }
+    return copies;
+  }
+}

@@ -1,0 +1,277 @@
+package roost.shuffle;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.api.FileId;
+import roost.shuffle.TestCluster.Worker;
+import roost.shuffle.records.BitSets;
+import roost.shuffle.records.Origin;
+import roost.shuffle.records.RecordCursor;
+import roost.shuffle.records.SectionReader;
+import roost.shuffle.task.MapOutput;
+import roost.shuffle.task.SectionInput;
+import roost.wire.Layout;
+import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.FindKept;
+import roost.wire.proto.FoundOutput;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSetup;
+import roost.wire.proto.KeptCell;
+import roost.wire.proto.KeptCells;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.OutputsMissing;
+import roost.wire.proto.PartitionHome;
+import roost.wire.proto.PartitionsReady;
+import roost.wire.proto.PutMapOutput;
+import roost.wire.proto.ReadPartition;
+import roost.wire.proto.WorkerEvent;
+import roost.wire.rpc.Exchange;
+
+/** Plays the scheduler and the runners of one job. */
+final class TestJob implements AutoCloseable {
+  record Pair(int partition, String key, String value) {}
+
+  private record Made(Worker source, long output, long digest) {}
+
+  final List<OutputsMissing> missing = new CopyOnWriteArrayList<>();
+  final Layout layout;
+  private final TestCluster cluster;
+  private final JobRecord record;
+  private final int reduces;
+  private final Worker[] homes;
+  private final Map<Worker, JobShuffle> shuffles = new LinkedHashMap<>();
+  private final Map<Worker, PartitionsReady> ready = new ConcurrentHashMap<>();
+  private final Map<Integer, Made> made = Collections.synchronizedMap(new TreeMap<>());
+  private long digest;
+
+  /** Partitions go round the workers that are up. */
+  TestJob(TestCluster cluster, JobRecord record, int reduces) {
+    this.cluster = cluster;
+    this.record = record;
+    this.reduces = reduces;
+    layout = new Layout(record, reduces);
+    homes = new Worker[layout.partitions()];
+    Arrays.setAll(homes, partition -> cluster.worker(partition % cluster.workers.size()));
+    for (Worker worker : live()) {
+      shuffles.put(worker, worker.shuffle.open(record.getId(), event -> hear(worker, event)));
+    }
+    setUp();
+  }
+
+  private void hear(Worker worker, WorkerEvent event) {
+    if (event.hasReady()) {
+      ready.put(worker, event.getReady());
+    } else if (event.hasOutputsMissing()) {
+      missing.add(event.getOutputsMissing());
+    }
+  }
+
+  private List<Worker> live() {
+    return cluster.workers.stream().filter(worker -> worker.up).toList();
+  }
+
+  /** Gives the partitions of workers that are down to others, and tells everybody. */
+  void setUp() {
+    List<Worker> live = live();
+    JobSetup.Builder setup = JobSetup.newBuilder().setJob(record).setReduces(reduces);
+    Arrays.setAll(homes, p -> homes[p].up ? homes[p] : live.get(p % live.size()));
+    for (Worker worker : live) {
+      PartitionHome.Builder home =
+          setup.addMappers(worker.info).addHomesBuilder().setWorker(worker.info);
+      IntStream.range(0, homes.length)
+          .filter(p -> homes[p].equals(worker))
+          .forEach(home::addPartitions);
+    }
+    live.forEach(worker -> shuffles.get(worker).setUp(setup.build()));
+  }
+
+  void kill(Worker worker) throws IOException {
+    shuffles.remove(worker).close();
+    worker.stop();
+  }
+
+  MapOutput begin(Worker worker) throws IOException {
+    long id = MapOutput.newId();
+    PutMapOutput request = PutMapOutput.newBuilder().setJob(record.getId()).setOutput(id).build();
+    Exchange exchange =
+        cluster.rpc.open(
+            worker.info.getAddress(), RunnerMethods.PUT_MAP_OUTPUT, request, Duration.ofMinutes(1));
+    exchange.timeout(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    return new MapOutput(id, exchange, layout.partitions(), shuffles.get(worker).batchBytes());
+  }
+
+  static void emit(MapOutput output, Origin origin, List<Pair> pairs) throws IOException {
+    for (Pair pair : pairs) {
+      if (output.add(pair.partition, origin, Bytes.of(pair.key), Bytes.of(pair.value))) {
+        output.flush();
+      }
+    }
+  }
+
+  /** Runs an attempt, which becomes the one that counts. */
+  void map(int map, Worker worker, List<Pair> pairs) throws IOException {
+    try (MapOutput output = begin(worker)) {
+      emit(output, Origin.ofMap(output.id(), map), pairs);
+      output.flush();
+      output.finish(
+          OutputEnd.newBuilder().setMap(map).setDigest(output.digest()),
+          KeptCells.getDefaultInstance());
+      made.put(map, new Made(worker, output.id(), output.digest()));
+    }
+  }
+
+  /** Adopts the files that live workers have kept, and returns the others, which it has mapped. */
+  List<Integer> mapKept(int map, Worker worker, List<Integer> files, IntFunction<List<Pair>> mapper)
+      throws IOException {
+    FindKept.Builder find = FindKept.newBuilder().setShuffle(7).addBlocks(TestCluster.BLOCK);
+    live().forEach(source -> find.addSources(source.info));
+    OutputEnd.Builder end = OutputEnd.newBuilder().setMap(map).setDigest(1);
+    List<Integer> fresh = new ArrayList<>(files);
+    for (FoundOutput found :
+        cluster
+            .rpc
+            .call(
+                worker.info.getAddress(),
+                RunnerMethods.FIND_KEPT,
+                find.build(),
+                Duration.ofSeconds(30))
+            .getOutputsList()) {
+      BitSet claimed = new BitSet();
+      for (KeptCell cell : found.getCells().getCellsList()) {
+        if (fresh.remove(Integer.valueOf((int) (cell.getOffset() / TestCluster.FILE_BYTES)))) {
+          claimed.set(cell.getNumber());
+        }
+      }
+      if (!claimed.isEmpty()) {
+        end.addClaimsBuilder()
+            .setOutput(found.getOutput())
+            .setSource(found.getSource())
+            .addAllCells(BitSets.ranges(claimed));
+      }
+    }
+    try (MapOutput output = begin(worker)) {
+      KeptCells.Builder cells = KeptCells.newBuilder();
+      for (int file : fresh) {
+        FileId id = new FileId(TestCluster.BLOCK, (long) file * TestCluster.FILE_BYTES);
+        int number = cells.getCellsCount();
+        emit(output, Origin.ofCell(output.id(), number, id, 0), mapper.apply(file));
+        cells
+            .addCellsBuilder()
+            .setBlock(id.block())
+            .setOffset(id.offset())
+            .setNumber(number)
+            .setBytes(TestCluster.FILE_BYTES);
+      }
+      output.finish(end, cells.build());
+      made.put(map, new Made(worker, output.id(), 1));
+    }
+    return fresh;
+  }
+
+  /** Tells the homes which outputs count. */
+  void name() {
+    digest = made.values().stream().map(Made::digest).toList().hashCode();
+    MapOutputs.Builder outputs = MapOutputs.newBuilder().setJob(record.getId()).setDigest(digest);
+    for (Made one : made.values()) {
+      outputs
+          .addMapDigests(one.digest)
+          .addOutputs(one.output)
+          .addSources(outputs.getWorkersCount())
+          .addWorkers(one.source.info);
+    }
+    shuffles.values().forEach(shuffle -> shuffle.sources(outputs.build()));
+  }
+
+  boolean isReady(int partition) {
+    PartitionsReady word = ready.get(homes[partition]);
+    return word != null
+        && word.getDigest() == digest
+        && word.getPartitionsList().contains(partition);
+  }
+
+  void awaitReady() throws Exception {
+    TestCluster.await(() -> IntStream.range(0, homes.length).allMatch(this::isReady));
+  }
+
+  Set<Integer> missingMaps() {
+    return missing.stream()
+        .flatMap(report -> report.getMapsList().stream())
+        .collect(Collectors.toSet());
+  }
+
+  long crossRackBytes() {
+    return shuffles.values().stream().mapToLong(JobShuffle::takeCrossRackBytes).sum();
+  }
+
+  /** What a reducer gets, as "key value", on the home of each partition or on another worker. */
+  List<String> reduce(int reduce, @Nullable Worker on) throws IOException {
+    List<String> records = new ArrayList<>();
+    for (int partition : layout.partitionsOf(reduce)) {
+      ReadPartition.Builder request =
+          ReadPartition.newBuilder()
+              .setJob(record.getId())
+              .setPartition(partition)
+              .setDigest(digest);
+      Optional.ofNullable(layout.from(reduce)).ifPresent(request::setFromKey);
+      Optional.ofNullable(layout.to(reduce)).ifPresent(request::setToKey);
+      String address = (on == null ? homes[partition] : on).info.getAddress();
+      try (Exchange worker =
+          cluster.rpc.open(
+              address, RunnerMethods.READ_PARTITION, request.build(), Duration.ofMinutes(1))) {
+        RecordCursor cursor =
+            new SectionReader(
+                new SectionInput(worker, _ -> {}),
+                SectionInput.identityOf(request.build()),
+                0,
+                _ -> {});
+        while (cursor.next()) {
+          records.add(cursor.key() + " " + cursor.value());
+        }
+      }
+    }
+    return records;
+  }
+
+  List<String> reduceAll() throws Exception {
+    awaitReady();
+    List<String> all = new ArrayList<>();
+    for (int reduce = 0; reduce < reduces; reduce++) {
+      all.addAll(reduce(reduce, null));
+    }
+    return all;
+  }
+
+  /** What {@link #reduceAll} must give for pairs that were emitted in this order. */
+  static List<String> sorted(Stream<Pair> pairs) {
+    return pairs
+        .sorted(Comparator.comparingInt(Pair::partition).thenComparing(Pair::key))
+        .map(pair -> pair.key + " " + pair.value)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    shuffles.values().forEach(JobShuffle::close);
+    shuffles.clear();
+  }
+}

@@ -1,0 +1,147 @@
+package roost.shuffle.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import roost.api.FileId;
+import roost.shuffle.records.BitSets;
+import roost.shuffle.records.Origin;
+import roost.wire.proto.Claim;
+import roost.wire.proto.MapOutputs;
+import roost.wire.proto.OutputEnd;
+import roost.wire.proto.Pulled;
+import roost.wire.proto.Receipt;
+import roost.wire.proto.WantedOutput;
+import roost.wire.proto.WorkerInfo;
+
+class PullPlanTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final long DIGEST = 9;
+
+  private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final PullPlan plan =
+      new PullPlan(output -> receipts.getOrDefault(output, Receipt.getDefaultInstance()), true, 0);
+
+  /** One map, whose output 10 is on worker a. */
+  private void name() {
+    plan.name(
+        MapOutputs.newBuilder()
+            .setDigest(DIGEST)
+            .addMapDigests(5)
+            .addOutputs(10)
+            .addSources(0)
+            .addWorkers(WorkerInfo.newBuilder().setName("a"))
+            .build(),
+        0);
+  }
+
+  private void deliver(PullPlan.Order order, long output, OutputEnd.Builder end) {
+    receipts.put(output, Receipt.newBuilder().setWhole(true).build());
+    plan.received(order, Pulled.newBuilder().setOutput(output).setEnd(end).build(), 0);
+    plan.ended(order, true, 0, 0);
+  }
+
+  @Test
+  void sixHundredSourcesGetAFewStreamsAndEachItsTurn() {
+    plan.mappers(IntStream.range(0, 600).mapToObj(i -> "w" + i).collect(Collectors.toSet()), 0);
+    Deque<PullPlan.Order> open = new ArrayDeque<>();
+    Set<String> asked = new HashSet<>();
+    for (long now = 1; asked.size() < 600; now++) {
+      for (PullPlan.Order order = plan.next(now); order != null; order = plan.next(now)) {
+        open.add(order);
+        assertThat(asked.size() == 600 || asked.add(order.source())).isTrue();
+      }
+      assertThat(open).hasSize(PullPlan.LANES);
+      plan.ended(open.poll(), true, 1 << 20, now);
+    }
+  }
+
+  @Test
+  void aSlowSourceIsNeitherAskedTwiceNorReported() {
+    plan.mappers(Set.of("a"), 0);
+    name();
+    PullPlan.Order order = plan.next(0);
+    assertThat(plan.next(3600 * SECOND)).isNull();
+    assertThat(plan.missing(3600 * SECOND)).isEmpty();
+    receipts.put(10L, Receipt.newBuilder().setNextBatch(4).build());
+    plan.ended(order, true, 1, 3600 * SECOND);
+    assertThat(plan.next(3600 * SECOND).wanted())
+        .containsExactly(WantedOutput.newBuilder().setOutput(10).setFromBatch(4).build());
+  }
+
+  @Test
+  void aSilentSourceIsReportedAfterASecondFailureAndHoldsNoLane() {
+    plan.mappers(Set.of("a"), 0);
+    name();
+    plan.ended(plan.next(0), false, 0, 3 * SECOND);
+    PullPlan.Order again = plan.next(3 * SECOND);
+    assertThat(again.probe()).isTrue();
+    assertThat(plan.missing(5 * SECOND)).isEmpty();
+    plan.ended(again, false, 0, 6 * SECOND);
+    assertThat(plan.next(6 * SECOND)).isNull();
+    assertThat(plan.missing(6 * SECOND))
+        .singleElement()
+        .matches(report -> report.getUnreachable() && report.getOutputs(0) == 10);
+  }
+
+  @Test
+  void anotherAttemptWillDoOnlyWithTheSameDigest() {
+    plan.mappers(Set.of("b"), 0);
+    deliver(plan.next(0), 11, OutputEnd.newBuilder().setDigest(6));
+    PullPlan.Order later = plan.next(SECOND);
+    name();
+    assertThat(plan.next(SECOND)).isNull();
+    assertThat(plan.selection(DIGEST)).isNull();
+    deliver(later, 12, OutputEnd.newBuilder().setDigest(5));
+    assertThat(plan.next(SECOND)).isNull();
+    assertThat(plan.selection(DIGEST)).accepts(Origin.ofMap(12, 0)).rejects(Origin.ofMap(11, 0));
+  }
+
+  @Test
+  void anAdoptedOutputIsFetchedAndNeverTakenForTheMapsOwn() {
+    plan.mappers(Set.of("a", "b"), 0);
+    name();
+    deliver(plan.next(0), 10, claiming());
+    PullPlan.Order order = plan.next(0);
+    assertThat(order.source()).isEqualTo("b");
+    deliver(order, 20, OutputEnd.newBuilder().setDigest(5));
+    assertThat(plan.next(0)).isNull();
+    FileId file = new FileId(1, 1);
+    assertThat(plan.selection(DIGEST))
+        .accepts(Origin.ofCell(20, 2, file, 0))
+        .rejects(Origin.ofCell(20, 3, file, 0), Origin.ofMap(20, 0));
+  }
+
+  @Test
+  void adoptedCellsThatWerePurgedHereAreMissing() {
+    plan.mappers(Set.of("a", "b"), 0);
+    name();
+    receipts.put(
+        20L,
+        Receipt.newBuilder()
+            .setWhole(true)
+            .setPurged(BitSets.bytes(BitSets.ofRanges(List.of(2, 3))))
+            .build());
+    deliver(plan.next(0), 10, claiming());
+    assertThat(plan.next(0)).isNull();
+    assertThat(plan.selection(DIGEST)).isNull();
+    assertThat(plan.missing(0))
+        .singleElement()
+        .matches(report -> report.getSource().equals("b") && !report.getUnreachable());
+  }
+
+  private static OutputEnd.Builder claiming() {
+    return OutputEnd.newBuilder()
+        .setDigest(5)
+        .addClaims(Claim.newBuilder().setOutput(20).setSource("b").addCells(1).addCells(3));
+  }
+}
