@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static roost.meta.Refusals.assertRefused;
 import static roost.meta.TestCluster.rack;
 import static roost.meta.TestCluster.racks;
+import static roost.wire.proto.ErrorCode.NO_SPACE;
 import static roost.wire.proto.ErrorCode.UNAVAILABLE;
 
 import java.io.IOException;
@@ -163,13 +164,13 @@ class PlacementTest {
     cluster.workers.get("r2w1").freeBytes = 5;
     cluster.run(1);
     assertRefused(
-        UNAVAILABLE,
+        NO_SPACE,
         "3. With the 2097152 bytes free that a write needs: 2",
         () -> cluster.write("r1w1"));
 
     cluster.start("r1w4");
-    assertRefused(UNAVAILABLE, "second rack", () -> cluster.write("r1w1"));
-    assertRefused(UNAVAILABLE, "only 5 bytes free", () -> cluster.write("r2w1"));
+    assertRefused(NO_SPACE, "second rack", () -> cluster.write("r1w1"));
+    assertRefused(NO_SPACE, "only 5 bytes free", () -> cluster.write("r2w1"));
   }
 
   private static Map<String, Long> blocksByWorker(TestCluster cluster) {

@@ -70,7 +70,7 @@ public final class Placement {
     this.random = random;
   }
 
-  /** Fills in the request's members, or fails with UNAVAILABLE and the reason. */
+  /** Fills in the request's members, or fails with NO_SPACE or UNAVAILABLE and the reason. */
   public OpenBlock.Builder choose(OpenBlock request) throws RoostException {
     Pool pool = pool();
     if (!roster.takesData(request.getHead())) {
@@ -228,7 +228,24 @@ public final class Placement {
 
   private RoostException refusal(String head, Pool pool) {
     String need = lacksMachines(pool) ? MACHINES : troubleOf(head);
-    return new RoostException(ErrorCode.UNAVAILABLE, explain(need, pool));
+    ErrorCode code = lacksOnlySpace(head, need) ? ErrorCode.NO_SPACE : ErrorCode.UNAVAILABLE;
+    return new RoostException(code, explain(need, pool));
+  }
+
+  /** Whether the workers that the write needs are live, but full. */
+  private boolean lacksOnlySpace(String head, String need) {
+    List<String> live =
+        topology.workers().stream()
+            .filter(worker -> !worker.getDraining())
+            .map(WorkerInfo::getName)
+            .filter(roster::isLive)
+            .toList();
+    List<String> full = live.stream().filter(worker -> !roster.hasRoom(worker)).toList();
+    return switch (need) {
+      case MACHINES -> copies.machines(live) >= Groups.COPIES && !full.isEmpty();
+      case SECOND_RACK -> full.stream().anyMatch(each -> copies.racks(List.of(head, each)) > 1);
+      default -> full.contains(head);
+    };
   }
 
   private String troubleOf(String head) {

@@ -27,8 +27,7 @@ final class Verdict {
           switch (clusterFault instanceof RoostException e ? e.code() : ErrorCode.INTERNAL) {
             // What the cluster calls invalid, it would refuse for ever.
             case INVALID -> Blame.TASK;
-            case NO_SPACE -> Blame.SPACE;
-            default -> Blame.CLUSTER;
+            default -> lacksSpace(clusterFault) ? Blame.SPACE : Blame.CLUSTER;
           };
       return failure(blame, describe(clusterFault));
     }
@@ -38,6 +37,13 @@ final class Verdict {
     }
     return failure(
         Blame.TASK, describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
+  }
+
+  private static boolean lacksSpace(Throwable fault) {
+    RoostException known = find(fault, RoostException.class);
+    return known != null
+        && (known.code() == ErrorCode.NO_SPACE
+            || (known.getCause() != null && lacksSpace(known.getCause())));
   }
 
   static AttemptFailure failure(Blame blame, String message) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
@@ -28,8 +29,13 @@ final class RunnerProcess implements Runner {
   private static final Logger LOG = LoggerFactory.getLogger(RunnerProcess.class);
   private static final List<String> GUARD =
       List.of("setsid", "bash", "-c", "exec \"$@\" < <(cat; kill -KILL 0)", "roost-runner-guard");
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(20);
+
+  /** A runner that is silent but busy is left to its tasks' own timeouts. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofHours(1);
+
   private static final Duration EXIT_WAIT = Duration.ofSeconds(1);
+  private static final String SILENT = "stopped answering";
   private static final int TAIL_BYTES = 4096;
 
   private final RunnerConfig config;
@@ -39,6 +45,7 @@ final class RunnerProcess implements Runner {
   private final CompletableFuture<String> ending = new CompletableFuture<>();
   private final CompletableFuture<Boolean> attached = new CompletableFuture<>();
   private volatile Footprint footprint = Footprint.NONE;
+  private volatile boolean heard;
   private volatile byte[] tail = {};
 
   RunnerProcess(RunnerConfig config, long runnersBytes, Listener listener) {
@@ -99,7 +106,7 @@ final class RunnerProcess implements Runner {
     try (var input = process.getOutputStream()) {
       config.writeDelimitedTo(input);
       input.flush();
-      cause = ending.join();
+      cause = awaitEnd(process);
       family = process.descendants().toList();
     }
     // The guard goes first. Then come those who left its group.
@@ -108,6 +115,31 @@ final class RunnerProcess implements Runner {
     family.forEach(ProcessHandle::destroyForcibly);
     drainer.join(EXIT_WAIT);
     return cause;
+  }
+
+  /**
+   * Under load a runner may be late with its signs of life. It is hung if it uses no CPU either.
+   */
+  private String awaitEnd(Process process) {
+    for (Duration cpu = Duration.ZERO; ; ) {
+      heard = false;
+      String cause =
+          ending
+              .copy()
+              .completeOnTimeout("", WATCH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+      if (!cause.isEmpty()) {
+        return cause;
+      }
+      Duration before = cpu;
+      cpu =
+          Stream.concat(Stream.of(process.toHandle()), process.descendants())
+              .flatMap(each -> each.info().totalCpuDuration().stream())
+              .reduce(Duration.ZERO, Duration::plus);
+      if (attached() && !heard && cpu.equals(before)) {
+        ending.complete(SILENT);
+      }
+    }
   }
 
   private static String exitCause(Process process) {
@@ -135,12 +167,11 @@ final class RunnerProcess implements Runner {
     try (session) {
       while (true) {
         listener.onEvent(this, session.receive(WorkerEvent.parser()));
+        heard = true;
       }
     } finally {
       // If it is exiting, its exit code says more.
-      var _ =
-          ending.completeOnTimeout(
-              "stopped answering", EXIT_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+      var _ = ending.completeOnTimeout(SILENT, EXIT_WAIT.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 }
