@@ -67,6 +67,7 @@ final class CoreLoop {
       }
       if (System.nanoTime() - nextTick >= 0) {
         // Behind the signs of life that are queued already, so that a backlog kills no worker.
+        post(new Event.CutOff(ledger.cutOff()));
         post(new Event.Tick());
         nextTick = System.nanoTime() + TICK_NANOS;
       }

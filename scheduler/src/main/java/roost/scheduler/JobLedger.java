@@ -32,6 +32,9 @@ public interface JobLedger {
   /** The names of the workers that are draining. Does no I/O. */
   Set<String> draining();
 
+  /** The names of the few workers without whom the others can reach each other. Does no I/O. */
+  Set<String> cutOff();
+
   /**
    * Logs a command, giving it a time but no id, since nothing resends it. One whose epoch is not
    * the term that logs it is refused as FENCED. A refusal comes in the reply; the future fails if

@@ -198,6 +198,11 @@ class SchedulerHostTest {
     }
 
     @Override
+    public Set<String> cutOff() {
+      return Set.of();
+    }
+
+    @Override
     public Set<String> draining() {
       return Set.of();
     }

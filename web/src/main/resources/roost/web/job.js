@@ -21,8 +21,8 @@ export async function jobView(id) {
       spec.submitter !== "" && [" by ", name(spec.submitter)],
       path("Input", spec.input),
       path("Output", spec.output),
-      spec.args.length > 0 && [" · Arguments ", name(spec.args.join(" "))],
     ),
+    h("div", {}, spec.command !== "" && h("pre", {}, spec.command)),
   ];
   if (!report) return [...heading, quiet("The scheduler has no report on it just now.")];
   // Sections that come and go have a place of their own, so that the others stay as they are.

@@ -18,9 +18,7 @@ final class JobJson {
     json.addProperty("name", job.getSpec().getName());
     json.addProperty("state", JobText.state(job));
     json.addProperty("submitter", job.getSpec().getSubmitter());
-    JsonArray arguments = new JsonArray();
-    job.getSpec().getArgsList().forEach(arguments::add);
-    json.add("arguments", arguments);
+    json.addProperty("command", job.getSpec().getCommand());
     json.addProperty("input", job.getSpec().getInput());
     json.addProperty("output", job.getSpec().getOutput());
     json.addProperty("seconds", JobText.seconds(job));

@@ -85,13 +85,12 @@ final class JobText {
   static String request(JobRecord job) {
     JobSpec spec = job.getSpec();
     String by = spec.getSubmitter().isEmpty() ? "" : " by " + spec.getSubmitter();
-    List<String> lines = new ArrayList<>();
-    lines.add("Submitted" + by + " at " + Instant.ofEpochSecond(job.getSubmittedMillis() / 1000));
-    lines.add("Input: " + spec.getInput());
-    lines.add("Output: " + spec.getOutput());
-    lines.add("Arguments: " + String.join(" ", spec.getArgsList()));
-    lines.removeIf(line -> line.endsWith(": "));
-    return String.join("\n", lines);
+    String command = spec.getCommand().isEmpty() ? "." : ": " + spec.getCommand();
+    return "Submitted"
+        + by
+        + " at "
+        + Instant.ofEpochSecond(job.getSubmittedMillis() / 1000)
+        + command;
   }
 
   /** How far a running job's phase has come. */

@@ -3,7 +3,10 @@ package roost.cli.jobs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
 import roost.wire.proto.JobRecord;
@@ -11,6 +14,8 @@ import roost.wire.proto.JobSpec;
 
 /** Submits a job, and waits for it unless told not to. */
 final class Submission {
+  @Spec CommandSpec command = CommandSpec.create();
+
   @Option(names = "--detach", description = "Print the job's id and return at once.")
   boolean detach;
 
@@ -20,11 +25,18 @@ final class Submission {
   /** Returns the exit code. */
   int run(RoostClient client, JobSpec spec, List<Path> attachments) throws IOException {
     JobClient jobs = new JobClient(client);
-    JobRecord record = jobs.submit(spec, attachments);
+    JobRecord record = jobs.submit(spec.toBuilder().setCommand(commandLine()).build(), attachments);
     if (detach) {
       System.out.println(json ? JobJson.of(record) : Long.toString(record.getId()));
       return 0;
     }
     return JobWait.follow(jobs, record.getId(), json);
+  }
+
+  /** Quoted for a shell. */
+  private String commandLine() {
+    return command.root().commandLine().getParseResult().originalArgs().stream()
+        .map(word -> word.matches("[\\w./,:=+@-]+") ? word : "'" + word.replace("'", "'\\''") + "'")
+        .collect(Collectors.joining(" ", "roost ", ""));
   }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.AwakeClock;
+import roost.wire.Cuts;
 import roost.wire.Frames;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.Heartbeat;

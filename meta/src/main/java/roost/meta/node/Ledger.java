@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.UnaryOperator;
 import roost.consensus.View;
 import roost.meta.MetaState;
 import roost.meta.blocks.Catalog;
@@ -21,8 +20,7 @@ import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 
 /** The scheduler's view of the node that hosts it. */
-record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> hints)
-    implements JobLedger {
+record Ledger(Proposer proposer, MetaState state, Office office) implements JobLedger {
   /** Not all cores, as the node has other callers to answer. Idle threads end. */
   private static final Executor READERS =
       new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 2, 16));
@@ -59,12 +57,17 @@ record Ledger(Proposer proposer, MetaState state, UnaryOperator<GroupLocation> h
 
   @Override
   public GroupLocation locate(int id) {
-    return hints.apply(Catalog.location(id, state.topology()));
+    return office.withHints(Catalog.location(id, state.topology()));
   }
 
   @Override
   public Set<String> draining() {
     return state.topology().draining();
+  }
+
+  @Override
+  public Set<String> cutOff() {
+    return office.cutOff();
   }
 
   /** The command gets no id: nothing sends it twice, so its reply need not be remembered. */

@@ -60,6 +60,10 @@ final class Attempt {
     return now - startedAt;
   }
 
+  long stalled(long now) {
+    return now - advancedAt;
+  }
+
   /** The part of its task that it has to do since its clock started. */
   double timedShare() {
     return 1 - startFraction;
@@ -76,6 +80,6 @@ final class Attempt {
   double remaining(long now) {
     double atItsSpeed =
         timedProgress() > 0 ? (advancedAt - startedAt) * (1 - fraction) / timedProgress() : 0;
-    return Math.max(atItsSpeed, (double) (now - advancedAt));
+    return Math.max(atItsSpeed, (double) stalled(now));
   }
 }

@@ -2,10 +2,7 @@ package roost.scheduler.core;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +10,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Cuts;
 
 /**
  * The workers that one job may use: the live ones, less those that are cut off from the others.
  *
- * <p>Homes report the sources that they can't reach. Once a report has lasted, the job does without
- * the fewest workers that leave no broken link among the rest. The set only grows while the cut
- * lasts, so the job gathers on one side and can't swing between two. See journal/lasting-cuts.md.
+ * <p>A cut costs a job nothing until it holds the job up: a home keeps reporting a source that it
+ * can't reach, or an attempt fails or stalls while the leader finds workers cut off. The job then
+ * does without those, and without the fewest others that leave no reported link among the rest. The
+ * set only grows, so the job gathers on one side and can't swing between two. See
+ * journal/lasting-cuts.md.
  */
 final class Crew {
   /** A link is broken once it is reported again after this long. A death shows sooner. */
@@ -42,6 +43,7 @@ final class Crew {
   private final Map<Link, Reported> links = new LinkedHashMap<>();
   private final SortedMap<String, Long> excludedUntil = new TreeMap<>();
   private final Map<String, Integer> exclusions = new HashMap<>();
+  private boolean heldUp;
 
   Crew(Context context, Roster roster) {
     this.context = context;
@@ -74,6 +76,11 @@ final class Crew {
     links.merge(new Link(reader, source), now, (old, _) -> new Reported(old.first, now.last));
   }
 
+  /** An attempt has failed or stalled, which a cut would explain. */
+  void noteHeldUp() {
+    heldUp |= roster.cutOff().stream().anyMatch(worker -> roster.staysCutOff(worker.name()));
+  }
+
   /** Weighs the reports, and returns the workers that the job does without from now on. */
   List<Worker> excludeCutOff() {
     long now = context.now();
@@ -85,7 +92,9 @@ final class Crew {
     links.keySet().removeIf(link -> !has(link.reader) || !has(link.source));
     // A quiet source may be dead, which the roster will tell.
     List<Link> broken = links.keySet().stream().filter(l -> !roster.isQuiet(l.source)).toList();
-    if (roster.isStrained() || broken.stream().noneMatch(this::hasLasted)) {
+    boolean due = heldUp || broken.stream().anyMatch(this::hasLasted);
+    heldUp = false;
+    if (!due || roster.isStrained()) {
       return List.of();
     }
     List<Worker> cutOff = cover(broken);
@@ -101,23 +110,19 @@ final class Crew {
     return reported.last - reported.first >= LASTING_NANOS;
   }
 
-  /** Takes the worker with the most broken links, until none is left. */
-  private static List<Worker> cover(List<Link> broken) {
-    Map<Worker, Set<Worker>> lostPeers = new TreeMap<>(Comparator.comparing(Worker::name));
+  /** Starts from the leader's choice, so that the job gathers where new blocks are placed. */
+  private List<Worker> cover(List<Link> broken) {
+    Set<String> names = new TreeSet<>();
+    roster.cutOff().forEach(worker -> names.add(worker.name()));
+    Map<String, List<String>> lostByReader = new TreeMap<>();
     for (Link link : broken) {
-      lostPeers.computeIfAbsent(link.reader, _ -> new HashSet<>()).add(link.source);
-      lostPeers.computeIfAbsent(link.source, _ -> new HashSet<>()).add(link.reader);
+      if (!names.contains(link.reader.name()) && !names.contains(link.source.name())) {
+        lostByReader
+            .computeIfAbsent(link.reader.name(), _ -> new ArrayList<>())
+            .add(link.source.name());
+      }
     }
-    List<Worker> cover = new ArrayList<>();
-    while (!lostPeers.isEmpty()) {
-      Worker worst =
-          Collections.max(lostPeers.entrySet(), Comparator.comparingInt(e -> e.getValue().size()))
-              .getKey();
-      cover.add(worst);
-      lostPeers.remove(worst);
-      lostPeers.values().forEach(peers -> peers.remove(worst));
-      lostPeers.values().removeIf(Set::isEmpty);
-    }
-    return cover;
+    names.addAll(Cuts.cutOff(lostByReader));
+    return roster.findAll(List.copyOf(names)).stream().filter(this::has).toList();
   }
 }

@@ -76,7 +76,7 @@ final class Dispatcher {
   }
 
   private @Nullable Lane laneFor(Job job, Task task, Worker worker) {
-    if (roster.isDraining(worker.name()) && !job.placeOf(task).contains(worker.name())) {
+    if (roster.isWithdrawn(worker.name()) && !job.placeOf(task).contains(worker.name())) {
       return null;
     }
     if (worker.hasRoom(Lane.SLOT)) {

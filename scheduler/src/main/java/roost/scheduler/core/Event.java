@@ -33,6 +33,9 @@ public sealed interface Event {
   /** All the workers that get no new work from now on. */
   record Draining(Set<String> workers) implements Event {}
 
+  /** All the workers that have lost their links to others, by the leader's latest reckoning. */
+  record CutOff(Set<String> workers) implements Event {}
+
   record Attached(long session, Attach attach) implements Event {}
 
   record Heard(long session, WorkerEvent event) implements Event {}

@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,6 +24,8 @@ import roost.wire.proto.WorkerInfo;
  * finisher has seen exactly those reduces, and the log holds all their results.
  */
 final class Job {
+  private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
+
   final long id;
   final Plan plan;
   final Crew crew;
@@ -73,25 +76,23 @@ final class Job {
     if (task.group() == PlannedTask.NO_GROUP) {
       return List.of();
     }
-    List<String> holders = context.holdersOf(task.group(), this::usableHolders);
-    if (holders.stream().noneMatch(crew::excludes)) {
-      return holders;
-    }
-    // Holders that the job does without may still be read from some of its workers.
-    return holders.stream().filter(holder -> crew.find(holder) != null).toList();
+    List<String> holders = context.holdersOf(task.group(), Job::bestHolders);
+    List<String> usable =
+        holders.stream().filter(name -> !crew.excludes(name) && !roster.isWithdrawn(name)).toList();
+    // A holder that gets no task may still be read from elsewhere.
+    boolean remote =
+        usable.size() < holders.size()
+            && roster.findAll(usable).isEmpty()
+            && !roster.findAll(holders).isEmpty();
+    return remote ? List.of() : usable;
   }
 
-  private List<String> usableHolders(GroupLocation location) {
-    List<String> all = new ArrayList<>();
-    for (WorkerInfo holder : location.getHoldersList()) {
-      if (!roster.isDraining(holder.getName())) {
-        all.add(holder.getName());
-      }
-    }
-    all.sort(null);
-    List<String> complete = new ArrayList<>(all);
-    complete.removeAll(location.getIncompleteList());
-    return List.copyOf(complete.isEmpty() ? all : complete);
+  private static List<String> bestHolders(GroupLocation location) {
+    List<String> all =
+        location.getHoldersList().stream().map(WorkerInfo::getName).sorted().toList();
+    List<String> complete =
+        all.stream().filter(name -> !location.getIncompleteList().contains(name)).toList();
+    return complete.isEmpty() ? all : complete;
   }
 
   private boolean canStart(Task task) {
@@ -210,6 +211,9 @@ final class Job {
 
   /** Does what can wait for a tick, or is better done for many changes at once. */
   void tick() {
+    if (roster.cutOff().stream().anyMatch(worker -> worker.runsAny(this::isStalledWriter))) {
+      crew.noteHeldUp();
+    }
     List<Worker> cutOff = crew.excludeCutOff();
     if (!cutOff.isEmpty()) {
       context.note(
@@ -224,6 +228,12 @@ final class Job {
     space.tick();
     forecast.follow(mainStage(), context.now());
     chronicle.logIfDue(() -> tally.progress(Reports.of(this)));
+  }
+
+  private boolean isStalledWriter(Attempt attempt) {
+    return attempt.id.getJob() == id
+        && tasks.isLogged(attempt.stage)
+        && attempt.stalled(context.now()) >= STALL_NANOS;
   }
 
   /** Opens and shuts stages to fit the results so far, and logs what there is to log. */

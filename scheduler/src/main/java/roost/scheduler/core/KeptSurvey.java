@@ -139,7 +139,7 @@ final class KeptSurvey {
                     .forEach(
                         (partition, outputs) -> {
                           if (outputs > most.getOrDefault(partition, 0)
-                              && !roster.isDraining(worker.name())) {
+                              && !roster.isWithdrawn(worker.name())) {
                             most.put(partition, outputs);
                             homes.put(partition, worker);
                           }

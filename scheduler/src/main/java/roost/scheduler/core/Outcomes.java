@@ -69,7 +69,10 @@ final class Outcomes {
     task.avoided.add(attempt.worker.name());
     switch (ended.getFailure().getBlame()) {
       case INPUT -> job.fail(ErrorCode.INTERNAL, Reports.messageOf(ended));
-      case CLUSTER -> attempt.stage.backOff(attempt, Reports.messageOf(ended));
+      case CLUSTER -> {
+        job.crew.noteHeldUp();
+        attempt.stage.backOff(attempt, Reports.messageOf(ended));
+      }
       case SPACE -> {
         job.space.attemptFailed(
             attempt, Reports.messageOf(ended), ended.getFailure().getWrittenBytes());

@@ -1,6 +1,5 @@
 package roost.scheduler.core;
 
-import roost.wire.proto.Remove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -18,12 +18,14 @@ final class Roster {
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long QUIET_NANOS = Duration.ofMillis(750).toNanos();
   private static final long REATTACH_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long CUT_SETTLING_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Context context;
   private final SortedMap<String, Worker> inNameOrder = new TreeMap<>();
   private final Map<String, Worker> byName = new HashMap<>();
   private final Map<Long, Worker> bySession = new HashMap<>();
+  private final SortedMap<String, Long> cutOffSince = new TreeMap<>();
   private final Strain strain = new Strain();
   private Set<Worker> woken = new LinkedHashSet<>();
   private Set<String> draining = Set.of();
@@ -146,16 +148,34 @@ final class Roster {
     wakeAll();
   }
 
+  void setCutOff(Set<String> names) {
+    if (cutOffSince.keySet().retainAll(names)) {
+      wakeAll();
+    }
+    names.forEach(name -> cutOffSince.putIfAbsent(name, context.now()));
+  }
+
+  /** The workers that the leader finds cut off from others, in name order. */
+  List<Worker> cutOff() {
+    return findAll(List.copyOf(cutOffSince.keySet()));
+  }
+
+  /** At first the leader may blame the wrong end of a link. */
+  boolean staysCutOff(String worker) {
+    Long since = cutOffSince.get(worker);
+    return since != null && context.now() - since >= CUT_SETTLING_NANOS;
+  }
+
   /** Such a worker runs only the reducers that had their home there before. */
-  boolean isDraining(String worker) {
-    return draining.contains(worker);
+  boolean isWithdrawn(String worker) {
+    return draining.contains(worker) || staysCutOff(worker);
   }
 
   /** The live workers that take new work, in name order. */
   Collection<Worker> inService() {
-    return draining.isEmpty()
+    return draining.isEmpty() && cutOffSince.isEmpty()
         ? live()
-        : live().stream().filter(worker -> !isDraining(worker.name())).toList();
+        : live().stream().filter(worker -> !isWithdrawn(worker.name())).toList();
   }
 
   /** Notes that a worker has new room, or that there is new work for it. */

@@ -56,6 +56,7 @@ public final class SchedulerCore {
       case Event.PlanFailed e -> jobs.planFailed(e.job(), e.failure());
       case Event.Replied e -> jobs.update(e.job(), job -> job.recorder.replied(e.reply()));
       case Event.Draining e -> roster.setDraining(e.workers());
+      case Event.CutOff e -> roster.setCutOff(e.workers());
       case Event.Attached e -> attached(e.session(), e.attach());
       case Event.Heard e -> heard(e.session(), e.event());
       case Event.Detached e -> roster.detach(e.session());

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script.Run;
@@ -55,6 +56,43 @@ class CutsTest {
     }
 
     assertThat(script.only(MAP).id().getTask()).isEqualTo(mapOn.get("c2"));
+  }
+
+  @Test
+  void theJobGathersOnTheSideThatTheLeaderKeeps() {
+    script.on(new Event.CutOff(Set.of("b1", "b2")));
+    cut("a.", "b.", 3);
+
+    assertThat(homes()).containsExactlyInAnyOrder("a1", "a2", "c1", "c2");
+  }
+
+  @Test
+  void aCutAfterTheShuffleCostsOnlyTheReducesThatItStalls() {
+    script.collect();
+    Run cutOff = script.runs.stream().filter(run -> run.worker().equals("c1")).findAny().get();
+    script.on(new Event.CutOff(Set.of("c1")));
+    for (int second = 1; second <= 20; second++) {
+      script.progress(cutOff, second / 100f);
+      script.pass(Duration.ofSeconds(1));
+    }
+    assertThat(script.runs).hasSize(6).contains(cutOff);
+
+    script.pass(Duration.ofSeconds(5));
+
+    assertThat(script.runs).doesNotContain(cutOff);
+    assertThat(script.only(MAP).id().getTask()).isEqualTo(mapOn.get("c1"));
+  }
+
+  @Test
+  void aNewJobLeavesWorkersThatAreCutOffAloneButReadsFromThemIfItMust() {
+    Script fresh = new Script("a1", "c1", "c2");
+    fresh.on(new Event.CutOff(Set.of("a1")));
+    fresh.pass(Duration.ofSeconds(3));
+
+    fresh.submit(spec().setMaps(3).setReduces(3));
+
+    assertThat(fresh.running(MAP)).extracting(Run::worker).containsOnly("c1", "c2");
+    assertThat(fresh.ordersTo("a1")).isEmpty();
   }
 
   @Test

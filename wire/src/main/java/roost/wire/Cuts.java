@@ -1,4 +1,4 @@
-package roost.meta.liveness;
+package roost.wire;
 
 import static java.util.Comparator.comparingInt;
 
@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Finds the few workers without whom all the others can reach each other. */
-final class Cuts {
+public final class Cuts {
   private Cuts() {}
 
   /**
@@ -22,7 +22,7 @@ final class Cuts {
    *
    * @param lostByWorker the workers that each reports as out of its reach
    */
-  static Set<String> cutOff(Map<String, List<String>> lostByWorker) {
+  public static Set<String> cutOff(Map<String, List<String>> lostByWorker) {
     Map<String, Set<String>> lostLinks = new TreeMap<>();
     Map<String, Integer> accusers = new HashMap<>();
     lostByWorker.forEach(
