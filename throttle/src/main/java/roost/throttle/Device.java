@@ -4,7 +4,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import roost.wire.proto.Traffic;
 
-/** One of a worker's disks: its queue, its test budget, and its part of the page cache. */
+/**
+ * One of a worker's disks: its queue, its test budget, and its part of the page cache.
+ *
+ * <p>The queue serves one request at a time. Beside it may run one write-back, since many devices
+ * read and write at once, and one with an arm takes a write-back in one piece anyway.
+ */
 final class Device {
   static final int BYTES = 384;
 
@@ -16,21 +21,26 @@ final class Device {
 
   private final Budget budget;
   private final DiskTurns turns;
+  private final DiskTurns writeTurns;
   private final DiskQueue queue;
+  private final DiskQueue writeQueue;
   private final CacheAllowance allowance;
 
   Device(ByteBuffer memory) {
-    budget = new Budget(memory.slice(0, Budget.BYTES));
-    turns = new DiskTurns(memory.slice(Budget.BYTES, DiskTurns.BYTES));
-    allowance =
-        new CacheAllowance(memory.slice(Budget.BYTES + DiskTurns.BYTES, CacheAllowance.BYTES));
+    budget = new Budget(next(memory, Budget.BYTES));
+    ByteBuffer shares = next(memory, DiskTurns.SHARES_BYTES);
+    turns = new DiskTurns(next(memory, DiskTurns.LANE_BYTES), shares);
+    writeTurns = new DiskTurns(next(memory, DiskTurns.LANE_BYTES), shares);
+    allowance = new CacheAllowance(next(memory, CacheAllowance.BYTES));
     queue = new DiskQueue(turns);
+    writeQueue = new DiskQueue(writeTurns);
   }
 
   void configure(Throttle.Limits limits, long cacheBytes) {
     budget.configure(limits.diskMibS(), limits.seekMillis());
     budget.dropBookings(System.nanoTime());
     turns.reset(budget.nanosPerByte());
+    writeTurns.reset(budget.nanosPerByte());
     allowance.reset(cacheBytes);
   }
 
@@ -39,21 +49,14 @@ final class Device {
    */
   void serve(Traffic traffic, long fileId, long offset, long bytes, FileWork request)
       throws IOException {
-    boolean queued = traffic != Traffic.FOREGROUND || bytes >= SHORT_BYTES;
-    long lease = queued ? queue.enter(traffic, bytes) : DiskTurns.FREE;
-    long nanos = 0;
-    try {
-      long start = System.nanoTime();
-      request.run();
-      nanos = System.nanoTime() - start;
-      nanos = Math.max(nanos, charge(traffic, fileId, offset, bytes, start));
-    } finally {
-      if (queued) {
-        queue.leave(lease, traffic, bytes, nanos);
-      } else {
-        turns.noteDemand(System.nanoTime(), nanos);
-      }
-    }
+    serveIn(queue, traffic, fileId, offset, bytes, request);
+  }
+
+  /** Repair must be timed without a job's reads beside it, and a test budget stands for one arm. */
+  void serveWrite(Traffic traffic, long fileId, long offset, long bytes, FileWork request)
+      throws IOException {
+    boolean alone = isLimited() || (traffic != Traffic.FOREGROUND && isWanted());
+    serveIn(alone ? queue : writeQueue, traffic, fileId, offset, bytes, request);
   }
 
   /** Books an access that takes no turn, and returns its end. */
@@ -86,6 +89,26 @@ final class Device {
     return allowance.admits(bytes, System.nanoTime()) || bytes < SHORT_BYTES;
   }
 
+  private void serveIn(
+      DiskQueue lane, Traffic traffic, long fileId, long offset, long bytes, FileWork request)
+      throws IOException {
+    boolean queued = traffic != Traffic.FOREGROUND || bytes >= SHORT_BYTES;
+    long lease = queued ? lane.enter(traffic, bytes) : DiskTurns.FREE;
+    long nanos = 0;
+    try {
+      long start = System.nanoTime();
+      request.run();
+      nanos = System.nanoTime() - start;
+      nanos = Math.max(nanos, charge(traffic, fileId, offset, bytes, start));
+    } finally {
+      if (queued) {
+        lane.leave(lease, traffic, bytes, nanos);
+      } else {
+        turns.noteDemand(System.nanoTime(), nanos);
+      }
+    }
+  }
+
   /** Waits for the budget, from the request's start on, and returns what that cost. */
   private long charge(Traffic traffic, long fileId, long offset, long bytes, long start) {
     long nanos = 0;
@@ -102,5 +125,11 @@ final class Device {
     }
     Throttle.awaitTime(previousEnd);
     return nanos;
+  }
+
+  private static ByteBuffer next(ByteBuffer memory, int bytes) {
+    ByteBuffer part = memory.slice(memory.position(), bytes);
+    memory.position(memory.position() + bytes);
+    return part;
   }
 }

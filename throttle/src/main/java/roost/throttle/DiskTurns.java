@@ -4,19 +4,20 @@ import java.nio.ByteBuffer;
 import roost.wire.proto.Traffic;
 
 /**
- * Whose turn it is on one disk, in memory that a worker and its runners share. Never waits, and is
- * handed the time. The thresholds are explained in journal/disk-queue.md.
+ * Whose turn it is in one lane of a disk, in memory that a worker and its runners share. Never
+ * waits, and is handed the time. The thresholds are explained in journal/disk-queue.md.
  *
- * <p>One request has the disk at a time, so the time that it takes is its true cost, with its seeks
- * and operations, on any device. While jobs want the disk, repair goes first whenever it has had
- * less than its share of that time, and otherwise not at all. When they don't, it goes last.
+ * <p>One request has it at a time, so the time that it takes is its true cost, with its seeks and
+ * operations, on any device. While jobs want the disk, repair goes first whenever it has had less
+ * than its share of that time, and otherwise not at all. When they don't, it goes last.
  *
  * <p>A turn is a lease. Once it is overdue the disk is open to all until somebody finishes, so a
  * killed or paused process, or a hung read, holds up the others only once. A lost race between
  * processes can change the order, and nothing else.
  */
 final class DiskTurns {
-  static final int BYTES = 128;
+  static final int LANE_BYTES = 24;
+  static final int SHARES_BYTES = 32;
 
   /** The rank of a request that must wait, even if the disk is free. */
   static final long NOT_YET = Long.MAX_VALUE;
@@ -45,26 +46,31 @@ final class DiskTurns {
 
   private static final double SAMPLE_WEIGHT = 0.25;
 
+  // Of the lane.
   private static final int HELD_UNTIL = 0;
   private static final int NEXT_RANK = 8;
   private static final int NEXT_CLAIMED_AT = 16;
-  private static final int WANTED_UNTIL = 24;
-  private static final int REPAIR_DUE = 32;
-  private static final int URGENT_DUE = 40;
-  private static final int NANOS_PER_BYTE = 48;
 
-  private final Slots slots;
+  // Of the disk.
+  private static final int WANTED_UNTIL = 0;
+  private static final int REPAIR_DUE = 8;
+  private static final int URGENT_DUE = 16;
+  private static final int NANOS_PER_BYTE = 24;
 
-  DiskTurns(ByteBuffer memory) {
-    slots = new Slots(memory);
+  private final Slots lane;
+  private final Slots shares;
+
+  /** A disk's lanes each have a turn of their own, and have its speed and shares in common. */
+  DiskTurns(ByteBuffer laneMemory, ByteBuffer sharesMemory) {
+    lane = new Slots(laneMemory);
+    shares = new Slots(sharesMemory);
   }
 
   /** Forgets an earlier start's times. The speed is 0 if it is unknown. */
   void reset(double nanosPerByte) {
-    for (int slot = HELD_UNTIL; slot < NANOS_PER_BYTE; slot += Long.BYTES) {
-      slots.set(slot, 0);
-    }
-    slots.setDouble(NANOS_PER_BYTE, nanosPerByte);
+    lane.clear();
+    shares.clear();
+    shares.setDouble(NANOS_PER_BYTE, nanosPerByte);
   }
 
   /** The lowest rank goes next. */
@@ -72,7 +78,7 @@ final class DiskTurns {
     if (traffic == Traffic.FOREGROUND) {
       return arrival + PATIENCE_FACTOR * expectedNanos(bytes);
     }
-    if (now >= slots.get(due(traffic))) {
+    if (now >= shares.get(due(traffic))) {
       return FIRST;
     }
     return isWanted(now) ? NOT_YET : LAST;
@@ -80,20 +86,20 @@ final class DiskTurns {
 
   /** Returns the lease for {@link #finish}, or else {@link #FREE} and claims the next turn. */
   long tryTake(long rank, long bytes, long now) {
-    long held = slots.get(HELD_UNTIL);
+    long held = lane.get(HELD_UNTIL);
     if (held != FREE && now > held) {
       return held;
     }
-    if (rank > slots.get(NEXT_RANK) && now - slots.get(NEXT_CLAIMED_AT) < CLAIM_NANOS) {
+    if (rank > lane.get(NEXT_RANK) && now - lane.get(NEXT_CLAIMED_AT) < CLAIM_NANOS) {
       return FREE;
     }
     long lease = now + LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes);
-    if (slots.compareAndSet(HELD_UNTIL, FREE, lease)) {
-      slots.set(NEXT_CLAIMED_AT, 0);
+    if (lane.compareAndSet(HELD_UNTIL, FREE, lease)) {
+      lane.set(NEXT_CLAIMED_AT, 0);
       return lease;
     }
-    slots.set(NEXT_RANK, rank);
-    slots.set(NEXT_CLAIMED_AT, now);
+    lane.set(NEXT_RANK, rank);
+    lane.set(NEXT_CLAIMED_AT, now);
     return FREE;
   }
 
@@ -102,37 +108,38 @@ final class DiskTurns {
     // Whoever was paused, or shared the disk, has not measured it.
     long cost = Math.min(nanos, LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes));
     if (bytes >= LEAST_SAMPLE_BYTES) {
-      double old = slots.getDouble(NANOS_PER_BYTE);
+      double old = shares.getDouble(NANOS_PER_BYTE);
       double sample = (double) cost / bytes;
-      slots.setDouble(NANOS_PER_BYTE, old == 0 ? sample : old + SAMPLE_WEIGHT * (sample - old));
+      shares.setDouble(NANOS_PER_BYTE, old == 0 ? sample : old + SAMPLE_WEIGHT * (sample - old));
     }
     long start = now - cost;
     if (traffic == Traffic.FOREGROUND) {
       noteDemand(now, cost);
     } else {
-      long from = isWanted(start) ? Math.max(slots.get(due(traffic)), start - CREDIT_NANOS) : start;
-      slots.set(due(traffic), from + (long) (cost / Shares.of(traffic)));
+      long from =
+          isWanted(start) ? Math.max(shares.get(due(traffic)), start - CREDIT_NANOS) : start;
+      shares.set(due(traffic), from + (long) (cost / Shares.of(traffic)));
     }
-    slots.compareAndSet(HELD_UNTIL, lease, FREE);
+    lane.compareAndSet(HELD_UNTIL, lease, FREE);
   }
 
   /** Counts a foreground access that needed no turn. */
   void noteDemand(long end, long nanos) {
-    Shares.noteDemand(slots, WANTED_UNTIL, end, nanos);
+    Shares.noteDemand(shares, WANTED_UNTIL, end, nanos);
   }
 
   boolean isWanted(long now) {
-    return slots.get(WANTED_UNTIL) > now;
+    return shares.get(WANTED_UNTIL) > now;
   }
 
   /** How much the disk moves in this time, or 0 before it has been measured. */
   long bytesIn(long nanos) {
-    double nanosPerByte = slots.getDouble(NANOS_PER_BYTE);
+    double nanosPerByte = shares.getDouble(NANOS_PER_BYTE);
     return nanosPerByte == 0 ? 0 : (long) (nanos / nanosPerByte);
   }
 
   private long expectedNanos(long bytes) {
-    return (long) (bytes * slots.getDouble(NANOS_PER_BYTE));
+    return (long) (bytes * shares.getDouble(NANOS_PER_BYTE));
   }
 
   private static int due(Traffic traffic) {

@@ -50,7 +50,7 @@ public final class QueuedFile {
    * Takes written bytes to the disk. Only a sync makes them durable, but it then has little to do.
    */
   public void writeBack(Traffic traffic, long start, long end) throws IOException {
-    disk.inTurn(
+    disk.inWriteTurn(
         traffic,
         id,
         start,

@@ -24,6 +24,12 @@ final class Slots {
     SLOT.setVolatile(memory, slot, value);
   }
 
+  void clear() {
+    for (int slot = 0; slot < memory.capacity(); slot += Long.BYTES) {
+      set(slot, 0);
+    }
+  }
+
   long getAndSet(int slot, long value) {
     return (long) SLOT.getAndSet(memory, slot, value);
   }

@@ -176,6 +176,16 @@ public final class Throttle {
         : Math.clamp(bytes, LEAST_UNIT_BYTES, MOST_UNIT_BYTES);
   }
 
+  /** As {@link #inTurn}, for a write-back. */
+  void inWriteTurn(Traffic traffic, long fileId, long offset, long bytes, FileWork request)
+      throws IOException {
+    if (disk == null) {
+      request.run();
+    } else {
+      disk.serveWrite(yields ? Traffic.REPAIR : traffic, fileId, offset, bytes, request);
+    }
+  }
+
   boolean isLimited() {
     return disk != null && disk.isLimited();
   }

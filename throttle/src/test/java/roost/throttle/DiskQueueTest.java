@@ -20,7 +20,10 @@ import roost.wire.proto.Traffic;
 class DiskQueueTest {
   private static final int MIB = 1 << 20;
 
-  private final DiskTurns turns = new DiskTurns(ByteBuffer.allocateDirect(DiskTurns.BYTES));
+  private final DiskTurns turns =
+      new DiskTurns(
+          ByteBuffer.allocateDirect(DiskTurns.LANE_BYTES),
+          ByteBuffer.allocateDirect(DiskTurns.SHARES_BYTES));
   private final DiskQueue worker = new DiskQueue(turns);
   private final DiskQueue runner = new DiskQueue(turns);
 

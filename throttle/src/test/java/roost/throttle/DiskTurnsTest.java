@@ -39,7 +39,10 @@ class DiskTurnsTest {
     }
   }
 
-  private final DiskTurns turns = new DiskTurns(ByteBuffer.allocateDirect(DiskTurns.BYTES));
+  private final DiskTurns turns =
+      new DiskTurns(
+          ByteBuffer.allocateDirect(DiskTurns.LANE_BYTES),
+          ByteBuffer.allocateDirect(DiskTurns.SHARES_BYTES));
   private final List<Stream> streams = new ArrayList<>();
 
   @ParameterizedTest
