@@ -80,6 +80,10 @@ final class Budget {
     return slots.getDouble(NANOS_PER_BYTE);
   }
 
+  long bytes() {
+    return slots.get(FOREGROUND_TOTALS) + slots.get(REPAIR_TOTALS);
+  }
+
   long foregroundBytes() {
     return slots.get(FOREGROUND_TOTALS);
   }

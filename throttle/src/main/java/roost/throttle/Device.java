@@ -81,8 +81,8 @@ final class Device {
     return turns.bytesIn(nanos);
   }
 
-  long foregroundBytes() {
-    return budget.foregroundBytes();
+  long bytes() {
+    return budget.bytes();
   }
 
   boolean mayCache(long bytes) {

@@ -208,9 +208,9 @@ public final class Throttle {
     return disks.values().stream().anyMatch(Device::isWanted);
   }
 
-  /** A running total of what foreground work has read and written, on all disks. */
-  public long foregroundDiskBytes() {
-    return disks.values().stream().mapToLong(Device::foregroundBytes).sum();
+  /** A running total of what has been read and written, on all disks. */
+  public long diskBytes() {
+    return disks.values().stream().mapToLong(Device::bytes).sum();
   }
 
   /** Waits until {@link System#nanoTime} reaches the end of a booking. */

@@ -55,7 +55,6 @@ class ThrottleTest {
     Throttle throttle = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
     throttle.yielding().bookDisk(FOREGROUND, 1, 0, 1 << 20);
     throttle.yielding().on(Path.of("/d10/a")).bookDisk(FOREGROUND, 1, 0, 1 << 20);
-    assertThat(throttle.foregroundDiskBytes()).isZero();
     assertThat(throttle.diskIsWanted()).isFalse();
   }
 

@@ -2,24 +2,25 @@ package roost.store.reconcile;
 
 import roost.throttle.Throttle;
 
-/**
- * Tells the scrubber whether foreground work is using the disk. Without a limit the throttle can't
- * know, so bytes count too.
- */
+/** Tells the scrubber whether others are using the disks: jobs, or repair here or elsewhere. */
 final class DiskDemand {
   private final Throttle throttle;
   private final long bytesThatCount;
-  private long bytesAtLastLook;
+  private long bytesKnown;
 
   DiskDemand(Throttle throttle, long bytesThatCount) {
     this.throttle = throttle;
     this.bytesThatCount = bytesThatCount;
-    bytesAtLastLook = throttle.foregroundDiskBytes();
+    bytesKnown = throttle.diskBytes();
   }
 
-  synchronized boolean isPresent() {
-    long before = bytesAtLastLook;
-    bytesAtLastLook = throttle.foregroundDiskBytes();
-    return bytesAtLastLook - before >= bytesThatCount || throttle.diskIsWanted();
+  void noteOwnRead(long bytes) {
+    bytesKnown += bytes;
+  }
+
+  boolean isPresent() {
+    long before = bytesKnown;
+    bytesKnown = throttle.diskBytes();
+    return bytesKnown - before >= bytesThatCount || throttle.diskIsWanted();
   }
 }

@@ -45,7 +45,7 @@ final class Scrubber {
     this.damage = damage;
     site = shop.site();
     cursorFile = site.folder().scrubCursor();
-    demand = new DiskDemand(site.throttle(), STRIDE_BYTES);
+    demand = new DiskDemand(site.throttle(), STRIDE_BYTES / 2);
   }
 
   /** Goes on from where the last run stopped, to the last block. */
@@ -92,6 +92,7 @@ final class Scrubber {
         damage.suspect(block, position);
         return;
       }
+      demand.noteOwnRead(good - position);
       long work = System.nanoTime() - began;
       Thread.sleep(
           Duration.ofNanos(Math.max(REST_PER_WORK * work, NANOS_PER_BYTE * (good - position))));

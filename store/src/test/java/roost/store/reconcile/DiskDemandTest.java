@@ -20,7 +20,11 @@ class DiskDemandTest {
         Throttle.create(folder.resolve("budget"), List.of(folder), null, Throttle.Limits.OFF);
     DiskDemand demand = new DiskDemand(throttle, MIB);
     throttle.disk(Traffic.REPAIR, 1, 0, 4 * MIB);
+    demand.noteOwnRead(4 * MIB);
     assertThat(demand.isPresent()).isFalse();
+
+    throttle.disk(Traffic.REPAIR, 1, 0, 4 * MIB);
+    assertThat(demand.isPresent()).as("another worker's repair").isTrue();
 
     throttle.disk(Traffic.FOREGROUND, 2, 0, 4 * MIB);
     while (throttle.diskIsWanted()) {
