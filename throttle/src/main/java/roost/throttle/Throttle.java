@@ -31,7 +31,7 @@ import roost.wire.proto.Traffic;
  * latest. An interrupt ends a wait early, and stays set.
  */
 public final class Throttle {
-  public static final Throttle NONE = new Throttle(Map.of(), null, null, null, false);
+  public static final Throttle NONE = new Throttle(Map.of(), null, null, null);
 
   /** A turn this long spends a twentieth of a disk on its seek (journal/disk-queue.md). */
   private static final long TURN_NANOS = 200_000_000;
@@ -65,19 +65,16 @@ public final class Throttle {
   private final @Nullable Device disk;
   private final @Nullable Uplink outbound;
   private final @Nullable Uplink inbound;
-  private final boolean yields;
 
   private Throttle(
       Map<Path, Device> disks,
       @Nullable Device disk,
       @Nullable Uplink outbound,
-      @Nullable Uplink inbound,
-      boolean yields) {
+      @Nullable Uplink inbound) {
     this.disks = disks;
     this.disk = disk;
     this.outbound = outbound;
     this.inbound = inbound;
-    this.yields = yields;
   }
 
   /** For a worker: makes the budget files if need be, and sets their limits. */
@@ -113,19 +110,14 @@ public final class Throttle {
     ByteBuffer uplink = uplinkFile == null ? own : map(uplinkFile, FILE_BYTES);
     Thread.ofPlatform().daemon().name("native-warm-up").start(PageCache::warmUp);
     return new Throttle(
-        devices, devices.get(disks.getFirst()), uplink(uplink, 0), uplink(uplink, 1), false);
-  }
-
-  /** The same budgets, for work that can wait: all that it does on a disk counts as repair. */
-  public Throttle yielding() {
-    return new Throttle(disks, disk, outbound, inbound, true);
+        devices, devices.get(disks.getFirst()), uplink(uplink, 0), uplink(uplink, 1));
   }
 
   /** The throttle of the disk on which this file or folder lies. */
   public Throttle on(Path path) {
     for (Map.Entry<Path, Device> other : disks.entrySet()) {
       if (other.getValue() != disk && path.startsWith(other.getKey())) {
-        return new Throttle(disks, other.getValue(), outbound, inbound, yields);
+        return new Throttle(disks, other.getValue(), outbound, inbound);
       }
     }
     return this;
@@ -141,7 +133,7 @@ public final class Throttle {
     if (disk == null) {
       request.run();
     } else {
-      disk.serve(yields ? Traffic.REPAIR : traffic, fileId, offset, bytes, request);
+      disk.serve(traffic, fileId, offset, bytes, request);
     }
   }
 
@@ -164,8 +156,7 @@ public final class Throttle {
 
   public long bookDisk(Traffic traffic, long fileId, long offset, long bytes) {
     long now = System.nanoTime();
-    Traffic kind = yields ? Traffic.REPAIR : traffic;
-    return disk == null ? now : disk.book(kind, fileId, offset, bytes);
+    return disk == null ? now : disk.book(traffic, fileId, offset, bytes);
   }
 
   /** How much a stream on this disk should move in one turn. */
@@ -182,7 +173,7 @@ public final class Throttle {
     if (disk == null) {
       request.run();
     } else {
-      disk.serveWrite(yields ? Traffic.REPAIR : traffic, fileId, offset, bytes, request);
+      disk.serveWrite(traffic, fileId, offset, bytes, request);
     }
   }
 

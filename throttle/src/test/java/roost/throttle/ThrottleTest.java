@@ -51,14 +51,6 @@ class ThrottleTest {
   }
 
   @Test
-  void workThatYieldsIsNotForegroundOnAnyDisk() throws IOException {
-    Throttle throttle = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
-    throttle.yielding().bookDisk(FOREGROUND, 1, 0, 1 << 20);
-    throttle.yielding().on(Path.of("/d10/a")).bookDisk(FOREGROUND, 1, 0, 1 << 20);
-    assertThat(throttle.diskIsWanted()).isFalse();
-  }
-
-  @Test
   void aRestartChangesTheLimits() throws IOException {
     Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
     Throttle again = Throttle.create(folder.resolve("disk"), DISKS, null, Limits.OFF);

@@ -63,13 +63,13 @@ public record WorkerMemory(long totalBytes, long shuffleBytes) {
 
   /** What the worker's own JVM must be started with. */
   public List<String> workerOptions() {
-    return heapOptions(workerHeapBytes(totalBytes, shuffleBytes));
+    return List.of("-Xmx" + workerHeapBytes(totalBytes, shuffleBytes) / MIB + "m");
   }
 
   /** One runner may take all of the runners' memory, as it may run all of the worker's tasks. */
-  public List<String> runnerOptions() {
+  public long runnerHeapBytes() {
     long usable = runnersBytes() - RUNNER_OUTSIDE_HEAP;
-    return heapOptions(usable - Math.min(usable / 5, MOST_READ_PAGES));
+    return usable - Math.min(usable / 5, MOST_READ_PAGES);
   }
 
   /** For all runners together, with the programs that they start. */
@@ -94,9 +94,5 @@ public record WorkerMemory(long totalBytes, long shuffleBytes) {
 
   private static long runnersBytes(long totalBytes, long shuffleBytes) {
     return totalBytes - workerHeapBytes(totalBytes, shuffleBytes) - WORKER_OUTSIDE_HEAP;
-  }
-
-  private static List<String> heapOptions(long bytes) {
-    return List.of("-Xmx" + bytes / MIB + "m");
   }
 }

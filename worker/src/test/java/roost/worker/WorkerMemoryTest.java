@@ -18,7 +18,7 @@ class WorkerMemoryTest {
     long worker = heapBytes(memory.workerOptions());
 
     assertThat(worker + memory.runnersBytes()).isLessThan(gib * GIB);
-    assertThat(heapBytes(memory.runnerOptions())).isPositive().isLessThan(memory.runnersBytes());
+    assertThat(memory.runnerHeapBytes()).isPositive().isLessThan(memory.runnersBytes());
     assertThat(worker * 5 / 6)
         .as("the old generation")
         .isGreaterThan(memory.shuffleBytes() * 5 / 4);
@@ -31,7 +31,7 @@ class WorkerMemoryTest {
 
     assertThat(small.shuffleBytes()).isEqualTo(8 << 20);
     assertThat(small.workerOptions()).isEqualTo(usual.workerOptions());
-    assertThat(small.runnerOptions()).isEqualTo(usual.runnerOptions());
+    assertThat(small.runnerHeapBytes()).isEqualTo(usual.runnerHeapBytes());
   }
 
   @Test

@@ -3,7 +3,6 @@ package roost.cli.nodes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -13,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.Jvm;
+import roost.cli.SizeConverter;
 import roost.worker.WorkerConfig;
 import roost.worker.WorkerMemory;
 import roost.worker.WorkerNode;
@@ -66,6 +66,14 @@ public final class WorkerCommand implements Callable<Integer> {
   int slots = Runtime.getRuntime().availableProcessors();
 
   @Option(
+      names = "--task-memory",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description =
+          "The most heap that a runner may take for each slot. Default: what --memory leaves.")
+  @Nullable Long taskMemory;
+
+  @Option(
       names = "--uplink-file",
       paramLabel = "FILE",
       description = "With --uplink-mib-s: the budget that the rack's workers on this host share.")
@@ -90,6 +98,7 @@ public final class WorkerCommand implements Callable<Integer> {
         WorkerMemory.of(
             Objects.requireNonNullElseGet(memory.totalBytes, WorkerMemory::ofMachine),
             memory.shuffleBytes);
+    List<String> runnerOptions = runnerOptions(shares);
     Jvm.requireOptions(shares.workerOptions());
     String machineLabel = machine == null ? InetAddress.getLocalHost().getHostName() : machine;
     String nodeName = name == null ? machineLabel : name;
@@ -97,8 +106,6 @@ public final class WorkerCommand implements Callable<Integer> {
         new Confinement(confine, file.secretFolders(), Jvm.installation(), uplinkFile);
     confinement.check(dirs);
     log.start(nodeName);
-    List<String> runnerOptions = new ArrayList<>(shares.runnerOptions());
-    runnerOptions.add("-XX:ActiveProcessorCount=" + Math.max(2, slots));
     WorkerNode node =
         WorkerNode.start(
             new WorkerConfig(
@@ -118,5 +125,17 @@ public final class WorkerCommand implements Callable<Integer> {
                 confinement));
     Foreground.announce(nodeName);
     throw node.stopped().join();
+  }
+
+  /** A default bound gives way to --task-memory, and a given one doesn't. */
+  private List<String> runnerOptions(WorkerMemory shares) {
+    long most = shares.runnerHeapBytes() / slots;
+    long each = Objects.requireNonNullElse(taskMemory, most);
+    if (each > most && memory.totalBytes != null) {
+      throw new IllegalArgumentException(
+          "--memory leaves each of %d slots %dm of heap. Raise it, or lower --task-memory."
+              .formatted(slots, most >> 20));
+    }
+    return List.of("-Xmx" + each * slots, "-XX:ActiveProcessorCount=" + Math.max(2, slots));
   }
 }
