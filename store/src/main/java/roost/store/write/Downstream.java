@@ -82,7 +82,10 @@ final class Downstream implements AutoCloseable {
         }
       }
     } catch (RoostException e) {
-      fail(worker.getName(), e.failure().getMessage());
+      // After a close from this side, the hop itself names the cause.
+      if (!done) {
+        fail(worker.getName(), e.failure().getMessage());
+      }
     }
   }
 
