@@ -50,3 +50,5 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Metadata nodes that return with an empty or old folder](untrusted-folders.md)
 - [Watching a cluster](watching.md)
 - [The write pipeline: who gets the blame, and who gets the next block](write-pipeline.md)
+- [The shuffle: homes pull, sort once and merge once](shuffle-at-homes.md)
+- [Later nights: keep the runs, and let maps adopt them](kept-runs.md)

@@ -1,33 +1,25 @@
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
-import roost.api.*;
+import roost.api.Bytes;
+import roost.api.Codec;
+import roost.api.Job;
+import roost.api.Partitioner;
+import roost.api.Pipeline;
 import roost.formats.TextInput;
 
-/** Writes each line's length times its argument, which is also the version of what it keeps. */
+/** Writes the lines' lengths times its argument, which is also the version of what it keeps. */
 public class Lengths implements Job {
-  record Format(long factor) implements ReusableFormat<Long> {
-    @Override
-    public void read(Split split, Sink<Long> lengths) throws IOException {
-      TextInput.lines().read(split, line -> lengths.accept(factor * line.length()));
-    }
-
-    @Override
-    public String version() {
-      return "times " + factor;
-    }
-
-    @Override
-    public Codec<Long> codec(Split split) {
-      return Codec.LONG;
-    }
-  }
-
   @Override
   public Pipeline<?, ?, ?> define(List<String> args) {
-    return Pipeline.<Long, Long, String>map(
-        new Format(Long.parseLong(args.getFirst())),
-        Codec.LONG,
-        Codec.STRING,
-        _ -> (length, out) -> out.emit(length, ""));
+    long factor = Long.parseLong(args.getFirst());
+    return Pipeline.<Bytes, Long, String>map(
+            TextInput.lines(),
+            Codec.LONG,
+            Codec.STRING,
+            _ -> (line, out) -> out.emit(factor * line.length(), ""))
+        .partition(new Partitioner.ByRange<>())
+        .reduce(context -> (length, _) -> context.output().write((length + "\n").getBytes(UTF_8)))
+        .keep("times " + factor);
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import roost.api.Bytes;
 import roost.api.Emitter;
+import roost.api.FileId;
 import roost.api.Split;
 import roost.api.TaskContext;
 
@@ -161,6 +162,31 @@ final class FakeTask implements TaskContext, Emitter<Bytes, Bytes> {
 
   @Override
   public void note(byte[] note) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void post(Bytes notice) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Split inputFile(FileId file) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public FileId source() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public InputStream gathered() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long memory() {
     throw new UnsupportedOperationException();
   }
 }

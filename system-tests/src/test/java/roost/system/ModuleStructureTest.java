@@ -32,8 +32,8 @@ class ModuleStructureTest {
           Map.entry("scheduler", Set.of("wire")),
           Map.entry("meta", Set.of("wire", "consensus", "scheduler")),
           Map.entry("store", Set.of("wire", "throttle", "client")),
-          Map.entry("shuffle", Set.of("wire", "throttle")),
-          Map.entry("runner", Set.of("wire", "throttle", "client", "api")),
+          Map.entry("shuffle", Set.of("wire", "throttle", "api")),
+          Map.entry("runner", Set.of("wire", "throttle", "client", "api", "shuffle")),
           Map.entry("worker", Set.of("wire", "throttle", "client", "store", "shuffle")));
 
   @Test

@@ -3,8 +3,6 @@ package roost.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -13,8 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,15 +18,18 @@ import roost.api.Bytes;
 import roost.client.ClientConfig;
 import roost.client.cluster.RoostPaths;
 import roost.meta.namespace.FilePath;
-import roost.runner.sort.Chunk;
-import roost.runner.sort.RunReader;
-import roost.runner.sort.RunWriter;
-import roost.wire.Checksums;
+import roost.shuffle.kept.StateFile;
+import roost.shuffle.records.Batch;
+import roost.shuffle.records.KeyRange;
+import roost.shuffle.records.MergeCursor;
+import roost.shuffle.records.Origin;
+import roost.shuffle.records.RecordCursor;
+import roost.shuffle.records.Slice;
+import roost.shuffle.records.SortedRecords;
+import roost.shuffle.records.Stretch;
 import roost.wire.Frames;
-import roost.wire.KeptFile;
-import roost.wire.proto.KeptCell;
-import roost.wire.proto.KeptIndex;
-import roost.wire.proto.KeptPack;
+import roost.wire.proto.BatchIndex;
+import roost.wire.proto.SavedShuffle;
 
 /**
  * Seeded damage to what the engine parses. A parser may refuse with an IOException, but may not
@@ -64,42 +63,36 @@ class ParserFuzzTest {
 
   /** The damage gets a right checksum, as from a runner that a job has subverted. */
   @Test
-  void shuffleRuns() throws IOException {
-    ByteArrayOutputStream run = new ByteArrayOutputStream();
-    RunWriter writer = new RunWriter((chunk, bytes) -> run.write(bytes, 0, chunk.length()));
+  void shuffleBatches() {
+    Slice slice = new Slice();
     for (int i = 0; i < 12; i++) {
-      writer.accept(0, Bytes.of("a key that records share " + i), Bytes.of("v".repeat(i * i)));
+      slice.add(Origin.ofMap(1, 0), Bytes.of("a key " + i), Bytes.of("v".repeat(2 * i * i)));
     }
-    writer.flush();
     fuzz(
-        run.toByteArray(),
+        Arrays.copyOf(slice.bytes().array(), slice.bytes().limit()),
         damaged -> {
-          RunReader reader = new RunReader(inChunks(ByteBuffer.wrap(damaged)), "the run");
-          for (int records = 1; reader.next(); records++) {
-            assertThat(records).isLessThanOrEqualTo(damaged.length / 2);
+          BatchIndex.Builder index = BatchIndex.newBuilder();
+          Batch.describe(index, 1, 0, 0, 12, ByteBuffer.wrap(damaged));
+          Batch batch = new Batch(1, 0, index.build(), damaged);
+          batch.verifyForm();
+          List<Stretch> stretches = new ArrayList<>();
+          batch.addStretches(0, stretches);
+          RecordCursor sorted = MergeCursor.ofAll(SortedRecords.of(stretches, KeyRange.ALL));
+          int records = 0;
+          while (sorted.next()) {
+            records++;
           }
+          assertThat(records).isEqualTo(12);
         });
   }
 
   @Test
-  void keptForms() throws IOException {
-    ByteString content = ByteString.copyFromUtf8("decoded records");
-    KeptCell.Builder cell =
-        KeptCell.newBuilder().setLength(content.size()).setChecksum(Checksums.of(content));
-    KeptIndex.Builder index = KeptIndex.newBuilder().setBlock(7).addCells(cell).addCells(cell);
-    KeptFile file = new KeptFile(folder.resolve("kept"), 7, 0, 0, 0);
-    KeptPack.Builder pack = KeptPack.newBuilder().setIndex(index);
-    KeptFile.write(pack.addContents(content).addContents(content).build(), file.path());
+  void keptShufflesState() {
+    SavedShuffle.Builder state = SavedShuffle.newBuilder().setForm("a form");
+    state.addLotsBuilder().addPartitions(3).addRunsBuilder().setFile(77);
     fuzz(
-        Files.readAllBytes(file.path()),
-        damaged -> {
-          Files.write(file.path(), damaged);
-          for (KeptFile.Entry entry : file.entries()) {
-            byte[] bytes = file.read(entry.position(), entry.end());
-            assertThat(entry.isSoundIn(bytes, entry.position()))
-                .isEqualTo(entry.contentIn(bytes, entry.position()).equals(content));
-          }
-        });
+        StateFile.encode(state.build()),
+        damaged -> assertThat(StateFile.decode(damaged)).isEqualTo(state.build()));
   }
 
   @Test
@@ -167,22 +160,5 @@ class ParserFuzzTest {
     ByteBuffer damaged = ByteBuffer.allocate(bytes.size());
     bytes.forEach(damaged::put);
     return damaged.array();
-  }
-
-  private static Chunk.Source inChunks(ByteBuffer run) {
-    return new Chunk.Source() {
-      @Override
-      public @Nullable Chunk next() {
-        int length = Math.min(run.remaining(), 100);
-        CRC32C crc = new CRC32C();
-        crc.update(run.slice(run.position(), length));
-        return length == 0 ? null : new Chunk(0, length, (int) crc.getValue());
-      }
-
-      @Override
-      public void read(byte[] into, int offset, int length) {
-        run.get(into, offset, length);
-      }
-    };
   }
 }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What earlier jobs kept of an input changes no answer, and goes with that input. */
 class ReuseTest {
-  private static final int COPIES = 3;
+  private static final int COPIES = 2;
   private static final String SMALL_TABLE = "IID PHENO1\nA 1.5\nB 2.25\nC 4\nD 3\n";
 
   private record Answer(String text, long reused) {}
@@ -37,7 +37,8 @@ class ReuseTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2");
+    cluster =
+        TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2", "--shuffle-memory=1m");
     cluster.ok("put", Files.writeString(scratch.resolve("table"), SMALL_TABLE), "/table");
   }
 
@@ -52,12 +53,19 @@ class ReuseTest {
     cluster.ok("generate", cohort, "--bytes=40m", "--files=30", "--samples=2000");
     cluster.ok("put", cohort, "/cohort");
     long size = filesBelow(cohort.resolve("vcf").toFile()).mapToLong(File::length).sum();
-    String input = "--input=/cohort/vcf --pheno=/cohort/pheno.tsv --covar-name=COV1,COV2";
+    String input =
+        "--input=/cohort/vcf --pheno=/cohort/pheno.tsv --covar-name=COV1,COV2 --reduces=4";
     String expected = scan(input + " --no-reuse").text();
 
     assertThat(scan(input + " --maps=7")).isEqualTo(new Answer(expected, 0));
-    await(() -> reusedBy(input + " --maps=23", expected) >= size);
+    assertThat(reusedBy(input + " --maps=23", expected)).isEqualTo(size);
+    String inParts = input.replace("--reduces=4", "--reduces=7");
+    assertThat(reusedBy(inParts, scan(inParts + " --no-reuse").text())).isEqualTo(size);
     assertThat(scan(input + " --no-reuse")).isEqualTo(new Answer(expected, 0));
+
+    cluster.stopNodes();
+    cluster.startNodes();
+    assertThat(reusedBy(input, expected)).isEqualTo(size);
 
     cluster.stopNodes();
     List<Path> kept = keptFiles();
@@ -66,7 +74,30 @@ class ReuseTest {
     }
     cluster.startNodes();
     assertThat(reusedBy(input, expected)).isLessThan(size);
-    await(() -> reusedBy(input, expected) >= size);
+    assertThat(reusedBy(input, expected)).isEqualTo(size);
+  }
+
+  @Test
+  void aWorkersDeathCostsOnlyTheFilesThatItHadMapped() throws Exception {
+    Path cohort = scratch.resolve("mortal");
+    cluster.ok("generate", cohort, "--bytes=20m", "--files=60", "--samples=1000", "--seed=3");
+    cluster.ok("put", cohort, "/mortal");
+    long size = filesBelow(cohort.resolve("vcf").toFile()).mapToLong(File::length).sum();
+    String input = "--input=/mortal/vcf --pheno=/mortal/pheno.tsv --min-gq=1 --maps=24 --reduces=8";
+    String expected = scan(input).text();
+
+    JsonObject victim =
+        cluster.nodes().stream()
+            .filter(node -> node.get("role").getAsString().equals("worker"))
+            .findFirst()
+            .orElseThrow();
+    ProcessHandle process = ProcessHandle.of(victim.get("pid").getAsLong()).orElseThrow();
+    process.destroyForcibly();
+    process.onExit().join();
+    assertThat(reusedBy(input, expected)).isStrictlyBetween(0L, size);
+    assertThat(reusedBy(input, expected)).isEqualTo(size);
+    cluster.startNodes();
+    assertThat(reusedBy(input, expected)).isEqualTo(size);
   }
 
   private static void damage(Path file, int how) throws IOException {
@@ -111,9 +142,8 @@ class ReuseTest {
     await(() -> copiesOf("first") + copiesOf("second") + copiesOf("twice") == 0);
   }
 
-  /** Each map makes a pack, and a worker's memory holds 256 at most. */
   @Test
-  void whatOverflowsTheWorkersMemoryIsKeptWithoutAnotherJob() throws Exception {
+  void everyOutputOfManyMapsIsKept() throws Exception {
     int files = 1300;
     Path wide = Files.createDirectory(scratch.resolve("wide"));
     for (int position = 1; position <= files; position++) {
@@ -138,12 +168,13 @@ class ReuseTest {
     await(() -> copiesOf("witness") == COPIES);
 
     assertThat(first.text()).contains("/bad.vcf, line 3");
-    assertThat(scan("--input=/bad.vcf --pheno=/table")).isEqualTo(first);
-    assertThat(copiesOf("sound")).isZero();
+    assertThat(scan("--input=/bad.vcf --pheno=/table").text()).isEqualTo(first.text());
+    cluster.ok("rm", "/bad.vcf");
+    await(() -> copiesOf("sound") == 0);
   }
 
   @Test
-  void aUsersFormatIsReusedUntilItsVersionOrItsCodeChanges() throws Exception {
+  void aUsersPipelineIsReusedUntilItsVersionOrItsCodeChanges() throws Exception {
     String classes = scratch.resolve("classes").toString();
     String jar = scratch.resolve("jobs.jar").toString();
     String path = System.getProperty("java.class.path");
@@ -152,16 +183,16 @@ class ReuseTest {
     put("a\nbbb\n", "/lines");
     String command = "run " + jar + " --input=/lines";
 
-    assertThat(run(command, "1")).isEqualTo(new Answer("1\n3\n", 0));
-    await(() -> run(command, "1").equals(new Answer("1\n3\n", 6)));
-    assertThat(run(command, "2")).isEqualTo(new Answer("2\n6\n", 0));
+    assertThat(run(command, "1")).isEqualTo(new Answer("1\n3\n|", 0));
+    assertThat(run(command, "1")).isEqualTo(new Answer("1\n3\n|", 6));
+    assertThat(run(command, "2")).isEqualTo(new Answer("2\n6\n|", 0));
 
     String source = Files.readString(Path.of("src/test/resources/user-jobs/Lengths.java"));
     Path changed = scratch.resolve("Lengths.java");
     Files.writeString(changed, source.replace("line.length()", "line.length() + 1"));
     tool("javac", "-cp", path, "-d", classes, changed.toString());
     tool("jar", "-c", "-f", jar, "-e", "Lengths", "-C", classes, ".");
-    assertThat(run(command, "1")).isEqualTo(new Answer("2\n4\n", 0));
+    assertThat(run(command, "1")).isEqualTo(new Answer("2\n4\n|", 0));
   }
 
   private static void tool(String name, String... args) {
@@ -189,7 +220,7 @@ class ReuseTest {
     return run("scan --pheno-name=PHENO1 " + flags);
   }
 
-  /** The job's error, or else all its files joined, the summary included. */
+  /** The job's error, or else all its files, the summary included, each with a bar after it. */
   private static Answer run(String command, String... jobArgs) throws IOException {
     String output = "out" + jobs++;
     List<String> args = new ArrayList<>(List.of(command.split(" ")));
@@ -200,7 +231,7 @@ class ReuseTest {
     if (text.isEmpty()) {
       cluster.ok("get", "/" + output, scratch.resolve(output));
       for (File file : filesBelow(scratch.resolve(output).toFile()).sorted().toList()) {
-        text.append(Files.readString(file.toPath()));
+        text.append(Files.readString(file.toPath())).append('|');
       }
     }
     return new Answer(text.toString(), report.get("reused_input_bytes").getAsLong());
@@ -235,12 +266,11 @@ class ReuseTest {
             .flatMap(ReuseTest::filesBelow);
   }
 
-  /** Pauses for long enough that workers count as idle. */
   private static void await(Callable<Boolean> condition) throws Exception {
     Instant deadline = Instant.now().plus(Duration.ofMinutes(3));
     do {
       assertThat(Instant.now()).isBefore(deadline);
-      Thread.sleep(Duration.ofSeconds(4));
+      Thread.sleep(Duration.ofSeconds(1));
     } while (!condition.call());
   }
 }

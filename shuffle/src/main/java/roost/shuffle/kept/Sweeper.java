@@ -36,8 +36,9 @@ import roost.wire.rpc.Rpc;
  * Takes the records of withdrawn files out of a worker's kept shuffles, and merges their runs.
  *
  * <p>A source asks the metadata service which of its cells still have a file, and a home asks its
- * sources. Each does so within {@link #LONGEST_PAUSE} and an hour, so records outlive their file by
- * nine hours at most, and the time to rewrite them. What can't be rewritten is removed whole.
+ * sources. Each does so within {@link #LONGEST_PAUSE} and an hour, and a silent source takes one
+ * sweep more, so records outlive their file by 13 hours at most. What can't be rewritten is removed
+ * whole.
  */
 public final class Sweeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);

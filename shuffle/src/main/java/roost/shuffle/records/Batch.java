@@ -1,5 +1,6 @@
 package roost.shuffle.records;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,28 @@ public record Batch(long output, int number, BatchIndex index, byte[] bytes) {
             "Partition %d of batch %d of map output %x fails its checksum"
                 .formatted(index.getPartitions(i), number, output));
       }
+    }
+  }
+
+  /** Checks what a runner handed over, so that no job's code can make a home's sort fail. */
+  public void verifyForm() throws RoostException {
+    boolean sound;
+    try {
+      verify();
+      sound = bytesOf(index) == bytes.length && records() <= SortedRecords.MOST_RECORDS;
+      for (int i = 0; i < index.getPartitionsCount(); i++) {
+        List<Stretch> stretches = new ArrayList<>();
+        Stretch.addAll(output, slice(i), stretches);
+        sound &=
+            index.getPartitions(i) > (i == 0 ? -1 : index.getPartitions(i - 1))
+                && stretches.stream().allMatch(Stretch::isSound)
+                && stretches.stream().mapToLong(Stretch::records).sum() == index.getRecords(i);
+      }
+    } catch (IndexOutOfBoundsException | BufferUnderflowException | IllegalArgumentException e) {
+      sound = false;
+    }
+    if (!sound) {
+      throw new RoostException(ErrorCode.INVALID, "A map handed over a malformed batch");
     }
   }
 

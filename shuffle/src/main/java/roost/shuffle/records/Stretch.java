@@ -26,6 +26,23 @@ public record Stretch(Origin origin, int records, ByteBuffer bytes) {
     origin.write(out.putInt(length).putInt(records));
   }
 
+  /** Whether its records fill it exactly. */
+  boolean isSound() {
+    Bytes key = new Bytes();
+    Bytes value = new Bytes();
+    int at = bytes.arrayOffset();
+    int end = at + bytes.limit();
+    int left = records;
+    for (; left > 0 && at < end; left--) {
+      at = readRecord(bytes.array(), at, key, value);
+      if ((key.length() | value.length()) < 0
+          || (long) key.length() + value.length() > Slice.MOST_RECORD_BYTES) {
+        return false;
+      }
+    }
+    return left == 0 && at == end && origin.cell() >= Origin.NO_CELL;
+  }
+
   /** Points the views at the record that starts here, and returns where the next one does. */
   static int readRecord(byte[] array, int position, Bytes key, Bytes value) {
     int keyLength = Varints.read(array, position);

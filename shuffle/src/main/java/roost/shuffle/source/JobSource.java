@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
+import roost.shuffle.records.Slice;
 import roost.shuffle.streams.Payloads;
 import roost.wire.RoostException;
 import roost.wire.proto.Empty;
@@ -16,6 +17,9 @@ import roost.wire.rpc.Exchange;
 
 /** Takes the output of one job's maps from their runners. Thread-safe. */
 public final class JobSource implements AutoCloseable {
+  /** A full batch and the largest record fit well within this. */
+  private static final int MOST_BATCH_BYTES = 2 * Slice.MOST_RECORD_BYTES;
+
   /** Is offered each finished output. */
   public interface Keeper {
     /** Returns whether the output is now the keeper's to drop. */
@@ -64,11 +68,15 @@ public final class JobSource implements AutoCloseable {
   private void putBatch(Output output, PutPart part, Exchange runner)
       throws IOException, InterruptedException {
     check(output);
+    if (part.getBytes() < 0 || part.getBytes() > MOST_BATCH_BYTES) {
+      throw new RoostException(
+          ErrorCode.INVALID, "A map handed over a batch of " + part.getBytes() + " bytes");
+    }
     outputs.take(part.getBytes());
     Batch batch;
     try {
       batch = new Batch(output.id(), output.batches(), part.getBatch(), receive(part, runner));
-      batch.verify();
+      batch.verifyForm();
     } catch (IOException | RuntimeException e) {
       outputs.giveBack(part.getBytes());
       throw e;

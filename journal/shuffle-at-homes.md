@@ -1,0 +1,47 @@
+# The shuffle: homes pull, sort once and merge once
+
+Replaces the designs in shuffle.md and task-sort.md. kept-runs.md builds on it.
+
+## The problem
+
+A real worker shuffles 34 GB. In release `0058348` a byte was sorted and spilled in the map's runner, merged there, spilled again by the worker,
+pushed, spilled at the home, and sorted, spilled and merged in the reducer's runner: 8.7 crossings of the disk, or 34 minutes on a 56-minute read.
+On twelve machines with capped links the same code ran 494 maps again, of 279, with nothing dead, because a fetch that stalled for 3 s condemned its source.
+
+## The roofline
+
+Three crossings: a write at the home, a second write elsewhere so that a death doesn't rerun every map, and one read. For 34 GB at 200 MB/s that
+is 8.5 minutes. With memory M and n merges at once, runs of M/2 give 2S/M runs, and half of M shared among them gives requests of M²/(4nS). The design
+note's 0.5 GB is for n = 1 and no double buffering; 8 slots need 3 GB for 8 MiB requests, and get 1 MiB from 1 GB.
+
+## Decisions
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where to sort | In the map, then merge slices at the home, then merge runs; or only at the home | Only at the home. With 2,000 partitions a 32 MiB batch has slices of 16 KiB, so the home's "merge" would be 8,000-way: a second sort. The map now only appends. Reasoned, not measured |
+| Who merges | The reducer's runner, from the home's files; or the home, as a stream | The home. All shuffle memory is then in one process under one budget, and a reduce can run anywhere, which shares out the tail with no fetch logic. The cost: the worker's JVM needs the optimising compiler |
+| Push or pull | Sender pushes with credits and an offer of what it has; or the home pulls | Pull. The home knows what it lacks, so one mechanism serves first delivery, a moved partition, a damaged run and a kept output. Asking only when there is room is the credit. The cost is polls that find nothing: at most 125 a second for a lot |
+| The second copy | A log at the source; or a copy at a mate of the home | The log. It costs no link bytes. Any set of deaths loses only slices whose source and home both died, so only the dead workers' own maps run again. With a mate, two deaths in one pair lose a partition of every map |
+| When a reduce starts | At once, waiting in its slot; or when its home says ready | When ready. Waiting reducers held slots from other jobs |
+| What a damaged run costs | That run's slices; or the whole lot | The lot. A receipt is then one number for each output, the next batch, and runs stay in order of arrival, so no record carries a batch number |
+
+## Keeping to three crossings
+
+A source that wrote batches out as they came and let homes read the log would make a fourth, seeking, crossing whenever links are the limit. So
+a batch stays in memory until every home that keeps up has it, and maps wait. The first rule for "keeps up" was a fixed 5 s. On paper that fails
+exactly when it matters: with full links a home's round of twelve sources takes 10 s, everyone counts as behind, and stays so. The patience now
+grows with the home's own gap between pulls.
+
+## Thresholds
+
+| | |
+|---|---|
+| Runs at 72% of the homes' memory | Classic double buffering gives runs of half that. The remaining 28% takes what arrives while one is written |
+| Six pulls at once | 180 streams on an uplink in a rack of 30. With 4 MiB each, enough to fill a link with a round trip of 300 ms |
+| Requests of 8 MiB at most | 83% of a 200 MB/s disk with 8 ms seeks |
+| Merge ahead below 128 KiB a run | At that size a seek takes twelve times as long as the transfer, and two more sequential crossings are cheaper |
+
+## What was deleted
+
+Relays, third copies, wide mode, the push pause, mates and heirs, the runner's external sort, and the worker's spill format.
+Records in runs lost the release's prefix elision, which saved about 6 of 40 bytes on the scan; equal keys are still written once.
