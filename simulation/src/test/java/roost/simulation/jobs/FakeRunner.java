@@ -31,6 +31,11 @@ final class FakeRunner implements Runner {
   }
 
   @Override
+  public double memoryShare() {
+    return 0;
+  }
+
+  @Override
   public void send(RunnerOrder order) {
     if (order.hasRun()) {
       Run run = new Run(agent, this, order.getRun());
