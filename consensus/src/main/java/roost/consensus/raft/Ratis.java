@@ -58,7 +58,7 @@ final class Ratis implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private volatile long heardNanos = System.nanoTime();
-  private volatile CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(true);
+  private volatile boolean appending;
   private long lastFlushed;
   private long flushedNanos = System.nanoTime();
 
@@ -79,6 +79,7 @@ final class Ratis implements AutoCloseable {
             peers,
             standing,
             files,
+            () -> appending,
             new SnapshotSender(peers, replica, trimmer, folder.scratch()),
             listener);
     List<RaftPeer> members =
@@ -134,13 +135,11 @@ final class Ratis implements AutoCloseable {
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     boolean namesEntries = namesEntries(request);
     // Until a truncation has run, the flush index still counts the entries that it will remove.
-    if (namesEntries && !lastAppend.isDone()) {
+    if (namesEntries && appending) {
       throw stillSyncing();
     }
-    CompletableFuture<AppendEntriesReplyProto> append = server.appendEntriesAsync(request);
-    if (namesEntries) {
-      lastAppend = append;
-    }
+    CompletableFuture<AppendEntriesReplyProto> append =
+        namesEntries ? startAppend(request) : server.appendEntriesAsync(request);
     AppendEntriesReplyProto reply = IOUtils.getFromFuture(append, () -> "an append", FLUSH_TIMEOUT);
     if (reply.getResult() != AppendResult.NOT_LEADER) {
       heardNanos = System.nanoTime();
@@ -155,6 +154,18 @@ final class Ratis implements AutoCloseable {
       files.syncTruncation();
     }
     return reply;
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> startAppend(AppendEntriesRequestProto request)
+      throws IOException {
+    // Set first, since an election may begin at any moment after Ratis has changed its log.
+    appending = true;
+    try {
+      return server.appendEntriesAsync(request).whenComplete((_, _) -> appending = false);
+    } catch (IOException | RuntimeException e) {
+      appending = false;
+      throw e;
+    }
   }
 
   static boolean namesEntries(AppendEntriesRequestProto request) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -42,6 +43,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Peers peers;
   private final Standing standing;
   private final LogFolder files;
+  private final BooleanSupplier appending;
   private final SnapshotSender snapshots;
   private final Engine.Listener listener;
   private volatile @Nullable RaftServer server;
@@ -64,11 +66,13 @@ final class Transport implements ServerFactory, RaftServerRpc {
       Peers peers,
       Standing standing,
       LogFolder files,
+      BooleanSupplier appending,
       SnapshotSender snapshots,
       Engine.Listener listener) {
     this.peers = peers;
     this.standing = standing;
     this.files = files;
+    this.appending = appending;
     this.snapshots = snapshots;
     this.listener = listener;
     reign = new Reign(-1, peers.quorum());
@@ -111,6 +115,12 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     String member = request.getServerRequest().getReplyId().toStringUtf8();
+    // Until a truncation has run, the flush index counts the entries that it will remove. As
+    // leader,
+    // this member would take that for its own copy of the entries that it logs in their places.
+    if (appending.getAsBoolean()) {
+      throw new IOException(peers.self() + " does not stand while it is syncing its log");
+    }
     Ballot ballot = standing.ballot(request.getCandidateTerm(), request.getPreVote());
     // An entry that is committed but not applied may have moved the member that is asked.
     if (ballot == null && standing.voter() && appliedAllCommitted()) {
