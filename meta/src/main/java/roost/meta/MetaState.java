@@ -26,6 +26,7 @@ import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
+import roost.wire.proto.Horizon;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
@@ -37,13 +38,14 @@ import roost.wire.proto.Upkeep;
  * only in {@link #applied}.
  */
 public final class MetaState implements StateMachine {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   /** The most that one entry ages the remembered replies, however far a clock has jumped. */
   private static final long LONGEST_STEP_MILLIS = 1000;
 
   private final Consumer<JobRecord> jobChanged;
   private volatile Topology topology = new Topology();
+  private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
   private @Nullable Groups changedGroups;
   private @Nullable JobRecord changedJob;
 
@@ -54,6 +56,16 @@ public final class MetaState implements StateMachine {
 
   public Topology topology() {
     return topology;
+  }
+
+  /** The index of the last command. Like every index in the state, it may be above Raft's. */
+  public long lastIndex() {
+    return cluster.getLastIndex();
+  }
+
+  /** The epoch of the scheduler that leads in this term of Raft's. It can rise within the term. */
+  public long epoch(long term) {
+    return term + cluster.getTermOffset();
   }
 
   /** Empty until the first client's command. */
@@ -75,10 +87,10 @@ public final class MetaState implements StateMachine {
     if (reply != null) {
       return reply;
     }
-    ClusterRecord cluster = advance(cluster(store), command);
+    cluster = advance(cluster(store), command, term, index);
     try {
       Restoration.admit(command, cluster);
-      reply = execute(command, term, index, cluster.getId(), store).toByteArray();
+      reply = execute(command, epoch(term), lastIndex(), store).toByteArray();
       if (command.getSurvey().getResume()) {
         cluster = cluster.toBuilder().clearFrozen().build();
       }
@@ -107,7 +119,8 @@ public final class MetaState implements StateMachine {
 
   @Override
   public void reload(View state) {
-    int format = cluster(state).getFormat();
+    cluster = cluster(state);
+    int format = cluster.getFormat();
     if (format > FORMAT) {
       throw new IllegalStateException(
           "The metadata has format %d, and this Roost knows format %d. Run a newer Roost"
@@ -116,22 +129,22 @@ public final class MetaState implements StateMachine {
     topology = Topology.load(state);
   }
 
-  private Reply execute(Command command, long term, long index, String clusterId, Transaction store)
+  private Reply execute(Command command, long epoch, long index, Transaction store)
       throws RoostException {
     Namespace names = new Namespace(store, index, Tree.ROOT);
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(store, groups);
-    Jobs jobs = new Jobs(store, term, index, blocks);
+    Jobs jobs = new Jobs(store, epoch, index, blocks);
     Reply.Builder reply = Reply.newBuilder();
     switch (command.getKindCase()) {
       case CREATE_FILES -> create(command.getCreateFiles(), store, names, blocks);
       case REMOVE -> new Pins(store, names).remove(command.getRemove());
       case MOVE -> new Pins(store, names).move(command.getMove());
-      case OPEN_BLOCK ->
-          reply.setOpenedBlock(Openings.apply(command.getOpenBlock(), topology, groups));
+      case OPEN_BLOCK -> reply.setOpenedBlock(Openings.apply(command, topology, groups));
       case REGISTER_WORKER ->
           reply.setRegistration(
-              Registrations.apply(command.getRegisterWorker(), clusterId, topology, groups, index));
+              Registrations.apply(
+                  command.getRegisterWorker(), cluster.getId(), topology, groups, index));
       case SUBMIT_JOB -> reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
       case SET_BOUNDARIES -> reply.setJob(jobs.setBoundaries(command.getSetBoundaries()));
       case RECORD_RESULTS ->
@@ -180,12 +193,18 @@ public final class MetaState implements StateMachine {
   }
 
   /** The first command's random id names the cluster. */
-  private static ClusterRecord advance(ClusterRecord cluster, Command command) {
+  private static ClusterRecord advance(
+      ClusterRecord cluster, Command command, long term, long index) {
+    Horizon least = command.getFloor().getLeast();
+    long indexOffset = Math.max(cluster.getIndexOffset(), least.getIndex() - index);
     long step =
         Math.clamp(command.getTimeMillis() - cluster.getStampMillis(), 0, LONGEST_STEP_MILLIS);
     ClusterRecord.Builder next =
         cluster.toBuilder()
             .setFormat(FORMAT)
+            .setIndexOffset(indexOffset)
+            .setLastIndex(index + indexOffset)
+            .setTermOffset(Math.max(cluster.getTermOffset(), least.getEpoch() - term))
             .setStampMillis(command.getTimeMillis())
             .setLogMillis(cluster.getLogMillis() + step);
     if (cluster.getId().isEmpty()) {

@@ -44,12 +44,13 @@ public final class Restoration {
   }
 
   /** Ends the jobs that were running: what their tasks had saved may have been freed since. */
-  private static void freeze(long index, Transaction state) throws RoostException {
+  private static void freeze(long raftIndex, Transaction state) throws RoostException {
     ClusterRecord cluster = MetaState.cluster(state);
     if (cluster.getFormat() > MetaState.FORMAT) {
       throw new RoostException(
           ErrorCode.INVALID, "A newer Roost made this backup. Restore it with that one");
     }
+    long index = raftIndex + cluster.getIndexOffset();
     Topology topology = Topology.load(state);
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(state, groups);

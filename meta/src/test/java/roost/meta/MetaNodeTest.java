@@ -97,11 +97,11 @@ class MetaNodeTest {
     assertThat(pages.stream().flatMap(page -> page.getLocationsList().stream())).hasSize(1);
     assertThat(stat("/in/00007").getLocations(0).getHoldersList())
         .isEqualTo(block.getPipelineList());
-    assertThat(manifest().getDeleteDelayMillis()).isEqualTo(7000);
+    assertThat(manifest(block).getDeleteDelayMillis()).isEqualTo(7000);
 
     meta.mutate(TestLog.remove("/in", true));
     assertRefused(ErrorCode.NOT_FOUND, "/in/00007", () -> stat("/in/00007"));
-    while (manifest().getBlocks(0).getLiveCount() > 0) {
+    while (manifest(block).getBlocks(0).getLiveCount() > 0) {
       Thread.sleep(20);
     }
     assertThat(meta.call(MetaMethods.HEALTH, Empty.getDefaultInstance()).getBlocks()).isZero();
@@ -178,7 +178,8 @@ class MetaNodeTest {
     return meta.call(MetaMethods.STAT, StatRequest.newBuilder().setPath(path).build());
   }
 
-  private Manifest manifest() throws IOException {
-    return meta.call(MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(1).build());
+  private Manifest manifest(OpenedBlock block) throws IOException {
+    int group = Frames.group(block.getBlock());
+    return meta.call(MetaMethods.MANIFEST, ManifestRequest.newBuilder().setGroup(group).build());
   }
 }

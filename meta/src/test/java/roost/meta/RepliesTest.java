@@ -75,6 +75,8 @@ class RepliesTest {
         ClusterRecord.newBuilder().setFormat(MetaState.FORMAT + 1).build().toByteArray());
     log.store.commit();
 
-    assertThatIllegalStateException().isThrownBy(log::failOver).withMessageContaining("format 2");
+    assertThatIllegalStateException()
+        .isThrownBy(log::failOver)
+        .withMessageContaining("format " + MetaState.FORMAT);
   }
 }

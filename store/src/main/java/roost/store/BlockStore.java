@@ -27,6 +27,7 @@ import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.Horizon;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Registration;
 import roost.wire.proto.Reply;
@@ -48,6 +49,7 @@ public final class BlockStore implements AutoCloseable {
   private final Site site;
   private final List<String> lostDisks;
   private final long incarnation;
+  private final IdMemory ids;
   private final Heartbeats heartbeats;
   private final Reconciler reconciler;
   private final WriteService writes;
@@ -67,11 +69,13 @@ public final class BlockStore implements AutoCloseable {
     this.site = site;
     this.lostDisks = lostDisks;
     incarnation = registration.getIncarnation();
+    ids = new IdMemory(site.folder().disks(), site.disk());
+    ids.learn(Horizon.getDefaultInstance(), registration.getErasList());
     HolderReader holders = new HolderReader(meta.rpc(), site.throttle());
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
         new Reconciler(site, registration.getClusterId(), meta, holders, heartbeats::hurry);
-    writes = new WriteService(site, meta, incarnation, reconciler::written);
+    writes = new WriteService(site, meta, incarnation, ids, reconciler::written);
     reads = new ReadService(site, reconciler::suspect);
     fetches = new FetchService(site, meta, reads, holders);
     heartbeatThread = Thread.ofPlatform().daemon().name("heartbeat").unstarted(heartbeats::run);
@@ -103,7 +107,10 @@ public final class BlockStore implements AutoCloseable {
     evictableBytes = bytes;
   }
 
-  /** Completes if another process takes this worker's name. The node must then stop. */
+  /**
+   * Completes if another process takes this worker's name, or new files take the ids of its bytes.
+   * The node must then stop.
+   */
   public CompletableFuture<RoostException> fenced() {
     return heartbeats.fenced();
   }
@@ -150,6 +157,7 @@ public final class BlockStore implements AutoCloseable {
     reconciler.adoptFolders();
     heartbeatThread.start();
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
+    repeat(Duration.ZERO, CHORE_INTERVAL, () -> Disk.await(ids.startSave()));
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::sweepCache);
     repeat(FIRST_SCRUB, BETWEEN_SCRUBS, this::scrub);
@@ -172,10 +180,18 @@ public final class BlockStore implements AutoCloseable {
             .addAllLostDisks(lostDisks)
             .addAllOpenBlocks(writes.openBlocks());
     reconciler.report(heartbeat);
+    ids.report(heartbeat);
     return heartbeat.build();
   }
 
   private void obey(HeartbeatReply reply) {
+    try {
+      ids.learn(reply.getHorizon(), reply.getErasList());
+    } catch (RoostException clash) {
+      LOG.error("{}", clash.getMessage());
+      fenced().complete(clash);
+      return;
+    }
     reconciler.assign(reply.getAssignmentsList());
     writes.retireSealed(reply.getSealedBlocksList());
   }

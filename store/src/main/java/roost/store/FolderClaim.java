@@ -33,7 +33,13 @@ final class FolderClaim implements Closeable {
   private static final Pattern FOUND_IN_NEW_FOLDERS =
       Pattern.compile(
           String.join(
-              "|", "lost\\+found", ".*\\.(log|pid)", FolderIdentity.DRAFT, LOCK, DiskProbe.FILE));
+              "|",
+              "lost\\+found",
+              ".*\\.(log|pid)",
+              FolderIdentity.DRAFT,
+              IdMemory.FILE + ".*",
+              LOCK,
+              DiskProbe.FILE));
 
   private final Path root;
   private final FolderIdentity identity;

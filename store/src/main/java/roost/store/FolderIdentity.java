@@ -1,10 +1,10 @@
 package roost.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import roost.wire.RoostException;
 import roost.wire.Syncs;
 import roost.wire.WorkerFolder;
@@ -21,7 +22,11 @@ import roost.wire.proto.ErrorCode;
 final class FolderIdentity {
   static final String DRAFT = WorkerFolder.IDENTITY + ".new";
 
-  private static final String FORMAT = "1";
+  private static final String FORMAT = "2";
+
+  /** Format 1 differs only in that it has no spent ids, and no id of ten digits. */
+  private static final Set<String> READABLE = Set.of("1", FORMAT);
+
   private static final String MOUNT_OF = "mount.";
 
   private final Path root;
@@ -38,9 +43,9 @@ final class FolderIdentity {
       values.putAll(Map.of("format", FORMAT, "name", name));
     }
     String format = values.getProperty("format", "unknown");
-    if (!format.equals(FORMAT)) {
+    if (!READABLE.contains(format)) {
       throw refusal(
-          "has format " + format + ", and this version reads format " + FORMAT,
+          "has format " + format + ", and this version reads formats up to " + FORMAT,
           "Run the version of Roost that wrote it");
     }
     if (!name.equals(values.getProperty("name"))) {
@@ -81,7 +86,8 @@ final class FolderIdentity {
 
   /** Ties the folder to a cluster, for good. */
   void join(String clusterId) throws IOException {
-    if (clusterId().isEmpty()) {
+    boolean older = !FORMAT.equals(values.getProperty("format"));
+    if (clusterId().isEmpty() || (older && !DiskProbe.isFull(root))) {
       values.setProperty("cluster", clusterId);
       save();
     }
@@ -96,13 +102,10 @@ final class FolderIdentity {
   }
 
   void save() throws IOException {
-    Path draft = root.resolve(DRAFT);
-    try (Writer writer = Files.newBufferedWriter(draft, UTF_8)) {
-      values.store(writer, "Whose blocks this folder holds");
-    }
-    Syncs.sync(draft);
-    Files.move(draft, root.resolve(WorkerFolder.IDENTITY), ATOMIC_MOVE);
-    Syncs.sync(root);
+    Writer text = new StringWriter();
+    values.setProperty("format", FORMAT);
+    values.store(text, "Whose blocks this folder holds");
+    Syncs.replace(root.resolve(WorkerFolder.IDENTITY), text.toString().getBytes(UTF_8));
   }
 
   RoostException refusal(String cause, String nextStep) {

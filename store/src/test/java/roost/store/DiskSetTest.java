@@ -56,8 +56,8 @@ class DiskSetTest {
 
   @Test
   void anUnknownFormatIsLeftAsItWas() throws IOException {
-    Files.writeString(root.resolve("worker.properties"), "format=2\nname=w1\n");
-    assertThatThrownBy(() -> acquire("w1", root)).hasMessageContaining("has format 2");
+    Files.writeString(root.resolve("worker.properties"), "format=3\nname=w1\n");
+    assertThatThrownBy(() -> acquire("w1", root)).hasMessageContaining("has format 3");
     assertThat(root.toFile().list()).containsExactly("worker.properties");
   }
 

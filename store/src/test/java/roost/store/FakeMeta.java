@@ -13,6 +13,7 @@ import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.Command;
+import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.GroupLocation;
@@ -40,6 +41,8 @@ final class FakeMeta implements AutoCloseable {
       Manifest.newBuilder().setClusterId("ours").setEpoch(1).setNextBlock(Frames.blockId(GROUP, 1));
   private List<String> holders = List.of();
   private long revision;
+  private Era era = Era.getDefaultInstance();
+  private boolean announcesEra = true;
 
   FakeMeta() throws IOException {
     server.handle(MetaMethods.MUTATE, this::apply);
@@ -57,6 +60,16 @@ final class FakeMeta implements AutoCloseable {
     workers.put(worker.getName(), worker);
     lastBeats.remove(worker.getName());
     return incarnations.merge(worker.getName(), 1L, Long::sum);
+  }
+
+  /** Gives later blocks this era. Unless it is announced, only their pipelines learn of it. */
+  synchronized void enter(Era next, boolean announced) {
+    era = next;
+    announcesEra = announced;
+  }
+
+  private List<Era> eras() {
+    return announcesEra ? List.of(era) : List.of();
   }
 
   /** Sets the group's machines, in pipeline order. */
@@ -104,6 +117,7 @@ final class FakeMeta implements AutoCloseable {
       reply.setRegistration(
           Registration.newBuilder()
               .setClusterId(manifest.getClusterId())
+              .addAllEras(eras())
               .setIncarnation(incarnation));
     } else {
       long block = manifest.getNextBlock();
@@ -111,6 +125,7 @@ final class FakeMeta implements AutoCloseable {
       reply.setOpenedBlock(
           OpenedBlock.newBuilder()
               .setBlock(block)
+              .setEra(era)
               .setCapacity(CAPACITY)
               .addAllPipeline(location().getHoldersList()));
     }
@@ -131,7 +146,7 @@ final class FakeMeta implements AutoCloseable {
               .setRevision(revision)
               .build());
     }
-    return HeartbeatReply.newBuilder().addAllAssignments(assignments).build();
+    return HeartbeatReply.newBuilder().addAllAssignments(assignments).addAllEras(eras()).build();
   }
 
   private synchronized Manifest manifest() {

@@ -11,7 +11,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.system.TestCluster.Outcome;
@@ -70,11 +69,11 @@ class BackupTest {
       assertThat(frozen.err()).contains("roost meta resume");
       assertThat(cluster.roost("status").out()).contains("roost meta resume");
       assertThat(cluster.roost("job", "status", job, "--json").out()).contains("cancelled");
-      List<Path> before = blockFiles(cluster);
+      List<Path> before = cluster.blockFiles();
       cluster.ok("meta", "resume", "--check", "--anyway");
       assertHolds(cluster, "/kept", kept);
       assertThat(cluster.roost("ls", "/later").exitCode()).isEqualTo(3);
-      assertThat(blockFiles(cluster)).as("a frozen cluster deletes nothing").containsAll(before);
+      assertThat(cluster.blockFiles()).as("a frozen cluster deletes nothing").containsAll(before);
 
       cluster.ok("meta", "resume", "--anyway");
       cluster.ok("rm", "/removed");
@@ -94,7 +93,7 @@ class BackupTest {
       cluster.ok("meta", "backup", backup);
       cluster.stopNodes();
       byte[] start = Arrays.copyOf(Files.readAllBytes(scratch.resolve("lost")), 64);
-      for (Path block : blockFiles(cluster)) {
+      for (Path block : cluster.blockFiles()) {
         cutOffAt(block, start);
       }
       for (int i = 1; i <= 5; i++) {
@@ -144,12 +143,6 @@ class BackupTest {
     return location.getAsJsonArray("replicas").asList().stream()
         .map(replica -> replica.getAsJsonObject().get("node").getAsString())
         .toList();
-  }
-
-  private static List<Path> blockFiles(TestCluster cluster) throws IOException {
-    try (Stream<Path> paths = Files.walk(cluster.dir())) {
-      return paths.filter(path -> path.toString().matches(".*/blocks/\\d+/[\\d.]+")).toList();
-    }
   }
 
   private static void cutOffAt(Path block, byte[] marker) throws IOException {

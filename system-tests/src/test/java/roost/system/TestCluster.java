@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import roost.client.ClientConfig;
 import roost.client.RoostClient;
 
@@ -60,6 +61,13 @@ public final class TestCluster implements AutoCloseable {
 
   public Path dir() {
     return scratch.resolve("cluster");
+  }
+
+  /** Every worker's copy of every block. */
+  public List<Path> blockFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(dir())) {
+      return paths.filter(path -> path.toString().matches(".*/blocks/\\d+/[\\d.]+")).toList();
+    }
   }
 
   public RoostClient client() throws IOException {

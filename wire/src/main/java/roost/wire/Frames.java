@@ -11,12 +11,16 @@ import roost.wire.proto.Extent;
  * arithmetic.
  *
  * <p>The writer computes the checksum and every later hop checks it. It covers the block and the
- * offset too, so bytes from another place never pass. Buffers must be big-endian.
+ * offset too, and no block id is used twice, so bytes from another place or history never pass.
+ * Buffers must be big-endian.
  */
 public final class Frames {
   public static final int HEADER_BYTES = 8;
   public static final int DATA_BYTES = 64 << 10;
   public static final int FULL_BYTES = HEADER_BYTES + DATA_BYTES;
+
+  /** Group ids and block numbers lie below this. */
+  public static final int ID_LIMIT = 2_000_000_000;
 
   private Frames() {}
 
@@ -27,6 +31,11 @@ public final class Frames {
 
   public static long blockId(int group, int number) {
     return (long) group << 32 | Integer.toUnsignedLong(number);
+  }
+
+  /** A block's number within its group. */
+  public static int number(long block) {
+    return (int) block;
   }
 
   public static String blockName(long block) {

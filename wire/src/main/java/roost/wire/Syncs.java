@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 
 /** Makes what was written outlive a power cut. A file's own sync does not cover its name. */
@@ -15,6 +16,14 @@ public final class Syncs {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  /** Gives a file these bytes, whole or not at all, by way of its name with ".new" added. */
+  public static void replace(Path file, byte[] bytes) throws IOException {
+    Path draft = Files.write(file.resolveSibling(file.getFileName() + ".new"), bytes);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(file.resolveSibling(""));
   }
 
   public static void syncTree(Path root) throws IOException {

@@ -71,12 +71,13 @@ public final class Catalog {
     }
     group.getOpenList().forEach(block -> state(blocks, block).clearSealed().clearCollectable());
     group.getHeldList().forEach(block -> state(blocks, block).clearCollectable());
+    int nextNumber = Math.max(group.getNextBlock(), Eras.load(view).current().getFirst());
     Manifest.Builder manifest =
         Manifest.newBuilder()
             .setEpoch(group.getEpoch())
             .setLocation(location(group, this::worker))
             .setJoining(group.getJoining())
-            .setNextBlock(Frames.blockId(id, group.getNextBlock()));
+            .setNextBlock(Frames.blockId(id, nextNumber));
     blocks.values().forEach(manifest::addBlocks);
     return manifest;
   }

@@ -16,7 +16,10 @@ import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.Era;
 import roost.wire.proto.GroupStep;
+import roost.wire.proto.IdFloor;
 
 /**
  * One log entry's changes to workers and groups. They touch neither the store nor the topology
@@ -36,17 +39,43 @@ public final class Groups {
   private final SortedSet<Integer> forgottenGroups = new TreeSet<>();
   private final SortedSet<String> forgottenWorkers = new TreeSet<>();
   private int lastSpentId;
+  private Eras eras;
 
   public Groups(Topology topology, long index) {
     this.topology = topology;
     this.index = index;
+    eras = topology.eras();
+  }
+
+  /** Takes new ids from this leader's era. What a lost history left below it becomes garbage. */
+  void enterEra(IdFloor floor) {
+    eras = eras.from(floor, topology);
+    if (!eras.equals(topology.eras())) {
+      forgetIdsUpTo(eras.current().getFirst() - 1);
+    }
+  }
+
+  Era era() {
+    return eras.current();
+  }
+
+  /** Gives out a group's next block id. */
+  long open(GroupRecord.Builder group) throws RoostException {
+    int number = Math.max(group.getNextBlock(), era().getFirst());
+    long block = Frames.blockId(group.getId(), number);
+    // A log entry from before eras must give the id that it gave then.
+    if (!eras.all().isEmpty()) {
+      eras = eras.covering(block);
+    }
+    group.setNextBlock(number + 1).addOpen(block);
+    return block;
   }
 
   /** Makes a group with these holders, the head first. */
   GroupRecord.Builder form(List<String> holders) {
     GroupRecord.Builder group =
         GroupRecord.newBuilder()
-            .setId(topology.lastGroupId() + 1)
+            .setId(Math.max(topology.lastGroupId() + 1, era().getFirst()))
             .setEpoch(1)
             .setFormed(index)
             .setNextBlock(1)
@@ -152,6 +181,9 @@ public final class Groups {
     edited.forEach((id, group) -> store.put(Table.GROUPS.key(id), group.build().toByteArray()));
     forgottenWorkers.forEach(name -> store.delete(workerKey(name)));
     forgottenGroups.forEach(id -> store.delete(Table.GROUPS.key(id)));
+    if (!eras.equals(topology.eras())) {
+      store.put(Table.ERAS.key(), eras.toBytes());
+    }
     if (lastSpentId > 0) {
       int last = Math.max(lastSpentId, Topology.lastForgottenGroup(store));
       store.put(Table.GROUP_IDS.key(), ByteBuffer.allocate(Integer.BYTES).putInt(last).array());
@@ -168,6 +200,7 @@ public final class Groups {
     edited.values().forEach(group -> topology.put(group.build()));
     forgottenGroups.forEach(topology::forgetGroup);
     topology.spendIdsUpTo(lastSpentId);
+    topology.put(eras);
     forgottenWorkers.forEach(topology::forgetWorker);
   }
 

@@ -2,8 +2,8 @@ package roost.meta.blocks;
 
 import java.util.List;
 import roost.meta.stored.GroupRecord;
-import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.OpenedBlock;
@@ -13,8 +13,9 @@ import roost.wire.proto.WorkerInfo;
 public final class Openings {
   private Openings() {}
 
-  public static OpenedBlock apply(OpenBlock request, Topology topology, Groups groups)
+  public static OpenedBlock apply(Command command, Topology topology, Groups groups)
       throws RoostException {
+    OpenBlock request = command.getOpenBlock();
     topology.requireCurrent(request.getHead(), request.getIncarnation());
     if (!request.getMembersList().stream().allMatch(topology::isInService)) {
       throw changed(request);
@@ -23,14 +24,15 @@ public final class Openings {
     if (pipeline.stream().map(WorkerInfo::getMachine).distinct().count() != Groups.COPIES) {
       throw changed(request);
     }
+    if (command.hasFloor()) {
+      groups.enterEra(command.getFloor());
+    }
     GroupRecord.Builder group = groupFor(request, topology, groups);
-    long block = Frames.blockId(group.getId(), group.getNextBlock());
-    group
-        .setNextBlock(group.getNextBlock() + 1)
-        .setChosenAmong(Math.max(group.getChosenAmong(), request.getChosenAmong()))
-        .addOpen(block);
+    long block = groups.open(group);
+    group.setChosenAmong(Math.max(group.getChosenAmong(), request.getChosenAmong()));
     return OpenedBlock.newBuilder()
         .setBlock(block)
+        .setEra(groups.era())
         .addAllPipeline(pipeline)
         .setCapacity(request.getCapacity())
         .build();

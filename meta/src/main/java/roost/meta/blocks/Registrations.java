@@ -52,7 +52,11 @@ public final class Registrations {
     for (GroupRecord group : topology.groupsOf(worker.getName())) {
       group.getOpenList().forEach(groups::seal);
     }
-    return Registration.newBuilder().setClusterId(clusterId).setIncarnation(index).build();
+    return Registration.newBuilder()
+        .setClusterId(clusterId)
+        .setIncarnation(index)
+        .addAllEras(topology.eras().all())
+        .build();
   }
 
   /** A worker whose folders all look new can't itself tell new disks from bare mount points. */

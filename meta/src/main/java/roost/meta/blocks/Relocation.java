@@ -17,9 +17,8 @@ import roost.wire.proto.Survey;
 /**
  * Fits restored groups to workers that have lived on since the backup.
  *
- * <p>Groups may have moved, so each goes to the workers that have most of it. And an address must
- * never get a second content, since an old frame there would pass its check. So new ids start far
- * beyond any that a worker has, which leaves room for those that only an absent worker has.
+ * <p>Groups may have moved, so each goes to the workers that have most of it. Resuming also spends
+ * the ids up to far beyond any that a worker has, so that workers free what the backup lacks.
  */
 public final class Relocation {
   private static final int LEAST_ID_GAP = 1_000_000;

@@ -38,10 +38,12 @@ public final class Topology {
 
   private volatile Set<String> draining = Set.of();
   private volatile int lastGroupId;
+  private volatile Eras eras = new Eras(List.of());
 
   public static Topology load(View view) {
     Topology topology = new Topology();
     topology.lastGroupId = lastForgottenGroup(view);
+    topology.eras = Eras.load(view);
     try (View.Cursor cursor = Table.WORKERS.scan(view)) {
       while (cursor.next()) {
         topology.put(Values.parse(WorkerRecord.parser(), cursor.value()));
@@ -147,6 +149,14 @@ public final class Topology {
   /** No id is used twice. */
   public int lastGroupId() {
     return lastGroupId;
+  }
+
+  public Eras eras() {
+    return eras;
+  }
+
+  void put(Eras latest) {
+    eras = latest;
   }
 
   void put(WorkerRecord worker) {

@@ -26,21 +26,21 @@ import roost.wire.proto.RecordResults;
 import roost.wire.proto.SetBoundaries;
 import roost.wire.proto.SubmitJob;
 
-/** One log entry's changes to jobs. A scheduler's command counts only in its own term. */
+/** One log entry's changes to jobs. A scheduler's command counts only in its own epoch. */
 public final class Jobs {
   public static final int MOST_RUNNING = 1000;
   public static final int KEPT_ENDED = 1000;
 
   private final Transaction store;
-  private final long term;
+  private final long currentEpoch;
   private final long index;
   private final Blocks blocks;
   private final Namespace names;
   private final JobRecords records;
 
-  public Jobs(Transaction store, long term, long index, Blocks blocks) {
+  public Jobs(Transaction store, long currentEpoch, long index, Blocks blocks) {
     this.store = store;
-    this.term = term;
+    this.currentEpoch = currentEpoch;
     this.index = index;
     this.blocks = blocks;
     this.names = new Namespace(store, index, Tree.ROOT);
@@ -218,9 +218,10 @@ public final class Jobs {
   }
 
   private void requireEpoch(long epoch) throws RoostException {
-    if (epoch != term) {
+    if (epoch != currentEpoch) {
       throw new RoostException(
-          ErrorCode.FENCED, "The scheduler of epoch " + epoch + " was replaced in epoch " + term);
+          ErrorCode.FENCED,
+          "The scheduler of epoch " + epoch + " was replaced in epoch " + currentEpoch);
     }
   }
 

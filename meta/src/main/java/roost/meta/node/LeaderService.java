@@ -73,7 +73,11 @@ final class LeaderService {
         return refusal(e);
       }
     }
-    return proposer.await(complete);
+    if (command.hasSubmitJob()) {
+      // Its id must pass those that the workers remember.
+      current.await(Controller::isReadyToPlace);
+    }
+    return proposer.await(complete.setFloor(current.ids().floor()));
   }
 
   private OpenBlock place(Term current, OpenBlock request)
@@ -104,7 +108,9 @@ final class LeaderService {
   private HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {
     Term current = office.term();
     confirmIfUnknown(beat.getWorker(), beat.getIncarnation());
-    return current.call(leader -> leader.heartbeat(beat));
+    // First, so that no worker counts as having reported before its ids are known.
+    HeartbeatReply ids = current.ids().hear(beat);
+    return current.call(leader -> leader.heartbeat(beat)).toBuilder().mergeFrom(ids).build();
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {

@@ -1,8 +1,10 @@
 package roost.meta.node;
 
+import java.security.SecureRandom;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import roost.meta.IdGuard;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
@@ -24,7 +26,8 @@ final class Office {
     this.settings = settings;
   }
 
-  void lead() {
+  /** {@code onTick} runs a few times a second, and perhaps once more after the term has ended. */
+  void lead(long raftTerm, Runnable onTick) {
     follow();
     Controller controller =
         new Controller(
@@ -32,7 +35,9 @@ final class Office {
             settings,
             () -> System.nanoTime() / 1_000_000,
             new SplittableRandom());
-    Term next = new Term(controller, proposer, rpc);
+    Term next =
+        new Term(
+            controller, new IdGuard(state, raftTerm, new SecureRandom()), proposer, rpc, onTick);
     next.start();
     term = next;
   }

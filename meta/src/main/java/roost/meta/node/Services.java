@@ -2,6 +2,7 @@ package roost.meta.node;
 
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.OptionalLong;
 import roost.consensus.ReplicatedLog;
 import roost.meta.MetaConfig;
 import roost.meta.MetaState;
@@ -15,9 +16,12 @@ import roost.wire.rpc.RpcServer;
 public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   private final Office office;
   private final SchedulerHost scheduler;
+  private final MetaState state;
+  private OptionalLong leadingTerm = OptionalLong.empty();
 
   public Services(MetaConfig config, ReplicatedLog log, MetaState state, RpcServer server, Rpc rpc)
       throws IOException {
+    this.state = state;
     Proposer proposer = new Proposer(log, InstantSource.system());
     office =
         new Office(
@@ -34,13 +38,20 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   }
 
   @Override
-  public void lead(long term) {
-    office.lead();
-    scheduler.lead(term);
+  public synchronized void lead(long term) {
+    leadingTerm = OptionalLong.of(term);
+    office.lead(term, this::runSchedulerOfEpoch);
+    runSchedulerOfEpoch();
+  }
+
+  /** The epoch rises within a term if a worker has known this one from a history that was lost. */
+  private synchronized void runSchedulerOfEpoch() {
+    leadingTerm.ifPresent(term -> scheduler.lead(state.epoch(term)));
   }
 
   @Override
-  public void follow() {
+  public synchronized void follow() {
+    leadingTerm = OptionalLong.empty();
     scheduler.follow();
     office.follow();
   }
@@ -51,7 +62,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
 
   @Override
   public void close() {
+    follow();
     scheduler.close();
-    office.follow();
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
+import roost.meta.IdGuard;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
@@ -44,13 +45,17 @@ final class Term implements AutoCloseable {
   }
 
   private final Controller controller;
+  private final IdGuard ids;
+  private final Runnable onTick;
   private final Proposer proposer;
   private final Rpc rpc;
   private final ReentrantLock lock = new ReentrantLock();
   private final CountDownLatch over = new CountDownLatch(1);
 
-  Term(Controller controller, Proposer proposer, Rpc rpc) {
+  Term(Controller controller, IdGuard ids, Proposer proposer, Rpc rpc, Runnable onTick) {
     this.rpc = rpc;
+    this.ids = ids;
+    this.onTick = onTick;
     this.controller = controller;
     this.proposer = proposer;
   }
@@ -63,6 +68,10 @@ final class Term implements AutoCloseable {
 
   Set<String> cutOff() {
     return controller.cutOff();
+  }
+
+  IdGuard ids() {
+    return ids;
   }
 
   <R, E extends Exception> R call(Call<R, E> call) throws E {
@@ -100,6 +109,10 @@ final class Term implements AutoCloseable {
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {
+    if (ids.isSkipDue()) {
+      proposer.await(Command.newBuilder().setFloor(ids.floor()).setUpkeep(Upkeep.newBuilder()));
+    }
+    onTick.run();
     Set<String> before = cutOff();
     Optional<Upkeep> work = call(Controller::upkeep);
     if (!cutOff().equals(before)) {

@@ -27,6 +27,8 @@ public enum Table {
   GROUPS('G'),
   /** The highest id of a forgotten group. */
   GROUP_IDS('N'),
+  /** The one EraList. */
+  ERAS('S'),
   /** Block id to BlockRecord, for blocks with live bytes. */
   BLOCKS('B'),
   /** Block id and the end of a live range, to its start. */

@@ -28,7 +28,11 @@ import roost.wire.WorkerFolder;
 /** One group's files, on all disks. Names that the store doesn't make are never touched. */
 public final class GroupFolder {
   private static final String UNFINISHED = ".unfinished";
-  private static final Pattern GROUP_NAME = Pattern.compile("[1-9][0-9]{0,8}");
+
+  /** From 1 up to {@link Frames#ID_LIMIT}. */
+  private static final String ID = "[1-9][0-9]{0,8}|1[0-9]{9}";
+
+  private static final Pattern GROUP_NAME = Pattern.compile(ID);
 
   private final Site site;
   private final int group;
@@ -37,7 +41,7 @@ public final class GroupFolder {
   GroupFolder(Site site, int group) {
     this.site = site;
     this.group = group;
-    blockName = Pattern.compile(group + "\\.(0|[1-9][0-9]{0,8})(\\" + UNFINISHED + ")?");
+    blockName = Pattern.compile(group + "\\.(0|" + ID + ")(\\" + UNFINISHED + ")?");
   }
 
   /** The groups that have a folder on any disk, in rising order. */

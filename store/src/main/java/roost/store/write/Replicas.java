@@ -27,9 +27,11 @@ final class Replicas {
   private record Resting(long end, long since) {}
 
   private final Site site;
+  private final EraWitness eras;
   private final Map<Long, Resting> resting = new HashMap<>();
 
-  Replicas(Site site) {
+  Replicas(Site site, EraWitness eras) {
+    this.eras = eras;
     this.site = site;
   }
 
@@ -44,7 +46,9 @@ final class Replicas {
     Path path = site.placeBlock(block);
     try {
       BlockFile file = site.disk().open(path, CREATE_NEW, WRITE);
-      return new Replica(site, block, file, 0, site.disk().startSyncOfEntries(path));
+      CompletableFuture<?> entriesSynced =
+          CompletableFuture.allOf(site.disk().startSyncOfEntries(path), eras.startSave());
+      return new Replica(site, block, file, 0, entriesSynced);
     } catch (FileAlreadyExistsException e) {
       throw refusal(block, offset);
     }

@@ -37,6 +37,7 @@ public final class WriteService {
   private final Site site;
   private final MetaClient meta;
   private final long incarnation;
+  private final EraWitness eras;
   private final LongConsumer onWritten;
   private final OpenBlocks openBlocks = new OpenBlocks();
   private final Replicas replicas;
@@ -46,12 +47,14 @@ public final class WriteService {
       Stream.generate(() -> new BufferPool(BUFFERS_PER_HOP)).limit(HOPS).toList();
 
   /** {@code onWritten} gets the block of each session that ends here, well or badly. */
-  public WriteService(Site site, MetaClient meta, long incarnation, LongConsumer onWritten) {
+  public WriteService(
+      Site site, MetaClient meta, long incarnation, EraWitness eras, LongConsumer onWritten) {
+    this.eras = eras;
     this.onWritten = onWritten;
     this.site = site;
     this.meta = meta;
     this.incarnation = incarnation;
-    this.replicas = new Replicas(site);
+    this.replicas = new Replicas(site, eras);
   }
 
   public void serveOn(RpcServer server) {
@@ -85,6 +88,7 @@ public final class WriteService {
     ReplicateRequest place =
         ReplicateRequest.newBuilder()
             .setBlock(grant.getBlock())
+            .setEra(eras.eraOf(Frames.number(grant.getBlock())))
             .setOffset(grant.getOffset())
             .setCapacity(grant.getCapacity())
             .addAllPipeline(grant.getPipelineList())
@@ -133,12 +137,14 @@ public final class WriteService {
     if (opened.getPipelineCount() != HOPS || !site.is(opened.getPipeline(0))) {
       throw new IllegalStateException("Not a pipeline of three from this worker: " + opened);
     }
+    eras.note(opened.getEra());
     return opened;
   }
 
   /** Returns the block's synced end, or nothing if the session failed and upstream was told. */
   private OptionalLong relay(ReplicateRequest place, Upstream upstream) {
     try {
+      eras.note(place.getEra());
       Hop hop = new Hop(site, place, upstream, buffersByHop.get(place.getHop()));
       return OptionalLong.of(hop.run(meta.rpc(), replicas));
     } catch (IOException | InterruptedException | RuntimeException e) {

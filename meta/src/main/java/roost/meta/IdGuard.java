@@ -1,0 +1,86 @@
+package roost.meta;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import roost.meta.blocks.Eras;
+import roost.meta.blocks.Groups;
+import roost.wire.Horizons;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.Horizon;
+import roost.wire.proto.IdFloor;
+
+/**
+ * Keeps one leader from giving out an id that a lost history has used. Leaders tell workers how far
+ * ids have got, and workers, which outlive a loss of metadata, tell the next leader. Does no I/O.
+ * Thread-safe. See journal/ids.md.
+ */
+public final class IdGuard {
+  /** Workers are told of indexes at least this far ahead, which is many seconds of the log. */
+  private static final long INDEX_STEP = 100_000;
+
+  /** The most block ids that are skipped, at random, for what only absent workers may know. */
+  private static final int WIDEST_GAP = 1 << 16;
+
+  private final MetaState state;
+  private final long term;
+  private final long leader;
+  private final int blockGap;
+  private final long indexGap;
+  private final Set<String> heard = new HashSet<>();
+  private final Set<String> unheard = new HashSet<>();
+  private Horizon spent;
+
+  public IdGuard(MetaState state, long term, RandomGenerator random) {
+    this.state = state;
+    this.term = term;
+    leader = random.nextLong();
+    blockGap = random.nextInt(WIDEST_GAP);
+    indexGap = random.nextLong(INDEX_STEP);
+    spent = Horizon.newBuilder().setBlock(state.topology().eras().end()).build();
+    state.topology().workers().forEach(worker -> unheard.add(worker.getName()));
+  }
+
+  /** Returns the part of the reply that the worker must remember. */
+  public synchronized HeartbeatReply hear(Heartbeat beat) {
+    // Later reports only echo this leader.
+    if (heard.add(beat.getWorker())) {
+      unheard.remove(beat.getWorker());
+      spent = Horizons.furthest(spent, beat.getHorizon());
+    }
+    Eras eras = state.topology().eras();
+    Horizon own =
+        Horizon.newBuilder()
+            .setBlock(eras.end())
+            .setIndex((state.lastIndex() / INDEX_STEP + 2) * INDEX_STEP)
+            .setEpoch(state.epoch(term) + 1)
+            .build();
+    HeartbeatReply.Builder told =
+        HeartbeatReply.newBuilder().setHorizon(Horizons.furthest(own, spent));
+    if (!beat.getLastEra().equals(eras.current())) {
+      told.addAllEras(eras.all());
+    }
+    return told.build();
+  }
+
+  /** For this leader's commands. It is only as good as the reports that have come so far. */
+  public synchronized IdFloor floor() {
+    Horizon.Builder least = spent.toBuilder();
+    if (unheard.size() >= Groups.COPIES) {
+      least.setBlock(spent.getBlock() + blockGap);
+    }
+    // The last leader may have skipped to this very index, and been lost before it told anyone.
+    if (spent.getIndex() > 0) {
+      least.setIndex(spent.getIndex() + indexGap);
+    }
+    return IdFloor.newBuilder().setLeader(leader).setLeast(least).build();
+  }
+
+  /**
+   * Whether the log's indexes or epoch lie below the {@link #floor}, until a command carries it.
+   */
+  public synchronized boolean isSkipDue() {
+    return state.lastIndex() < spent.getIndex() || state.epoch(term) < spent.getEpoch();
+  }
+}

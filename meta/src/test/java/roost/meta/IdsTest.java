@@ -1,0 +1,177 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
+import roost.wire.proto.Era;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Heartbeat;
+import roost.wire.proto.Horizon;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.OpenBlock;
+import roost.wire.proto.Reply;
+import roost.wire.proto.SubmitJob;
+
+/**
+ * Two logs that agree up to a point stand for a history that was lost, and the one that goes on.
+ */
+class IdsTest {
+  private static final List<String> WORKERS = List.of("a", "b", "c");
+
+  private final Random random = new Random(1);
+
+  @Test
+  void oneWitnessKeepsALostHistorysGroupsAndBlocksFromComingAgain() throws RoostException {
+    Leader lost = new Leader(TestLog.withBlock());
+    List<Long> blocks = new ArrayList<>(List.of(lost.log.block));
+    for (int i = 0; i < 600; i++) {
+      blocks.add(lost.open(i % 2 == 0 ? "a" : "b"));
+    }
+
+    Leader next = new Leader(TestLog.withBlock());
+    next.hear("c", lost.told());
+    List<Long> later = List.of(next.open("a"), next.open("b"));
+
+    assertThat(later.stream().map(Frames::number))
+        .allMatch(number -> blocks.stream().allMatch(old -> number > Frames.number(old)));
+    assertThat(Frames.group(later.get(1))).isGreaterThan(Frames.group(blocks.getLast()));
+  }
+
+  @Test
+  void aWitnessThatComesLateMovesTheLeaderOnAndIsToldToFreeWhatItHas() throws RoostException {
+    Leader lost = new Leader(TestLog.withBlock());
+    lost.hear("a", Horizon.newBuilder().setBlock(1_500_000_000).build());
+    long inOldGroup = lost.open("a");
+    long inNewGroup = lost.open("b");
+    Leader next = new Leader(TestLog.withBlock());
+    assertThat(next.open("a")).isLessThan(inOldGroup);
+
+    next.hear("c", lost.told());
+
+    assertThat(next.open("c")).isGreaterThan(inNewGroup);
+    assertThat(next.log.manifest(1).getNextBlock()).isGreaterThan(inOldGroup);
+    assertThat(next.log.manifest(Frames.group(inNewGroup)).getLocation().getHoldersList())
+        .isEmpty();
+  }
+
+  @Test
+  void historiesWithoutAWitnessDifferInTheirIdsAndTheirEras() throws RoostException {
+    List<Long> blocks = new ArrayList<>();
+    List<Long> leaders = new ArrayList<>();
+    for (int history = 0; history < 5; history++) {
+      Leader leader = new Leader(TestLog.withBlock());
+      blocks.add(leader.open("a"));
+      leaders.add(leader.log.state.topology().eras().current().getLeader());
+    }
+    assertThat(blocks).doesNotHaveDuplicates();
+    assertThat(leaders).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLeaderBeginsOneEraWhichOutlivesIt() throws RoostException {
+    Leader leader = new Leader(TestLog.withBlock());
+    for (int i = 0; i < 1000; i++) {
+      leader.open("a");
+      leader.hear("a", leader.told());
+    }
+    Era era = leader.log.state.topology().eras().current();
+    leader.log.failOver();
+
+    assertThat(leader.log.state.topology().eras().all()).containsExactly(era);
+    assertThat(Frames.number(new Leader(leader.log).open("a")))
+        .isGreaterThanOrEqualTo(era.getEnd());
+  }
+
+  @Test
+  void jobsAndEpochsPassThoseOfALostHistory() throws RoostException {
+    TestLog longer = TestLog.withBlock();
+    longer.term = 7;
+    Leader lost = new Leader(longer);
+    Horizon witnessed = lost.told();
+    long lostJob = lost.submit();
+
+    Leader next = new Leader(TestLog.withBlock());
+    next.hear("a", witnessed);
+    assertThat(next.ids.isSkipDue()).isTrue();
+    long job = next.submit();
+    next.hear("a", next.told());
+
+    assertThat(next.ids.isSkipDue()).isFalse();
+    assertThat(job).isGreaterThan(lostJob);
+    assertThat(next.log.state.epoch(next.log.term)).isEqualTo(8);
+    assertRefused(ErrorCode.FENCED, "epoch 1", () -> next.fail(job, 1));
+    next.log.failOver();
+    assertThat(next.fail(job, 9).getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aJobSeesItsInputAsItWasAcrossASkip() throws IOException {
+    Leader leader = new Leader(TestLog.withBlock());
+    leader.log.put("/in/before");
+    leader.hear("a", Horizon.newBuilder().setIndex(5_000_000).build());
+    leader.submit();
+    JobRecord job = leader.log.submit(JobSpec.newBuilder().setInput("/in"));
+    leader.log.put("/in/after");
+    leader.log.run(TestLog.remove("/in/before", false));
+
+    assertThat(leader.log.input(job)).extracting(NamedFile::getPath).containsExactly("/in/before");
+  }
+
+  @Test
+  void idsThatAreUsedUpAreRefusedAndDoNotWrap() throws RoostException {
+    Leader leader = new Leader(TestLog.withBlock());
+    leader.hear("a", Horizon.newBuilder().setBlock(Frames.ID_LIMIT).build());
+    assertRefused(ErrorCode.UNAVAILABLE, "used up its block ids", () -> leader.open("a"));
+  }
+
+  private final class Leader {
+    final TestLog log;
+    final IdGuard ids;
+
+    Leader(TestLog log) {
+      this.log = log;
+      ids = new IdGuard(log.state, log.term, random);
+    }
+
+    void hear(String worker, Horizon known) {
+      ids.hear(Heartbeat.newBuilder().setWorker(worker).setHorizon(known).build());
+    }
+
+    Horizon told() {
+      return ids.hear(Heartbeat.newBuilder().setWorker("a").build()).getHorizon();
+    }
+
+    long open(String head) throws RoostException {
+      OpenBlock.Builder request =
+          OpenBlock.newBuilder().setHead(head).setIncarnation(log.incarnation(head));
+      request.addMembers(head);
+      WORKERS.stream().filter(name -> !name.equals(head)).forEach(request::addMembers);
+      return run(Command.newBuilder().setOpenBlock(request)).getOpenedBlock().getBlock();
+    }
+
+    long submit() throws RoostException {
+      return run(Command.newBuilder().setSubmitJob(SubmitJob.newBuilder())).getJob().getId();
+    }
+
+    JobRecord fail(long job, long epoch) throws RoostException {
+      EndJob.Builder end = EndJob.newBuilder().setJob(job).setState(JobState.FAILED);
+      return log.run(Command.newBuilder().setEndJob(end.setEpoch(epoch))).getJob();
+    }
+
+    private Reply run(Command.Builder command) throws RoostException {
+      return log.run(command.setFloor(ids.floor()));
+    }
+  }
+}

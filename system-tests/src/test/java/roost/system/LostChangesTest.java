@@ -1,0 +1,106 @@
+package roost.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.wire.Trees;
+
+/** All five metadata nodes go back to old folders, while the workers run on. */
+class LostChangesTest {
+  private static final List<String> WORKERS = List.of("r1w1", "r1w2", "r2w1", "r2w2");
+
+  @TempDir Path scratch;
+  private final Random random = new Random(1);
+
+  @Test
+  void newFilesAndJobsGetNoIdOfALostOne() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2", "--delete-delay=1")) {
+      Path early = put(cluster, "early", "r1w1");
+      List<Path> folders = stopMetadataNodes(cluster);
+      for (Path folder : folders) {
+        PathUtils.copyDirectory(folder, scratch.resolve(folder.getFileName()));
+      }
+      cluster.startNodes();
+      // A second election, so that the lost history has the later scheduler.
+      stopMetadataNodes(cluster);
+      cluster.startNodes();
+      List<Path> before = cluster.blockFiles();
+      putAndReadEverywhere(cluster, "lost");
+      long lostJob = runJob(cluster, "/lost-r1w1");
+      List<Path> lostBlocks = new ArrayList<>(cluster.blockFiles());
+      lostBlocks.removeAll(before);
+
+      for (Path folder : stopMetadataNodes(cluster)) {
+        Trees.delete(folder);
+        Files.move(scratch.resolve(folder.getFileName()), folder);
+      }
+      cluster.startNodes();
+
+      assertThat(cluster.roost("ls", "/lost-r1w1").exitCode()).isEqualTo(3);
+      assertThat(runJob(cluster, "/early")).isGreaterThan(lostJob);
+      putAndReadEverywhere(cluster, "new");
+      assertReadsEverywhere(cluster, early);
+      assertThat(lostBlocks).isNotEmpty();
+      // Their space returns, and no new block has taken one of their names.
+      for (int i = 0; i < 900 && lostBlocks.stream().anyMatch(Files::exists); i++) {
+        Thread.sleep(100);
+      }
+      assertThat(lostBlocks).noneMatch(Files::exists);
+    }
+  }
+
+  private void putAndReadEverywhere(TestCluster cluster, String prefix) throws IOException {
+    for (String head : List.of("r1w1", "r2w1")) {
+      assertReadsEverywhere(cluster, put(cluster, prefix + "-" + head, head));
+    }
+  }
+
+  private Path put(TestCluster cluster, String name, String head) throws IOException {
+    byte[] bytes = new byte[700_000];
+    random.nextBytes(bytes);
+    Path file = Files.write(scratch.resolve(name), bytes);
+    cluster.ok("put", file, "/" + name, "--node=" + head);
+    return file;
+  }
+
+  private void assertReadsEverywhere(TestCluster cluster, Path file) throws IOException {
+    for (String worker : WORKERS) {
+      Path copy = Files.createTempDirectory(scratch, "got").resolve("file");
+      cluster.ok("get", "/" + file.getFileName(), copy, "--node=" + worker);
+      assertThat(copy).hasSameBinaryContentAs(file);
+    }
+  }
+
+  private static long runJob(TestCluster cluster, String input) {
+    String[] job = {"stream", "--input=" + input, "--output=/out", "--mapper=wc -c", "--detach"};
+    String id = cluster.ok((Object[]) job).out().strip();
+    cluster.ok("job", "wait", id);
+    return Long.parseLong(id);
+  }
+
+  /** Returns their folders. */
+  private static List<Path> stopMetadataNodes(TestCluster cluster) {
+    List<Path> folders = new ArrayList<>();
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (JsonObject node : cluster.nodes()) {
+      String name = node.get("name").getAsString();
+      if (!WORKERS.contains(name)) {
+        folders.add(cluster.dir().resolve(name));
+        processes.add(ProcessHandle.of(node.get("pid").getAsLong()).orElseThrow());
+      }
+    }
+    processes.forEach(ProcessHandle::destroy);
+    processes.forEach(process -> process.onExit().join());
+    return folders;
+  }
+}
