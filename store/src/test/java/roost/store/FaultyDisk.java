@@ -3,12 +3,20 @@ package roost.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.store.disk.Disk;
 
-/** A real disk that can fill up, fail a sync or take its time. */
+/** A real disk that can fill up, have bad sectors, fail a sync or take its time. */
 final class FaultyDisk extends Disk {
+  static final int PAGE_BYTES = 4096;
+
+  /** Where pages start that can't be read, in any file, until one write covers them whole. */
+  final NavigableSet<Long> badPages = new ConcurrentSkipListSet<>();
+
   final AtomicLong room = new AtomicLong(Long.MAX_VALUE);
   final AtomicLong bytesWritten = new AtomicLong();
   final AtomicInteger syncs = new AtomicInteger();
@@ -17,8 +25,26 @@ final class FaultyDisk extends Disk {
   volatile long syncMillis;
 
   @Override
+  protected void read(FileChannel file, ByteBuffer into, long offset) throws IOException {
+    if (!badPagesIn(offset, into.remaining()).isEmpty()) {
+      throw new IOException("Input/output error");
+    }
+    super.read(file, into, offset);
+  }
+
+  private Set<Long> badPagesIn(long offset, int length) {
+    return badPages.subSet(offset - PAGE_BYTES, false, offset + length, false);
+  }
+
+  @Override
   protected void write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
     int wanted = bytes.remaining();
+    for (long page : badPagesIn(offset, wanted)) {
+      if (page < offset || page + PAGE_BYTES > offset + wanted) {
+        throw new IOException("Input/output error");
+      }
+      badPages.remove(page);
+    }
     int fits = Math.clamp(room.getAndAdd(-wanted), 0, wanted);
     super.write(file, bytes.limit(bytes.position() + fits), offset);
     bytesWritten.addAndGet(fits);

@@ -86,6 +86,22 @@ class ReconcileTest {
   }
 
   @Test
+  void badSectorsAtTheEdgesOfFramesAreMended() throws Exception {
+    FaultyDisk disk = cluster.node("b1").disk();
+    for (long edge = last.getOffset(); edge <= whole.length; edge += Frames.FULL_BYTES) {
+      disk.badPages.add(edge / FaultyDisk.PAGE_BYTES * FaultyDisk.PAGE_BYTES);
+    }
+
+    reportDamage("b1", last.getOffset());
+
+    await("no page is bad", disk.badPages::isEmpty);
+    await(
+        "b1 is repaired",
+        () -> Arrays.equals(Arrays.copyOf(cluster.stored("b1", block), whole.length), whole));
+    awaitWhole("b1");
+  }
+
+  @Test
   void threeCopiesWithDifferentBadFramesMendEachOther() throws Exception {
     for (int i = 0; i < 3; i++) {
       // Each frame is good on one holder only, and the flips hit length fields too.

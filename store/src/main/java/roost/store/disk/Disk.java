@@ -21,7 +21,7 @@ import roost.throttle.FileWork;
  * carriers that all connections share, and an interrupt would close the file.
  *
  * <p>Every caller waits for its operations, so the queue is no longer than the list of callers.
- * Tests override {@link #write} and {@link #sync} to inject faults.
+ * Tests override {@link #read}, {@link #write} and {@link #sync} to inject faults.
  */
 public class Disk {
   private static final int THREADS = 32;
@@ -94,6 +94,15 @@ public class Disk {
   /** Ignores interrupts, so that no buffer is reused while an operation still holds it. */
   public static <T> T await(CompletableFuture<T> operation) throws IOException {
     return FileWork.await(operation);
+  }
+
+  /** Fills the buffer, unless the file ends first. */
+  protected void read(FileChannel file, ByteBuffer into, long offset) throws IOException {
+    long base = offset - into.position();
+    int read = 0;
+    while (into.hasRemaining() && read >= 0) {
+      read = file.read(into, base + into.position());
+    }
   }
 
   protected void write(FileChannel file, ByteBuffer bytes, long offset) throws IOException {

@@ -1,6 +1,7 @@
 package roost.store.reconcile;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -81,6 +82,7 @@ final class Mender {
     private @Nullable BlockFile file;
     private @Nullable WritePacer pacer;
     private @Nullable RoostException unavailable;
+    private boolean zeroedNeighbours;
     private long lengthAtStart;
     private long position;
     private long fetchedBytes;
@@ -106,6 +108,10 @@ final class Mender {
       }
       if (unavailable != null) {
         throw unavailable;
+      }
+      if (zeroedNeighbours) {
+        // The marker stays, so the next try covers the ranges that shared a page with these.
+        throw new IOException("it had bad sectors, so all of it will be checked again");
       }
       if (!trustsOwnFrames) {
         folder.setFailedSync(block, false);
@@ -167,7 +173,7 @@ final class Mender {
     private void store(BlockFile out, ByteBuffer frames, Locality cameFrom, long end)
         throws IOException {
       int bytes = frames.remaining();
-      Disk.await(out.startWrite(frames, position));
+      zeroedNeighbours |= out.overwrite(frames, position);
       pacer().wrote(position, bytes);
       position += bytes;
       fetchedBytes += bytes;
@@ -219,7 +225,7 @@ final class Mender {
 
     private BlockFile file() throws IOException {
       if (file == null) {
-        file = site.disk().open(folder.markUnfinished(block), CREATE, WRITE);
+        file = site.disk().open(folder.markUnfinished(block), CREATE, READ, WRITE);
         lengthAtStart = file.size();
       }
       return file;
