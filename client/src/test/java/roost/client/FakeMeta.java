@@ -12,6 +12,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.CreateFiles;
@@ -84,6 +86,16 @@ final class FakeMeta {
     }
   }
 
+  private static boolean hasReceipts(FileData data, Extent extent) {
+    return LongStream.iterate(
+            extent.getOffset(), at -> at < Frames.storedEnd(extent), at -> at + Frames.FULL_BYTES)
+        .allMatch(
+            frame ->
+                data.getReceiptsList().stream()
+                    .filter(receipt -> receipt.getBlock() == extent.getBlock())
+                    .anyMatch(receipt -> receipt.getStart() <= frame && frame < receipt.getEnd()));
+  }
+
   private synchronized Reply create(CreateFiles command) {
     Failure.Builder failure = Failure.newBuilder();
     if (commitsLeft.getAndDecrement() <= 0) {
@@ -95,6 +107,9 @@ final class FakeMeta {
         failure.setCode(ErrorCode.ALREADY_EXISTS).setMessage(file.getPath() + " exists");
       }
       for (Extent extent : file.getData().getExtentsList()) {
+        if (!hasReceipts(file.getData(), extent)) {
+          failure.setCode(ErrorCode.INVALID).setMessage("No receipt for " + extent);
+        }
         if (sealed.contains(extent.getBlock())) {
           failure.setCode(ErrorCode.BLOCK_SEALED).addBlocks(extent.getBlock());
         }

@@ -26,6 +26,7 @@ import roost.wire.proto.ReadRequest;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteGrant;
+import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteRequest;
 import roost.wire.proto.WriteStep;
 import roost.wire.rpc.Exchange;
@@ -155,7 +156,12 @@ final class FakeWorker implements AutoCloseable {
       }
       exchange.send(WriteAck.newBuilder().setAlive(true).build());
       if (step.getSync() || step.getLast()) {
-        exchange.send(WriteAck.newBuilder().setSyncedOffset(offset).build());
+        WriteReceipt.Builder receipt =
+            WriteReceipt.newBuilder()
+                .setBlock(grant.getBlock())
+                .setStart(grant.getOffset())
+                .setEnd(offset);
+        exchange.send(WriteAck.newBuilder().setSyncedOffset(offset).setReceipt(receipt).build());
       }
     }
   }

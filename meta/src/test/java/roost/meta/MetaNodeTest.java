@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
+import roost.wire.access.Credential;
+import roost.wire.access.Receipts;
 import roost.wire.access.Security;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
@@ -36,11 +39,14 @@ import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.OpenedBlock;
+import roost.wire.proto.RecordResults;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
+import roost.wire.proto.SubmitJob;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WriteReceipt;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
 
@@ -48,6 +54,7 @@ import roost.wire.rpc.Rpc;
 @Timeout(60)
 class MetaNodeTest {
   private static final String SECRET = "test secret";
+  private static final Receipts RECEIPTS = new Receipts(Credential.parse(SECRET));
 
   private final Rpc rpc = new Rpc(SECRET);
   private final Map<String, Long> incarnations = new TreeMap<>();
@@ -86,7 +93,10 @@ class MetaNodeTest {
     OpenedBlock block = openBlock("a", "b", "c");
     NamedFile[] files =
         IntStream.range(0, 20_000).mapToObj(i -> file(block, i)).toArray(NamedFile[]::new);
-    meta.mutate(TestLog.createFiles(files));
+    WriteReceipt all = RECEIPTS.issue(block.getBlock(), 0, files.length * Frames.storedLength(1));
+    meta.mutate(
+        TestLog.createFiles(
+            Stream.of(files).map(file -> with(file, all)).toArray(NamedFile[]::new)));
     node.close();
     node = MetaNode.start(config);
 
@@ -105,6 +115,41 @@ class MetaNodeTest {
       Thread.sleep(20);
     }
     assertThat(meta.call(MetaMethods.HEALTH, Empty.getDefaultInstance()).getBlocks()).isZero();
+  }
+
+  @Test
+  void aCommitNeedsGenuineReceiptsForAllItsBytes() throws IOException {
+    OpenedBlock opened = openBlock("a", "b", "c");
+    long block = opened.getBlock();
+    NamedFile file = file(opened, 1);
+    Receipts analysts = new Receipts(Credential.parse(SECRET).issue("analyst:ann").orElseThrow());
+    List<NamedFile> unwritten =
+        List.of(
+            file,
+            with(file, RECEIPTS.issue(block, 0, 17)),
+            with(file, RECEIPTS.issue(block, 10, 99)),
+            with(file, RECEIPTS.issue(block + 1, 0, 99)),
+            with(file, RECEIPTS.issue(block, 0, 12), RECEIPTS.issue(block, 13, 99)),
+            with(file, RECEIPTS.issue(block, 0, 9).toBuilder().setEnd(18).build()),
+            with(file, analysts.issue(block, 9, 18)));
+
+    for (NamedFile claim : unwritten) {
+      SubmitJob.Builder job = SubmitJob.newBuilder().addAttachments(claim);
+      RecordResults.Builder results = RecordResults.newBuilder();
+      results.addResultsBuilder().addFiles(claim);
+      for (Command.Builder command :
+          List.of(
+              TestLog.createFiles(claim),
+              Command.newBuilder().setSubmitJob(job),
+              Command.newBuilder().setRecordResults(results))) {
+        assertRefused(ErrorCode.INVALID, "no receipt", () -> meta.mutate(command));
+      }
+    }
+
+    meta.mutate(
+        TestLog.createFiles(
+            with(file, RECEIPTS.issue(block, 12, 18), RECEIPTS.issue(block, 9, 12))));
+    assertThat(stat(file.getPath()).getEntry().getData()).isEqualTo(file.getData());
   }
 
   @Test
@@ -160,6 +205,12 @@ class MetaNodeTest {
     return NamedFile.newBuilder()
         .setPath("/in/%05d".formatted(number))
         .setData(FileData.newBuilder().setSize(1).addExtents(extent))
+        .build();
+  }
+
+  private static NamedFile with(NamedFile file, WriteReceipt... receipts) {
+    return file.toBuilder()
+        .setData(file.getData().toBuilder().addAllReceipts(List.of(receipts)))
         .build();
   }
 

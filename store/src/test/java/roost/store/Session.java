@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.access.Receipts;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteGrant;
+import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteRequest;
 import roost.wire.proto.WriteStep;
 import roost.wire.rpc.Exchange;
@@ -47,7 +50,11 @@ final class Session implements AutoCloseable {
 
   void finish() throws RoostException {
     exchange.send(LAST);
-    assertThat(nextAck(exchange)).isEqualTo(WriteAck.newBuilder().setSyncedOffset(end).build());
+    WriteReceipt receipt =
+        new Receipts(Credential.parse(TestCluster.SECRET))
+            .issue(grant.getBlock(), grant.getOffset(), end);
+    assertThat(nextAck(exchange))
+        .isEqualTo(WriteAck.newBuilder().setSyncedOffset(end).setReceipt(receipt).build());
     exchange.finish();
   }
 

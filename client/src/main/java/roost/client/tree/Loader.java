@@ -137,7 +137,7 @@ record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress
   static NamedFile join(String path, FileData[] pieces) {
     Draft whole = new Draft();
     for (FileData piece : pieces) {
-      piece.getExtentsList().forEach(whole::append);
+      whole.append(piece);
     }
     return whole.named(path);
   }

@@ -130,13 +130,14 @@ public final class Batch implements AutoCloseable {
       Draft draft = new Draft();
       for (Extent extent : file.getData().getExtentsList()) {
         if (refused.contains(extent.getBlock())) {
-          copies.next().build().getExtentsList().forEach(draft::append);
+          draft.append(copies.next().build());
         } else {
           draft.append(extent);
         }
       }
+      FileData moved = draft.build();
       FileData.Builder data = file.getData().toBuilder().clearExtents();
-      data.addAllExtents(draft.build().getExtentsList());
+      data.addAllExtents(moved.getExtentsList()).addAllReceipts(moved.getReceiptsList());
       rewritten.add(file.toBuilder().setData(data).build());
     }
     return rewritten;

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import roost.client.read.PagePool;
 import roost.wire.Frames;
+import roost.wire.proto.WriteReceipt;
 
 /**
  * A page of frames on their way to a block. A frame gets its address and its checksum when it is
@@ -64,11 +65,11 @@ final class Chunk {
    * @param offset where this chunk's first frame that was not yet synced lies in the block
    * @return where the next such frame lies
    */
-  long settle(long block, long offset, long syncedOffset) {
+  long settle(long offset, WriteReceipt receipt) {
     long at = offset;
-    while (synced < sent && at + Frames.HEADER_BYTES + page.getInt(synced) <= syncedOffset) {
+    while (synced < sent && at + Frames.HEADER_BYTES + page.getInt(synced) <= receipt.getEnd()) {
       int length = page.getInt(synced);
-      owners.removeFirst().append(block, at, length);
+      owners.removeFirst().append(receipt, at, length);
       synced += Frames.HEADER_BYTES + length;
       at += Frames.HEADER_BYTES + length;
     }

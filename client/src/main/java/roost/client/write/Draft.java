@@ -4,6 +4,7 @@ import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.WriteReceipt;
 
 /** The synced part of a file being written, which grows frame by frame. */
 public final class Draft {
@@ -12,8 +13,31 @@ public final class Draft {
   private long offset;
   private long length;
 
-  /** Adds frames to the file's end, lengthening its last extent where that is possible. */
-  void append(long nextBlock, long nextOffset, long nextLength) {
+  /** Adds a frame that the receipt covers. */
+  void append(WriteReceipt receipt, long frameOffset, long frameLength) {
+    append(receipt.getBlock(), frameOffset, frameLength);
+    keep(receipt);
+  }
+
+  /** Adds a synced piece to the file's end. */
+  public void append(FileData piece) {
+    piece.getExtentsList().forEach(this::append);
+    piece.getReceiptsList().forEach(this::keep);
+  }
+
+  /** A session's later receipt covers its earlier ones. */
+  private void keep(WriteReceipt receipt) {
+    int last = data.getReceiptsCount() - 1;
+    WriteReceipt before = last < 0 ? WriteReceipt.getDefaultInstance() : data.getReceipts(last);
+    if (before.getBlock() != receipt.getBlock() || before.getStart() != receipt.getStart()) {
+      data.addReceipts(receipt);
+    } else if (before.getEnd() < receipt.getEnd()) {
+      data.setReceipts(last, receipt);
+    }
+  }
+
+  /** Lengthens the file's last extent where that is possible. */
+  private void append(long nextBlock, long nextOffset, long nextLength) {
     boolean continues =
         length > 0
             && nextBlock == block
@@ -27,7 +51,7 @@ public final class Draft {
     length += nextLength;
   }
 
-  public void append(Extent extent) {
+  void append(Extent extent) {
     append(extent.getBlock(), extent.getOffset(), extent.getLength());
   }
 

@@ -12,6 +12,7 @@ import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteRequest;
 
 /**
@@ -157,9 +158,9 @@ final class Window {
 
   private void settle(WriteSession current) {
     long before = settledOffset;
-    long synced = current.syncedOffset();
+    WriteReceipt synced = current.receipt();
     while (!chunks.isEmpty()) {
-      settledOffset = chunks.getFirst().settle(current.block(), settledOffset, synced);
+      settledOffset = chunks.getFirst().settle(settledOffset, synced);
       if (!chunks.getFirst().allSynced()) {
         break;
       }

@@ -14,6 +14,7 @@ import roost.wire.proto.Traffic;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteAck;
 import roost.wire.proto.WriteGrant;
+import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteStep;
 import roost.wire.rpc.Exchange;
 
@@ -38,6 +39,7 @@ final class WriteSession {
   private long sentOffset;
   private long syncAskedOffset;
   private long syncedOffset;
+  private WriteReceipt receipt = WriteReceipt.getDefaultInstance();
   private int syncsPending;
   private boolean lastSent;
   private @Nullable BrokenPipeline broken;
@@ -86,8 +88,9 @@ final class WriteSession {
     return sentOffset;
   }
 
-  synchronized long syncedOffset() {
-    return syncedOffset;
+  /** For what is synced so far. It ends at 0 until something is. */
+  synchronized WriteReceipt receipt() {
+    return receipt;
   }
 
   synchronized boolean isOver() {
@@ -209,7 +212,7 @@ final class WriteSession {
         if (!ack.getFailedWorker().isEmpty()) {
           breakOff(new BrokenPipeline(ack.getFailedWorker(), ack.getReason()));
         } else if (!ack.getAlive()) {
-          acknowledge(ack.getSyncedOffset());
+          acknowledge(ack);
         }
       }
     } catch (RoostException e) {
@@ -217,9 +220,9 @@ final class WriteSession {
     }
   }
 
-  private synchronized void acknowledge(long offset) {
-
-    syncedOffset = offset;
+  private synchronized void acknowledge(WriteAck ack) {
+    syncedOffset = ack.getSyncedOffset();
+    receipt = ack.getReceipt();
     if (--syncsPending == 0 && lastSent) {
       exchange.finish();
     }

@@ -4,15 +4,23 @@ import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import roost.consensus.ReplicatedLog;
+import roost.meta.blocks.ReceiptCheck;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
+import roost.wire.access.Receipts;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Reply;
 
-/** Stamps commands with the time, and logs them. */
-record Proposer(ReplicatedLog log, InstantSource clock) {
+/** Checks commands' receipts, stamps them with the time, and logs them. */
+record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts) {
   CompletableFuture<Reply> propose(Command.Builder command) {
+    try {
+      ReceiptCheck.redeem(command, receipts);
+    } catch (RoostException refusal) {
+      return CompletableFuture.completedFuture(
+          Reply.newBuilder().setFailure(refusal.failure()).build());
+    }
     return log.propose(command.setTimeMillis(clock.millis()).build().toByteArray())
         .thenApply(reply -> Values.parse(Reply.parser(), reply));
   }

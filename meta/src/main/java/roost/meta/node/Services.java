@@ -8,6 +8,7 @@ import roost.meta.MetaConfig;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.scheduler.SchedulerHost;
+import roost.wire.access.Receipts;
 import roost.wire.proto.JobRecord;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
@@ -22,7 +23,8 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   public Services(MetaConfig config, ReplicatedLog log, MetaState state, RpcServer server, Rpc rpc)
       throws IOException {
     this.state = state;
-    Proposer proposer = new Proposer(log, InstantSource.system());
+    Proposer proposer =
+        new Proposer(log, InstantSource.system(), new Receipts(config.security().credential()));
     office =
         new Office(
             proposer,

@@ -4,9 +4,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongFunction;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WriteAck;
+import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteStep;
 import roost.wire.rpc.Exchange;
 
@@ -16,11 +18,18 @@ final class Upstream {
 
   private final Exchange exchange;
   private final String rack;
+  private final LongFunction<WriteReceipt> receiptUpTo;
   private final ReentrantLock sending = new ReentrantLock();
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
   private volatile WriteAck failure = WriteAck.getDefaultInstance();
 
+  /** For the member before this one, which needs no receipts. */
   Upstream(Exchange exchange, String rack) {
+    this(exchange, rack, _ -> WriteReceipt.getDefaultInstance());
+  }
+
+  Upstream(Exchange exchange, String rack, LongFunction<WriteReceipt> receiptUpTo) {
+    this.receiptUpTo = receiptUpTo;
     this.exchange = exchange;
     this.rack = rack;
   }
@@ -34,7 +43,11 @@ final class Upstream {
   }
 
   void acknowledge(long offset) {
-    send(WriteAck.newBuilder().setSyncedOffset(offset).build());
+    send(
+        WriteAck.newBuilder()
+            .setSyncedOffset(offset)
+            .setReceipt(receiptUpTo.apply(offset))
+            .build());
   }
 
   void showLife() {

@@ -14,6 +14,7 @@ import roost.store.disk.Site;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.access.Receipts;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -38,6 +39,7 @@ public final class WriteService {
   private final MetaClient meta;
   private final long incarnation;
   private final EraWitness eras;
+  private final Receipts receipts;
   private final LongConsumer onWritten;
   private final OpenBlocks openBlocks = new OpenBlocks();
   private final Replicas replicas;
@@ -53,6 +55,7 @@ public final class WriteService {
     this.onWritten = onWritten;
     this.site = site;
     this.meta = meta;
+    receipts = new Receipts(meta.rpc().credential());
     this.incarnation = incarnation;
     this.replicas = new Replicas(site, eras);
   }
@@ -93,7 +96,11 @@ public final class WriteService {
             .setCapacity(grant.getCapacity())
             .addAllPipeline(grant.getPipelineList())
             .build();
-    Upstream writer = new Upstream(exchange, request.getRack());
+    Upstream writer =
+        new Upstream(
+            exchange,
+            request.getRack(),
+            end -> receipts.issue(grant.getBlock(), grant.getOffset(), end));
     OptionalLong end = relay(place, writer);
     if (end.isPresent()) {
       openBlocks.giveBack(grant, end.getAsLong(), System.nanoTime());

@@ -50,6 +50,10 @@ public final class Rpc implements AutoCloseable {
     return credential.identity();
   }
 
+  public Credential credential() {
+    return credential;
+  }
+
   public <Q extends Message, R extends Message> R call(
       String address, Method<Q, R> method, Q request, Duration timeout) throws RoostException {
     try (Exchange exchange = open(address, method, request, timeout)) {

@@ -1,0 +1,27 @@
+package roost.wire.access;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import roost.wire.proto.WriteReceipt;
+
+/** Signs and checks receipts with the cluster's secret, which no client or task has. */
+public record Receipts(Credential secret) {
+  private static final int SIGNATURE_BYTES = 16;
+
+  public WriteReceipt issue(long block, long start, long end) {
+    byte[] range = ByteBuffer.allocate(24).putLong(block).putLong(start).putLong(end).array();
+    return WriteReceipt.newBuilder()
+        .setBlock(block)
+        .setStart(start)
+        .setEnd(end)
+        .setSignature(ByteString.copyFrom(secret.sign("receipt", range), 0, SIGNATURE_BYTES))
+        .build();
+  }
+
+  public boolean isGenuine(WriteReceipt receipt) {
+    WriteReceipt genuine = issue(receipt.getBlock(), receipt.getStart(), receipt.getEnd());
+    return MessageDigest.isEqual(
+        genuine.getSignature().toByteArray(), receipt.getSignature().toByteArray());
+  }
+}
