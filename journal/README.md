@@ -17,6 +17,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Following the manual on separate machines](following-the-manual.md)
 - [Blocks as self-checking frames, lent to one writer at a time](frames-and-live-ranges.md)
 - [Reaching 600 workers](full-shape.md)
+- [Ids that outlive a loss of metadata](ids.md)
 - [Import](import.md)
 - [One I/O scheduler, in shared memory](io-scheduler.md)
 - [The code's assumptions, checked against their sources](library-assumptions.md)
@@ -27,6 +28,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Placement and repair](placement-and-repair.md)
 - [Planning many files in little memory](planning.md)
 - [Power cuts on separate machines](power-cuts-on-machines.md)
+- [Receipts for commits, and bad sectors](receipts.md)
 - [The rack cache](rack-cache.md)
 - [What we use of Ratis, and what we replaced](ratis-integration.md)
 - [Rebalancing, draining and rolling restarts](rebalancing.md)

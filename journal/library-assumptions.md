@@ -57,10 +57,11 @@ and 250 MiB one way with and without small replies.
 - In that TLS run, bulk in both directions at once timed out: a reader that owes a key update waits for its writer, at both ends. With
   the default key limit it passed. No stream of Roost was found to do that. The class says so now.
 - A node that is elected while its own truncation is stalled could count its stale flush index. Its vote must first be synced to that disk.
+  That was wishful: with only the log's writer stalled, it was elected and acknowledged an entry that two of five held. It now asks for no votes while an append is pending.
 - Ratis does not sync a truncated segment's length. We sync its rename, and count on the file system's journal for the order.
 - A second restore skipped the same million ids as the first, if no worker that answered had a block from between them. An absent
   worker's block could then meet its id again. The gap now varies by up to another million, which makes that unlikely, not impossible:
-  it takes two restores, `--anyway`, all of a group's holders absent, and about one chance in a million for each of its new blocks.
+  it takes two restores, `--anyway`, all of a group's holders absent, and about one chance in a million for each of its new blocks. [Eras](ids.md) have closed this.
 - A record with ALT `.` and END, or with `<*>` beside a real ALT, is read as one site, though some callers mean a reference block. A contig
   whose name starts with `#` is legal, and its records are skipped as comments.
 - `cat` of BGZF files, cut exactly after an inner end-of-file block, looks whole to any reader.
