@@ -4,7 +4,7 @@ import roost.client.ClientConfig;
 import roost.client.RoostClient;
 
 /**
- * Threads that each write one small file after another, or read them, for bench/files.
+ * Threads that each write one small file after another, or read them.
  *
  * <p>{@code CONF write|read FOLDER THREADS CLIENTS SECONDS} prints "started", and at the end the
  * rate and the latencies. The threads share CLIENTS clients, which share nothing. A read checks

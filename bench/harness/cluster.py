@@ -1,0 +1,99 @@
+"""What a scenario sees of a cluster, whether it is on one machine or on many."""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from harness.devices import Counts
+from harness.shell import run
+from harness.team import Team
+
+Result = dict[str, Any]
+
+
+class Cluster(ABC):
+    """Every machine makes the same calls in the same order. Only the driver's results count."""
+
+    workers: int
+    racks: int
+    part: str | None
+    """This machine's share of a cohort, if it has one."""
+
+    def __init__(self, options: argparse.Namespace, team: Team, conf: Path):
+        self.options, self.team, self.is_driver = options, team, team.is_driver
+        self.folder: Path = options.dir / "roost"
+        self.env = dict(os.environ, ROOST_CONF=str(conf))
+        # Earlier versions have no trash, and so no flag for passing it by.
+        self.purge = ["rm", "-r", *["--purge"] * ("--purge" in self.roost("rm", "--help"))]
+
+    @abstractmethod
+    def start(self, *meta_flags: str) -> None:
+        """Starts the nodes that are down, and returns when all serve."""
+
+    @abstractmethod
+    def stop(self) -> None: ...
+
+    @abstractmethod
+    def worker_folders(self) -> list[Path]:
+        """Those on this machine."""
+
+    @abstractmethod
+    def silence(self, workers: int) -> None:
+        """The last workers die without a word."""
+
+    @contextmanager
+    def watching(self) -> Iterator[list[list[Counts]]]:
+        """Afterwards the driver's list has each worker's counts, step by step, where machines can give them."""
+        yield []
+
+    def close(self) -> None:
+        self.stop()
+
+    def erase(self) -> None:
+        self.stop()
+        shutil.rmtree(self.folder, ignore_errors=True)
+        self.team.gather()
+
+    def forget_kept_input(self) -> None:
+        self.stop()
+        for folder in self.worker_folders():
+            shutil.rmtree(folder / "kept", ignore_errors=True)
+
+    def kept_bytes(self) -> int:
+        folders = [folder / "kept" for folder in self.worker_folders() if (folder / "kept").exists()]
+        # Files come and go meanwhile, which du reports as a failure.
+        listed = subprocess.run(["du", "-sB1", *folders], capture_output=True, text=True).stdout if folders else ""
+        return sum(self.team.gather(sum(int(line.split()[0]) for line in listed.splitlines())))
+
+    def roost(self, *args: object) -> str:
+        return run(self.options.roost, *args, env=self.env)
+
+    def attempt(self, *args: object) -> subprocess.CompletedProcess[str]:
+        """For a command that may fail."""
+        return subprocess.run([self.options.roost, *map(str, args)], env=self.env, capture_output=True, text=True)
+
+    def timed(self, *args: object) -> float:
+        start = time.monotonic()
+        self.roost(*args)
+        return round(time.monotonic() - start, 2)
+
+    def report(self, *args: object) -> Result:
+        return json.loads(self.roost(*args, "--json"))
+
+    def java(self, source: Path) -> list[object]:
+        """Runs a client program on the measured version's libraries."""
+        root = self.options.roost.resolve().parents[1]
+        home = root if (root / "lib").exists() else root / "build/current"
+        return [f"{home}/jdk/bin/java", f"@{home}/jvm/common.options", "-XX:+UseParallelGC", "-cp", f"{home}/lib/*", source, self.env["ROOST_CONF"]]
+
+    def example(self, name: str) -> list[object]:
+        home = self.options.roost.resolve().parents[1]
+        return ["run", next(home.glob("*/roost-examples.jar")), f"roost.examples.{name}"]

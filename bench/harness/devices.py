@@ -1,0 +1,71 @@
+"""A worker machine's disk, links and cores, as its kernel counts them, and its page cache."""
+
+import os
+import threading
+from collections import defaultdict, deque
+from contextlib import suppress
+from pathlib import Path
+
+from harness.firewall import Firewall
+
+Counts = dict[str, float]
+STEP_SECONDS = 2
+SECTOR_BYTES = 512
+EVICTIONS = 3
+"""The first starts the write-back, and a later one drops the pages."""
+
+
+class Watch:
+    """From its making until `stop`, samples the counters and keeps newly written scratch files out of the page cache."""
+
+    def __init__(self, folder: Path, firewall: Firewall):
+        device = folder.stat().st_dev
+        self.disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        self.folder, self.firewall = folder, firewall
+        self.sizes: dict[Path, deque[int]] = defaultdict(lambda: deque([0], EVICTIONS))
+        self.samples = [self.read()]
+        self.stopping = threading.Event()
+        self.thread = threading.Thread(target=self.follow, daemon=True)
+        self.thread.start()
+
+    def read(self) -> Counts:
+        disk = list(map(int, self.disk.read_text().split()))
+        user, nice, system, _, _, irq, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
+        return {"read": disk[2] * SECTOR_BYTES, "written": disk[6] * SECTOR_BYTES, "operations": disk[0] + disk[4],
+                "cpu_seconds": (user + nice + system + irq + soft) / os.sysconf("SC_CLK_TCK"), **self.firewall.sent()}
+
+    def follow(self) -> None:
+        start = os.times().elapsed
+        while not self.stopping.wait(start + STEP_SECONDS * len(self.samples) - os.times().elapsed):
+            self.samples.append(self.read())
+            self.evict()
+
+    def evict(self) -> None:
+        """Only what was just written, so that a reader's read-ahead is left alone."""
+        for file in scratch_files(self.folder):
+            with suppress(OSError), file.open("rb") as opened:
+                size, earlier = os.fstat(opened.fileno()).st_size, self.sizes[file]
+                if size > earlier[0]:
+                    os.posix_fadvise(opened.fileno(), earlier[0], 0, os.POSIX_FADV_DONTNEED)
+                earlier.append(size)
+
+    def stop(self) -> list[Counts]:
+        """What each step added. The last includes the writes that were still owed."""
+        self.stopping.set()
+        self.thread.join()
+        os.sync()
+        self.samples.append(self.read())
+        return [{key: after[key] - before[key] for key in after} for before, after in zip(self.samples, self.samples[1:])]
+
+
+def scratch_files(folder: Path) -> list[Path]:
+    files = []
+    for parent, folders, names in os.walk(folder):
+        folders[:] = [name for name in folders if name != "blocks"]
+        files += [Path(parent, name) for name in names if Path(parent, name).is_file()]
+    return files
+
+
+def drop_page_cache() -> None:
+    os.sync()
+    Path("/proc/sys/vm/drop_caches").write_text("1")

@@ -1,0 +1,45 @@
+"""Counts this machine's traffic with the other workers, and can drop it, by an nftables table of its own. Needs root."""
+
+import json
+import socket
+
+from harness.shell import run
+
+TABLE = "ip roost_bench"
+
+
+class Firewall:
+    def __init__(self, near: list[str], far: list[str]):
+        counts = "".join(f"ip daddr {{ {addresses(hosts)} }} counter name {name};"
+                         for name, hosts in (("in_rack", near), ("cross_rack", far)) if hosts)
+        nft(f"""table {TABLE}
+                delete table {TABLE}
+                table {TABLE} {{
+                  counter in_rack {{}}
+                  counter cross_rack {{}}
+                  chain cut_in {{ type filter hook input priority 0; }}
+                  chain cut_out {{ type filter hook output priority 0; }}
+                  chain count {{ type filter hook output priority 1; {counts} }}
+                }}""")
+
+    def sent(self) -> dict[str, int]:
+        listed = json.loads(run("nft", "-j", "list", "counters", "table", *TABLE.split()))["nftables"]
+        return {item["counter"]["name"]: item["counter"]["bytes"] for item in listed if "counter" in item}
+
+    def cut(self, ports: str) -> None:
+        """Drops every packet to or from these ports, so that no connection is reset."""
+        nft("\n".join(f"add rule {TABLE} {chain} tcp {end} {ports} drop" for chain in ("cut_in", "cut_out") for end in ("sport", "dport")))
+
+    def heal(self) -> None:
+        nft(f"flush chain {TABLE} cut_in\nflush chain {TABLE} cut_out")
+
+    def close(self) -> None:
+        nft(f"delete table {TABLE}")
+
+
+def addresses(hosts: list[str]) -> str:
+    return ", ".join(map(socket.gethostbyname, hosts))
+
+
+def nft(script: str) -> None:
+    run("nft", "-f", "-", stdin=script + "\n")

@@ -1,0 +1,99 @@
+"""A cluster on separate machines: the driver runs the clients and the five metadata nodes, and each other machine a worker."""
+
+import argparse
+import base64
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.devices import Counts, Watch, drop_page_cache
+from harness.firewall import Firewall
+from harness.shell import signal_family, wait_until
+from harness.team import Team
+
+FIRST_META_PORT, WORKER_PORT, TEAM_PORT = 7001, 7100, 7200
+
+
+class Machines(Cluster):
+    def __init__(self, options: argparse.Namespace):
+        self.host = socket.gethostname()
+        self.rack_of = {host: f"r{number}" for number, rack in enumerate(options.rack, 1) for host in rack}
+        self.hosts = list(self.rack_of)
+        self.keys = options.dir / "keys"
+        super().__init__(options, Team([options.driver, *self.hosts], self.host, TEAM_PORT), self.keys / "admin.conf")
+        self.workers, self.racks = len(self.hosts), len(options.rack)
+        self.part = None if self.is_driver else f"{self.hosts.index(self.host) + 1}/{self.workers}"
+        self.nodes: dict[str, subprocess.Popen[bytes]] = {}
+        near = [host for host in self.hosts if host != self.host and self.rack_of[host] == self.rack_of.get(self.host)]
+        self.firewall = Firewall(near, [host for host in self.hosts if host not in (self.host, *near)])
+        self.share_keys()
+
+    def share_keys(self) -> None:
+        if self.is_driver and not self.keys.exists():
+            self.roost("init", self.keys, "--meta", ",".join(f"{self.host}:{FIRST_META_PORT + n}" for n in range(5)))
+        names = ("admin.conf", "node/node.conf", "node/node.p12") if self.is_driver else ()
+        files = self.team.announce({name: base64.b64encode((self.keys / name).read_bytes()).decode() for name in names})
+        (self.keys / "node").mkdir(mode=0o700, parents=True, exist_ok=True)
+        for name, content in files.items():
+            (self.keys / name).touch(mode=0o600)
+            (self.keys / name).write_bytes(base64.b64decode(content))
+
+    def start(self, *meta_flags: str) -> None:
+        self.firewall.heal()
+        if self.is_driver:
+            for name in (f"meta{n}" for n in range(1, 6)):
+                self.launch(name, "meta", f"--name={name}", *meta_flags)
+            wait_until(self.serves, "the nodes to start")
+        else:
+            self.launch("worker", "worker", f"--rack={self.rack_of[self.host]}", f"--address={self.host}:{WORKER_PORT}",
+                        *self.options.worker_flags)
+        self.team.gather()
+
+    def launch(self, name: str, *args: str) -> None:
+        if name not in self.nodes:
+            self.folder.mkdir(exist_ok=True)
+            with (self.options.logs / f"{name}.log").open("a") as log:
+                self.nodes[name] = subprocess.Popen(
+                    [self.options.roost, *args, f"--conf={self.keys}/node/node.conf", f"--dir={self.folder / name}"],
+                    stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def serves(self) -> bool:
+        status = self.attempt("status")
+        ready = {line.split()[0] for line in status.stdout.splitlines() if "ready" in line.split()}
+        return status.returncode == 0 and ready >= set(self.hosts)
+
+    def stop(self) -> None:
+        while self.nodes:
+            node = self.nodes.popitem()[1]
+            signal_family(node.pid, signal.SIGKILL)
+            node.wait()
+
+    def close(self) -> None:
+        self.stop()
+        self.firewall.close()
+
+    def worker_folders(self) -> list[Path]:
+        return [] if self.is_driver else [self.folder / "worker"]
+
+    def silence(self, workers: int) -> None:
+        if self.host in self.hosts[-workers:]:
+            self.firewall.cut(f"{FIRST_META_PORT}-{WORKER_PORT}")
+            self.stop()
+
+    @contextmanager
+    def watching(self) -> Iterator[list[list[Counts]]]:
+        counts: list[list[Counts]] = []
+        if not self.is_driver:
+            drop_page_cache()
+        self.team.gather()
+        watch = None if self.is_driver else Watch(self.options.dir, self.firewall)
+        yield counts
+        self.team.announce()
+        counts += self.team.gather(watch and watch.stop())[1:]
+        exited = self.team.gather([f"{name} on {self.host}" for name, node in self.nodes.items() if node.poll() is not None])
+        if any(exited):
+            raise SystemExit(f"The run is void, since nodes exited by themselves: {sum(exited, [])}. See their logs.")

@@ -1,0 +1,1 @@
+"""Each scenario takes a cluster, checks its answers, and returns what it measured."""

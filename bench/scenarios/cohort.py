@@ -1,0 +1,122 @@
+"""A generated cohort in a cluster, and the nights that it goes through."""
+
+import hashlib
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from harness.cluster import Cluster, Result
+from harness.shell import run
+
+INPUT, ARRIVALS, WARM_UP = "/cohort/vcf", "/arrivals", "/warm-up"
+
+
+class Cohort:
+    """The driver remembers the night between runs of the command, so that a loaded cluster can be used again."""
+
+    def __init__(self, cluster: Cluster):
+        self.cluster, self.options = cluster, cluster.options
+        self.files: Path = self.options.source / f"{self.options.shape}-{self.options.seed}"
+        self.night_file = cluster.folder / "night"
+
+    def generate(self, folder: Path, *flags: object) -> list[str]:
+        """Returns the options to scan it with."""
+        shutil.rmtree(folder, ignore_errors=True)
+        shape = "--shape", self.options.shape, "--seed", self.options.seed
+        return run(self.options.generator, "generate", folder, *shape, *self.options.cohort_flags, *flags).split()
+
+    def generate_part(self) -> None:
+        if self.cluster.part and not (self.files / "complete").exists():
+            self.generate(self.files, "--part", self.cluster.part)
+            (self.files / "complete").touch()
+
+    def night(self) -> int:
+        return self.cluster.team.announce(self.cluster.is_driver and int(self.night_file.read_text()))
+
+    def load(self) -> Result:
+        """Onto an empty cluster, with each machine putting its own part."""
+        cluster = self.cluster
+        self.generate_part()
+        cluster.erase()
+        cluster.start()
+        start = time.monotonic()
+        if cluster.part:
+            cluster.roost("put", self.files / "vcf", INPUT)
+        cluster.team.gather()
+        seconds = round(time.monotonic() - start, 2)
+        if not cluster.is_driver:
+            return {}
+        self.night_file.write_text("1")
+        self.put_table(1)
+        other = self.options.dir / "warm-up"
+        shutil.rmtree(other, ignore_errors=True)
+        flags = run(self.options.generator, "generate", other, "--shape=demo", f"--bytes={20 * min(60, cluster.workers)}m")
+        cluster.roost("put", other, WARM_UP)
+        (cluster.folder / "warm-up.flags").write_text(flags)
+        return {"seconds": seconds} | self.size(INPUT)
+
+    def table_folder(self, night: int) -> Path:
+        return self.options.dir / f"table{night}"
+
+    def put_table(self, night: int) -> None:
+        """A later night's has a phenotype more, which is the one that it scans."""
+        folder = self.table_folder(night)
+        flags = self.generate(folder, "--night", night, "--part=0/1", *(["--linear=2"] if night > 1 else []))
+        (folder / "flags").write_text(" ".join([f"--pheno-name=PHENO{min(2, night)}", *flags[1:]]))
+        self.cluster.roost("put", folder / "pheno.tsv", f"/cohort/pheno{night}.tsv")
+
+    def warm_up(self) -> None:
+        """A real night lasts an hour, so compiling is no part of it."""
+        if self.cluster.is_driver:
+            flags = (self.cluster.folder / "warm-up.flags").read_text().split()
+            self.cluster.attempt(*self.cluster.purge, "/warmed")
+            self.cluster.roost("scan", f"--input={WARM_UP}/vcf", f"--pheno={WARM_UP}/pheno.tsv", "--output=/warmed", "--no-reuse", *flags)
+
+    def deliver_next(self) -> None:
+        """Stores the next night's files and table beside the input, unless they are there."""
+        cluster, night = self.cluster, self.night() + 1
+        if cluster.team.announce(cluster.is_driver and cluster.attempt("ls", f"/cohort/pheno{night}.tsv").returncode == 0):
+            return
+        if cluster.part:
+            arrivals = self.options.source / "arrivals"
+            self.generate(arrivals, "--night", night, "--part", cluster.part)
+            cluster.roost("put", arrivals, f"{ARRIVALS}{night}")
+        if cluster.is_driver:
+            self.put_table(night)
+        cluster.team.gather()
+
+    def advance(self) -> Result:
+        """Moves the delivered batches into the input, and removes the withdrawn ones."""
+        cluster, night = self.cluster, self.night() + 1
+        if not cluster.is_driver:
+            return {}
+        new_bytes = self.size(f"{ARRIVALS}{night}")["input_bytes"]
+        cluster.roost("mv", f"{ARRIVALS}{night}/vcf", f"{INPUT}/night{night}")
+        for folder in (self.table_folder(night) / "withdrawn.txt").read_text().split():
+            places = [INPUT, *(f"{INPUT}/night{earlier}" for earlier in range(2, night))]
+            if all(cluster.attempt(*cluster.purge, f"{place}/{Path(folder).name}").returncode for place in places):
+                raise SystemExit(f"{folder} could not be withdrawn")
+        self.night_file.write_text(str(night))
+        return {"new_bytes": new_bytes}
+
+    def size(self, path: str) -> Result:
+        entries = map(json.loads, self.cluster.roost("ls", "-R", path, "--json").splitlines())
+        sizes = [entry["size"] for entry in entries if entry["type"] == "file"]
+        return {"input_bytes": sum(sizes), "files": len(sizes)}
+
+    def scan(self, night: int, output: str) -> list[object]:
+        flags = (self.table_folder(night) / "flags").read_text().split() if self.cluster.is_driver else []
+        return ["scan", "--input", INPUT, "--pheno", f"/cohort/pheno{night}.tsv", "--output", output, *flags]
+
+    def check(self, night: int, output: str) -> Result:
+        """Refits rows independently, and removes the output. Scans of one night by one version must have one digest."""
+        rows = self.options.dir / "rows"
+        shutil.rmtree(rows, ignore_errors=True)
+        self.cluster.roost("get", output, rows)
+        self.cluster.roost(*self.cluster.purge, output)
+        verified = subprocess.run([self.options.generator, "verify", self.table_folder(night), rows, f"--pheno-name=PHENO{min(2, night)}", "--rows=100"],
+                                  capture_output=True, text=True)
+        digest = hashlib.sha256(b"".join(part.read_bytes() for part in sorted(rows.glob("part-*"))))
+        return {"right": verified.returncode == 0, "check": (verified.stdout + verified.stderr).strip(), "digest": digest.hexdigest()[:16]}
