@@ -77,7 +77,7 @@ final class Dosages {
     long word = Fields.word(text, at);
     int noPoint = -((int) (word >>> 8 & 0xFF) ^ '.') >> 31;
     long digits = ((word & 0xFF) | (word >>> 8 & ~0xFFL & ~noPoint)) ^ ('0' * EACH_BYTE);
-    long notDigits = ((digits + 0x76 * EACH_BYTE) | digits) & (0x80 * EACH_BYTE);
+    long notDigits = ((digits + 0x76 * EACH_BYTE) | digits) & (EACH_BYTE << 7);
     int count = Long.numberOfTrailingZeros(notDigits) >>> 3;
     int follower = text[at + count + 1 + noPoint];
     digits &= (1L << (8 * count)) - 1;
