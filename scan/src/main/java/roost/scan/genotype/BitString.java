@@ -28,6 +28,23 @@ final class BitString {
     words[(at >>> 6) + 1] |= bits >>> 1 >>> ~at;
   }
 
+  /**
+   * Sets the first bits, which were 0, to fields of one width. The word being filled stays in a
+   * register: through memory, each field would wait for the one before.
+   */
+  void pack(int[] fields, int count, int width) {
+    long after = words[(count * width) >>> 6];
+    long word = 0;
+    for (int i = 0, at = 0; i < count; i++, at += width) {
+      long field = fields[i];
+      word |= field << at;
+      words[at >>> 6] = word;
+      int hasRoom = ((at & 63) + width - Long.SIZE) >> 31;
+      word = (word & hasRoom) | field >>> 1 >>> ~at;
+    }
+    words[(count * width) >>> 6] = word | after;
+  }
+
   static void write(long[] words, int bits, ByteWriter out) {
     for (int word = 0; word < Genotypes.wordsFor(bits); word++) {
       out.putLow(words[word], Math.min(Long.BYTES, bytesFor(bits) - Long.BYTES * word));

@@ -88,10 +88,10 @@ public final class GenotypeEncoder {
             : pastThousandths == 0 ? Piece.UNITS_PER_COPY / 1000 : 1;
     int width = Integer.SIZE - Integer.numberOfLeadingZeros(largest / step);
     long inverse = (1L << Integer.SIZE) / step + 1;
-    copies.clear(Math.multiplyExact(count, width));
     for (int i = 0; i < count; i++) {
-      copies.or(i * width, (units[i] * inverse) >>> Integer.SIZE);
+      units[i] = (int) ((units[i] * inverse) >>> Integer.SIZE);
     }
+    copies.clear(Math.multiplyExact(count, width)).pack(units, count, width);
     BitString.write(copies.words(), count * width, out.putVarint(step).put(width));
   }
 }

@@ -29,18 +29,23 @@ final class SetCoder {
     }
   }
 
+  /** Overwrites the list. */
   private void writeGaps(int[] indexes, int count, int low, ByteWriter out) {
     long[] words = code.clear(count * (low + 1) + (indexes[count - 1] >>> low)).words();
-    int lowAt = 0;
-    int highAt = count * low;
-    for (int i = 0, next = 0; i < count; next = indexes[i++] + 1, lowAt += low) {
+    int at = count * low - 1;
+    long word = 0;
+    for (int i = 0, next = 0; i < count; i++) {
       int gap = indexes[i] - next;
-      code.or(lowAt, gap & ((1 << low) - 1));
-      highAt += gap >>> low;
-      words[highAt >>> 6] |= 1L << highAt;
-      highAt++;
+      next = indexes[i] + 1;
+      indexes[i] = gap & ((1 << low) - 1);
+      int lastWord = at >> 6;
+      at += 1 + (gap >>> low);
+      int sameWord = ((at >> 6) - lastWord - 1) >> 31;
+      word = (word & sameWord) | 1L << at;
+      words[at >>> 6] = word;
     }
-    BitString.write(words, highAt, out);
+    code.pack(indexes, count, low);
+    BitString.write(words, at + 1, out);
   }
 
   void read(ByteReader in, int count, int universe, IndexList into) {

@@ -40,25 +40,25 @@ final class CommonCalls {
    */
   static long decode(byte[] calls, int from, long wanted, char follower, Genotypes into, int word) {
     int reference = REFERENCE | follower << 24;
-    int absent = MISSING | follower << 24;
     long called = 0;
-    long missing = 0;
-    long carriers = 0;
-    long homozygous = 0;
+    long notReference = 0;
+    long doubled = 0;
     for (int column = 0; column < Long.SIZE; column += LANES) {
       IntVector lanes =
           ByteVector.fromArray(BYTES, calls, from + BYTES_PER_CALL * column).reinterpretAsInts();
-      IntVector frame = lanes.and(~ALTS);
-      IntVector alts = lanes.and(ALTS);
-      called |= frame.eq(reference).or(frame.eq(reference ^ TO_PHASED)).toLong() << column;
-      missing |= lanes.eq(absent).or(lanes.eq(absent ^ TO_PHASED)).toLong() << column;
-      carriers |= alts.compare(VectorOperators.NE, 0).toLong() << column;
-      homozygous |= alts.eq(ALTS).toLong() << column;
+      // How each call differs from 0/0 or from 0|0, whichever is nearer.
+      IntVector change =
+          lanes
+              .lanewise(VectorOperators.XOR, reference)
+              .min(lanes.lanewise(VectorOperators.XOR, reference ^ TO_PHASED));
+      called |= change.and(~ALTS).eq(0).toLong() << column;
+      notReference |= change.compare(VectorOperators.NE, 0).toLong() << column;
+      doubled |= change.eq(ALTS).or(change.eq(MISSING ^ REFERENCE)).toLong() << column;
     }
+    long missing = doubled & ~called & wanted;
     called &= wanted;
-    missing &= wanted;
-    into.carriers()[word] = carriers & called;
-    into.homozygous()[word] = homozygous & called;
+    into.carriers()[word] = notReference & called;
+    into.homozygous()[word] = doubled & called;
     into.missing()[word] = missing;
     return wanted & ~(called | missing);
   }
