@@ -74,7 +74,8 @@ final class TestCluster implements AutoCloseable {
     RpcServer server = new RpcServer("127.0.0.1:0", SECRET);
     FaultyDisk disk = new FaultyDisk();
     Throttle throttle =
-        Throttle.create(root.resolve(name + ".budgets"), claim.folder().disks(), null, limits);
+        Throttle.create(
+            root.resolve(name + ".budgets"), claim.folder().disks(), null, limits, 1 << 30);
     Site site = new Site(info(name, server), claim.folder(), disk, throttle);
     BlockStore store =
         BlockStore.start(site, claim, server, new MetaClient(rpc, List.of(meta.address())));

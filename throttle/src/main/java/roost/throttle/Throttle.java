@@ -4,9 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -39,9 +37,6 @@ public final class Throttle {
   private static final int LEAST_UNIT_BYTES = Device.SHORT_BYTES;
   private static final int UNIT_BYTES_AT_UNKNOWN_SPEED = 4 << 20;
   private static final int MOST_UNIT_BYTES = 32 << 20;
-
-  /** A spell of reading may fill one such part of the machine's memory. */
-  private static final int PAGE_CACHE_PARTS = 8;
 
   private static final int FILE_BYTES = 4096;
 
@@ -77,18 +72,21 @@ public final class Throttle {
     this.inbound = inbound;
   }
 
-  /** For a worker: makes the budget files if need be, and sets their limits. */
+  /**
+   * For a worker: makes the budget files if need be, and sets their limits.
+   *
+   * @param pageCacheBytes how much of a long scan may stay in the page cache
+   */
   public static Throttle create(
-      Path ownFile, List<Path> disks, @Nullable Path uplinkFile, Limits limits) throws IOException {
+      Path ownFile, List<Path> disks, @Nullable Path uplinkFile, Limits limits, long pageCacheBytes)
+      throws IOException {
     allocate(ownFile, fileBytes(disks));
     if (uplinkFile != null) {
       allocate(uplinkFile, FILE_BYTES);
     }
     Throttle throttle = open(ownFile, disks, uplinkFile);
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     for (Device disk : throttle.disks.values()) {
-      disk.configure(limits, memory / PAGE_CACHE_PARTS / disks.size());
+      disk.configure(limits, pageCacheBytes / disks.size());
     }
     configure(throttle.outbound, limits);
     configure(throttle.inbound, limits);

@@ -27,7 +27,8 @@ class DiskFileTest {
   @BeforeEach
   void setUp() throws IOException {
     throttle =
-        Throttle.create(folder.resolve("devices"), List.of(folder), null, Throttle.Limits.OFF);
+        Throttle.create(
+            folder.resolve("devices"), List.of(folder), null, Throttle.Limits.OFF, 1 << 30);
     new Random(1).nextBytes(bytes);
   }
 

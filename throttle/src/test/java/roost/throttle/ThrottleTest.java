@@ -22,7 +22,7 @@ class ThrottleTest {
 
   @Test
   void aRunnerSharesItsWorkersDisk() throws IOException {
-    Throttle worker = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
+    Throttle worker = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB, 1 << 30);
     Throttle runner = Throttle.open(folder.resolve("disk"), DISKS, null);
     worker.bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
     assertThat(isFarOff(runner.bookDisk(FOREGROUND, 2, 0, 1))).isTrue();
@@ -31,7 +31,7 @@ class ThrottleTest {
   @Test
   void eachDiskHasItsOwnBudgetInMemoryThatRunnersShare() throws IOException {
     try (SharedMemory memory = SharedMemory.create(folder.toString())) {
-      Throttle worker = Throttle.create(memory.path(), DISKS, null, ONE_MIB);
+      Throttle worker = Throttle.create(memory.path(), DISKS, null, ONE_MIB, 1 << 30);
       Throttle runner = Throttle.open(memory.path(), DISKS, null);
       worker.on(Path.of("/d10/a")).bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
       Throttle second = runner.on(Path.of("/d10/b"));
@@ -42,9 +42,11 @@ class ThrottleTest {
 
   @Test
   void rackMatesShareEachDirectionOfTheUplinkButNotTheirDisks() throws IOException {
-    Throttle one = Throttle.create(folder.resolve("a"), DISKS, folder.resolve("uplink"), ONE_MIB);
+    Throttle one =
+        Throttle.create(folder.resolve("a"), DISKS, folder.resolve("uplink"), ONE_MIB, 1 << 30);
     one.bookSend(FOREGROUND, AN_HOUR_OF_BYTES);
-    Throttle two = Throttle.create(folder.resolve("b"), DISKS, folder.resolve("uplink"), ONE_MIB);
+    Throttle two =
+        Throttle.create(folder.resolve("b"), DISKS, folder.resolve("uplink"), ONE_MIB, 1 << 30);
     assertThat(isFarOff(two.bookSend(FOREGROUND, 1))).isTrue();
     assertThat(isFarOff(two.bookReceive(FOREGROUND, 1))).isFalse();
     assertThat(isFarOff(two.bookDisk(FOREGROUND, 1, 0, 1))).isFalse();
@@ -52,14 +54,14 @@ class ThrottleTest {
 
   @Test
   void aRestartChangesTheLimits() throws IOException {
-    Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
-    Throttle again = Throttle.create(folder.resolve("disk"), DISKS, null, Limits.OFF);
+    Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB, 1 << 30);
+    Throttle again = Throttle.create(folder.resolve("disk"), DISKS, null, Limits.OFF, 1 << 30);
     assertThat(isFarOff(again.bookDisk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES))).isFalse();
   }
 
   @Test
   void anInterruptEndsAWaitAndStaysSet() throws IOException {
-    Throttle throttle = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB);
+    Throttle throttle = Throttle.create(folder.resolve("disk"), DISKS, null, ONE_MIB, 1 << 30);
     Thread.currentThread().interrupt();
     throttle.disk(FOREGROUND, 1, 0, AN_HOUR_OF_BYTES);
     assertThat(Thread.interrupted()).isTrue();

@@ -77,6 +77,11 @@ public record WorkerMemory(long totalBytes, long shuffleBytes) {
     return runnersBytes(totalBytes, shuffleBytes);
   }
 
+  /** How much of a scan may stay in the page cache: half of what the default leaves the machine. */
+  public long pageCacheBytes() {
+    return totalBytes / 6;
+  }
+
   @Override
   public String toString() {
     return "%dm of memory (%dm for the shuffle, %dm for tasks)"

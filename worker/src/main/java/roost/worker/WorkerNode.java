@@ -83,7 +83,12 @@ public final class WorkerNode implements AutoCloseable {
     SharedMemory budgets = SharedMemory.create(config.listen() + folder.disks());
     parts.push(budgets);
     Throttle throttle =
-        Throttle.create(budgets.path(), folder.disks(), config.uplinkFile(), config.limits());
+        Throttle.create(
+            budgets.path(),
+            folder.disks(),
+            config.uplinkFile(),
+            config.limits(),
+            config.memory().pageCacheBytes());
     Rpc rpc = new Rpc(config.security());
     parts.push(rpc::close);
     RpcServer server = new RpcServer(config.listen(), config.security());

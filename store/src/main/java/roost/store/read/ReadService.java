@@ -29,11 +29,13 @@ public final class ReadService {
   private final Site site;
   private final DamageListener damage;
   private final BufferPool buffers = new BufferPool(BUFFERS);
+  private final RepairStreams repairs;
   private final Heat heat = new Heat();
 
   public ReadService(Site site, DamageListener damage) {
     this.site = site;
     this.damage = damage;
+    repairs = new RepairStreams(site);
   }
 
   public void serveOn(RpcServer server) {
@@ -66,7 +68,8 @@ public final class ReadService {
 
   private void read(ReadRequest request, Exchange exchange)
       throws IOException, InterruptedException {
-    try (ReadStream stream = answer(request, exchange)) {
+    try (ReadStream stream = answer(request, exchange);
+        var _ = repairs.admit(stream)) {
       sendOwnCopy(stream);
     }
   }

@@ -17,7 +17,8 @@ class DiskDemandTest {
   void slowReadingOfADiskWithoutALimitIsDemand(@TempDir Path folder)
       throws IOException, InterruptedException {
     Throttle throttle =
-        Throttle.create(folder.resolve("budget"), List.of(folder), null, Throttle.Limits.OFF);
+        Throttle.create(
+            folder.resolve("budget"), List.of(folder), null, Throttle.Limits.OFF, 1 << 30);
     DiskDemand demand = new DiskDemand(throttle, MIB);
     throttle.disk(Traffic.REPAIR, 1, 0, 4 * MIB);
     demand.noteOwnRead(4 * MIB);

@@ -1,0 +1,52 @@
+package roost.store.read;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import roost.store.disk.Site;
+import roost.wire.proto.Traffic;
+
+/**
+ * Lets a few repairs at a time read from this worker across racks. An uplink is shared by
+ * connection, so after a death dozens of them would crowd a job out, and it would seem not to want
+ * the link. Inside the rack the disk's queue is limit enough (journal/disk-queue.md).
+ */
+final class RepairStreams {
+  private static final int MOST = 4;
+  private static final int LOOK_SECONDS = 10;
+
+  interface Permit extends AutoCloseable {
+    Permit NONE = () -> {};
+
+    @Override
+    void close();
+  }
+
+  private final Site site;
+
+  /** Last copies don't wait for others. */
+  private final Map<Traffic, Semaphore> room =
+      Map.of(
+          Traffic.REPAIR,
+          new Semaphore(MOST, true),
+          Traffic.URGENT_REPAIR,
+          new Semaphore(MOST, true));
+
+  RepairStreams(Site site) {
+    this.site = site;
+  }
+
+  /** A stream shows life while it waits, so it must not wait behind reads that hang. */
+  Permit admit(ReadStream stream) throws InterruptedException {
+    Semaphore permits = room.get(stream.request().getTraffic());
+    if (permits != null && site.isAcrossRacksFrom(stream.request().getRack())) {
+      while (!stream.readerGone() && !site.disk().isHung(System.nanoTime())) {
+        if (permits.tryAcquire(LOOK_SECONDS, SECONDS)) {
+          return permits::release;
+        }
+      }
+    }
+    return Permit.NONE;
+  }
+}
