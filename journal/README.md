@@ -54,3 +54,8 @@ One file for each design decision: the problem, the options tried, their numbers
 - [The write pipeline: who gets the blame, and who gets the next block](write-pipeline.md)
 - [The shuffle: homes pull, sort once and merge once](shuffle-at-homes.md)
 - [Later nights: keep the runs, and let maps adopt them](kept-runs.md)
+- [Reduces that start only when their partitions are whole](ready-reduces.md)
+- [Which kept shuffle a job takes](kept-choice.md)
+- [Jobs on a cluster that stays cut](lasting-cuts.md)
+- [Jobs and full disks](full-disks.md)
+- [How many reduces](default-reduces.md)

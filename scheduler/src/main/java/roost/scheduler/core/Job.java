@@ -64,7 +64,7 @@ final class Job {
             crew,
             each -> new Stage(context, roster, timeline, each, this::placeOf, this::canStart));
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record);
-    space = new Space(context, roster, tasks, shuffle, tally);
+    space = new Space(context, roster, tasks, shuffle);
     recorder = new Recorder(context, this);
   }
 
@@ -255,7 +255,7 @@ final class Job {
     if (digest().isEmpty() && !reducedEarlier) {
       mapTotals = null;
     }
-    if (!tasks.gatherer.complete()) {
+    if (!tasks.gatherer.complete() && tasks.reduces.done() > 0) {
       // They read what an earlier attempt gathered. The log drops them with it.
       tasks.reduces.tasks.forEach(tasks.reduces::undo);
     }

@@ -25,8 +25,11 @@ import roost.wire.proto.WorkerInfo;
 
 /** What the workers say that they have kept of one job's form. It is empty for most jobs. */
 final class KeptSurvey {
-  /** Only a worker that is alive and yet doesn't answer is waited for this long. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+  /**
+   * A silent worker is given up long before this. A slow one is worth the wait, since without its
+   * answer its share of the input is decoded again. See journal/kept-choice.md.
+   */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Context context;
   private final Roster roster;
@@ -83,7 +86,7 @@ final class KeptSurvey {
     settled =
         settled
             || context.now() >= patientUntil
-            || awaited.stream().allMatch(worker -> !worker.live || roster.isQuiet(worker));
+            || awaited.stream().noneMatch(worker -> worker.live);
     return settled;
   }
 

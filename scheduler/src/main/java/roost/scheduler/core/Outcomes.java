@@ -57,6 +57,7 @@ final class Outcomes {
                 + " MiB of notes for the finisher. Leave shorter notes.");
       }
     } else if (task.phase == Phase.MAP) {
+      job.space.mapFinished(task.wasDone ? 0 : usage.getShuffleBytes());
       job.shuffle.acceptMap(task, attempt.worker, result);
     } else {
       stage.accept(task, result);

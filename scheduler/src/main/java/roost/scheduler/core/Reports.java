@@ -116,11 +116,11 @@ final class Reports {
 
   static String outOfSpace(Space space) {
     return """
-        The disks ran out of space, and this job had taken about %,d MiB of them, with all copies. \
-        It wrote no output, and gives that space back. Remove files, add workers or give it less \
-        input, and submit it again. Last: %s\
+        The disks ran out of space, and this job's own bytes had taken much of it. It wrote no \
+        output, and gives that space back. Remove files, add workers or give it less input, and \
+        submit it again. Last: %s\
         """
-        .formatted(space.heldBytes() >> 20, space.complaint());
+        .formatted(space.complaint());
   }
 
   static String messageOf(AttemptEnded ended) {

@@ -36,21 +36,24 @@ final class Space {
   private final Roster roster;
   private final TaskTable tasks;
   private final ShuffleTracker shuffle;
-  private final Tally tally;
   private final Map<Worker, Full> fullHomes = new LinkedHashMap<>();
   private final Map<Worker, Long> largestFailure = new HashMap<>();
   private final Map<Task, Integer> failures = new HashMap<>();
   private OptionalLong stuckSince = OptionalLong.empty();
+  private long shuffleBytes;
   private long stuckLast;
   private long sparedUntil;
   private String complaint = "";
 
-  Space(Context context, Roster roster, TaskTable tasks, ShuffleTracker shuffle, Tally tally) {
+  Space(Context context, Roster roster, TaskTable tasks, ShuffleTracker shuffle) {
     this.context = context;
     this.roster = roster;
     this.tasks = tasks;
     this.shuffle = shuffle;
-    this.tally = tally;
+  }
+
+  void mapFinished(long shuffledBytes) {
+    shuffleBytes += shuffledBytes;
   }
 
   void attemptFailed(Attempt attempt, String message, long writtenBytes) {
@@ -125,6 +128,6 @@ final class Space {
     long abandoned = largestFailure.values().stream().mapToLong(Long::longValue).sum();
     long atFullHomes = fullHomes.values().stream().mapToLong(Full::heldBytes).sum();
     return COPIES_OF_OUTPUT * (output + abandoned)
-        + Math.max(atFullHomes, COPIES_OF_SHUFFLE * tally.shuffleBytes());
+        + Math.max(atFullHomes, COPIES_OF_SHUFFLE * shuffleBytes);
   }
 }

@@ -75,13 +75,9 @@ final class Tally {
     }
   }
 
-  long shuffleBytes() {
-    return usage.getShuffleBytes();
-  }
-
   /** A guess: kept runs are not counted, but are small beside the input that they stand for. */
   double bytesAtHomes() {
-    return shuffleBytes() + usage.getReusedInput() / INPUT_PER_KEPT_BYTE;
+    return usage.getShuffleBytes() + usage.getReusedInput() / INPUT_PER_KEPT_BYTE;
   }
 
   void mapRerun() {

@@ -154,11 +154,11 @@ class KeptShuffleTest {
   }
 
   @Test
-  void aWorkerThatDoesNotAnswerDelaysTheJobLittleIfSilentAndAFewSecondsIfNot() {
+  void aWorkerThatDoesNotAnswerIsWaitedForUntilItIsGivenUpOrForHalfAMinute() {
     script.submit(kept(4));
     finishSample();
     List.of("a1", "a2", "b1").forEach(this::answer);
-    script.pass(Duration.ofSeconds(4));
+    script.pass(Duration.ofSeconds(29));
     assertThat(script.proposed).isEmpty();
     script.pass(Duration.ofSeconds(1));
     assertThat(script.proposed).hasSize(1);
@@ -167,7 +167,7 @@ class KeptShuffleTest {
     other.submit(kept(1));
     other.finishAll(SAMPLE);
     List.copyOf(WORKERS.subList(0, 3)).forEach(other::silence);
-    other.pass(Duration.ofMillis(800));
+    other.pass(Duration.ofSeconds(3));
     assertThat(other.proposed).hasSize(1);
   }
 

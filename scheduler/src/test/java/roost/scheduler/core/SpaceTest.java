@@ -16,6 +16,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 import roost.wire.proto.ShuffleOutOfSpace;
+import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerEvent;
 
 class SpaceTest {
@@ -38,6 +39,7 @@ class SpaceTest {
   void onDisksThatOthersHaveFilledItWaitsSaysSoAndGoesOnLater() {
     script.submit(spec().setMaps(1).setReduces(0));
 
+    script.usage = Usage.newBuilder().setShuffleBytes(1 << 20).build();
     eachSecond(1800, () -> script.running(MAP).forEach(run -> script.failForSpace(run, 1 << 20)));
     assertThat(script.proposed).isEmpty();
     assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");

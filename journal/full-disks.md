@@ -1,0 +1,23 @@
+# Jobs and full disks
+
+**Problem.** A write that found no room was the cluster's fault, and was retried without limit. A job of 4 GB on 600 MiB of disks failed 1,975 times, and kept
+them so full that a `put` of 3 bytes was refused. But a job that meets disks which others have filled should wait, as it does for any other fault.
+
+**What tells the two apart.** Not the refusal, which is the same. Not the job's results either: in that case hardly an attempt finishes, and the disks are full of
+what failed ones left. So a failure for space says how much the attempt had written, and a full home says how much it holds. The job's own bytes are its results,
+its finished maps' output, and the largest failure on each worker, times their copies.
+
+| Rule | Why not |
+|---|---|
+| Fail after N refusals | Fails a small job beside someone else's large one |
+| Fail if the job's projected size exceeds the disks | A job that needs 20% on disks that are 85% full takes the rest, and waits with it for ever |
+| Fail if there was room when it started | Another job may have filled them since |
+| **By its share of the disks** | Chosen: a job may wait only while it holds little that others need |
+
+A tenth fails at once, a hundredth after ten minutes, and less never. These are a judgement. Workers on one host count as one disk, as a local cluster's would
+otherwise hide a job twelve times over.
+
+**A wrong first version** counted the shuffle from the job's usage, which includes every failed attempt. It told a user that the job held 8,617 MiB of 600, and
+would in time have failed a small job that should wait.
+
+**Measured** on three workers with 200 MiB each, on a busy machine: the job with too much output failed after 15 s and 84 attempts, and the one with too much shuffle after 14 s and 40.
