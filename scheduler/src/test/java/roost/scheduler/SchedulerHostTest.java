@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.scheduler.plan.FileSink;
+import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
@@ -30,6 +31,8 @@ import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FindInputFile;
+import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
@@ -96,6 +99,22 @@ class SchedulerHostTest {
 
       assertThat(awaitEnd(1).getState()).isEqualTo(JobState.SUCCEEDED);
     }
+  }
+
+  @Test
+  void aRunningJobsInputFileIsFoundByItsAddress() throws IOException {
+    FindInputFile.Builder request =
+        FindInputFile.newBuilder().setJob(1).setBlock(INPUT.getData().getExtents(0).getBlock());
+    MetaClient meta = new MetaClient(rpc, List.of(server.address()));
+    submit(1);
+
+    FoundInputFile found = meta.call(SchedulerMethods.FIND_INPUT_FILE, request.build());
+
+    assertThat(found.getFile()).isEqualTo(INPUT);
+    assertThat(found.getLocationsList()).containsExactly(ledger.locate(1));
+    assertThatThrownBy(
+            () -> meta.call(SchedulerMethods.FIND_INPUT_FILE, request.setOffset(1).build()))
+        .hasMessageContaining("no input file at byte 1");
   }
 
   @Test

@@ -84,14 +84,6 @@ final class RunnerPool {
     }
   }
 
-  /** A runner with no attempt may still be decoding input for later jobs. */
-  void markUsed(Runner runner) {
-    Use use = runners.get(runner);
-    if (use != null) {
-      use.idleSeconds = 0;
-    }
-  }
-
   /** Kills a runner, if it still lives, and stops using it. */
   void remove(Runner runner) {
     runners.remove(runner);

@@ -137,7 +137,6 @@ public final class Supervisor {
 
   /** Returns whether the attempt is running in this runner. */
   public boolean progressed(Runner runner, AttemptId id) {
-    pool.markUsed(runner);
     Attempt attempt = runningIn(runner, id);
     if (attempt != null && attempt.verdict == null) {
       attempt.quietSeconds = 0;

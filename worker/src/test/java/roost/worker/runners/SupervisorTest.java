@@ -191,21 +191,6 @@ class SupervisorTest {
     assertThat(runners.stream().filter(r -> !r.killed)).containsExactly(runner(0));
   }
 
-  @Test
-  void aRunnerWithNoAttemptStaysWhileItReportsProgress() {
-    admit(1, "jar");
-    launch(map(0));
-    succeed(runner(0), map(0));
-    supervisor.forget(1);
-    for (int round = 0; round < 10; round++) {
-      tick(100);
-      assertThat(supervisor.progressed(runner(0), AttemptId.getDefaultInstance())).isFalse();
-    }
-    assertThat(runner(0).killed).isFalse();
-    tick(1000);
-    assertThat(runner(0).killed).isTrue();
-  }
-
   private Runner startRunner() {
     runners.add(new FakeRunner(runners.size()));
     return runners.getLast();

@@ -1,0 +1,48 @@
+package roost.cli.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import roost.api.Codec;
+import roost.api.Job;
+import roost.api.Partitioner;
+import roost.api.Pipeline;
+import roost.formats.TextInput;
+
+class PipelinesTest {
+  private static final Pipeline<?, String, String> MAP_ONLY =
+      Pipeline.map(TextInput.lines(), Codec.STRING, Codec.STRING, _ -> null);
+  private static final Pipeline<?, String, String> HASHED = MAP_ONLY.reduce(_ -> null);
+  private static final Pipeline<?, String, String> RANGED =
+      HASHED.partition(new Partitioner.ByRange<>());
+
+  @Test
+  void stepsThatCannotWorkTogetherAreRefusedWithWhatIsLacking() {
+    assertRefused(HASHED.keep("1"), true, "keeps its map output, so it needs Partitioner.ByRange");
+    assertRefused(RANGED.keep("1").combine(_ -> null), true, "without a combiner");
+    assertRefused(RANGED.keep("1"), false, "--reduces 1 or more");
+    assertRefused(HASHED.check(_ -> {}), true, "has a check, so it needs Partitioner.ByRange");
+    assertRefused(MAP_ONLY.gather(_ -> null), false, "has a gatherer, so it needs a reducer");
+    Pipelines.requireSound(RANGED.keep("1").check(_ -> {}).gather(_ -> null), true);
+  }
+
+  @Test
+  void aFormChangesWithTheJobsClassAndItsVersion() throws IOException {
+    Job one = _ -> RANGED;
+    Job other = _ -> RANGED;
+    String form = Pipelines.keptForm(one, RANGED.keep("1"));
+
+    assertThat(Pipelines.keptForm(one, RANGED.keep("1"))).isEqualTo(form);
+    assertThat(Pipelines.keptForm(one, RANGED.keep("2"))).isNotEqualTo(form);
+    assertThat(Pipelines.keptForm(other, RANGED.keep("1"))).isNotEqualTo(form);
+    assertThat(Pipelines.keptForm(one, RANGED)).isEmpty();
+  }
+
+  private static void assertRefused(Pipeline<?, ?, ?> pipeline, boolean reduces, String words) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Pipelines.requireSound(pipeline, reduces))
+        .withMessageContaining(words);
+  }
+}
