@@ -39,6 +39,7 @@ These were compared on paper.
   or the leader would chase its own echo.
 
 A wrong guess: the random gap was first added below the start of the eras, where it vanished. `IdsTest` caught five histories with one id.
+The first `LostChangesTest` passed without the fix: on four workers every new group meets a stale copy, which refuses the id, and the writer moves on. It now removes those copies.
 
 ## What is left
 

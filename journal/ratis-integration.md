@@ -8,7 +8,7 @@ reading and was not reproduced on stock Ratis.
 |---|---|
 | `ReadIndexHeartbeats` skips the quorum check if the commit index has not moved since the last one, so an idle leader that is cut off serves stale reads | Our own read index (`Reign`). Concurrent reads share one round of appends, and a follower's share one request |
 | `AwaitForSignal` drops a signal that comes just before the wait, which can hold an entry until the next heartbeat | Our own sender (`Replicator`), which admission needed anyway. The apply loop keeps this race, at a cost of 100 ms at most |
-| A leader checks its quorum only when no event has come for an election timeout | We check every 100 ms, and check for a stalled disk too. The disk check has no test |
+| A leader checks its quorum only when no event has come for an election timeout | We check every 100 ms, and check for a stalled disk too. `StalledLogTest` covers the disk |
 | No directory is ever synced | We sync the log's directory before a flush if its listing changed, and after votes and truncations. `strace` showed the directory sync between a new segment's creation and its first entry's sync. Real power loss was not tested |
 | A heartbeat succeeds for entries that are not yet flushed | The follower refuses until they are |
 | With no previous entry, the commit index sent is one too high | We compute it |
@@ -18,6 +18,19 @@ reading and was not reproduced on stock Ratis.
 
 RocksDB runs without its own write-ahead log, since the Raft log is one. The applied position is in every batch. The log is trimmed only
 up to a finished flush, and a checkpoint is made only when a member needs one.
+
+## Which of these are needed
+
+Stock Ratis can't run over our transport, so each replacement was checked by giving it Ratis's behaviour, and running one test.
+
+| Replacement | Changed to | The test that then failed |
+|---|---|---|
+| Read index | No quorum check, as Ratis does for an idle leader | `aLeaderThatIsCutOffServesNoStaleReadAndStepsDown` |
+| Sender | Every follower's answer counts | `aMemberThatIsNotAdmittedCannotCompleteAQuorum` |
+| Transport | Any member asks for votes and gives them | `nobodyServesWhileTheOnlyFullLogIsAway`, in 4 of 6 cases |
+| Transport | A member stands while its log is being cut | `aMemberWhoseFlushIndexIsStaleIsNotElectedUntilItsDiskMoves` |
+
+Snapshots have no such test: the faults in Ratis's need a power cut. They stay, since Ratis sends its own from the sender that we replaced.
 
 ## What failed
 
