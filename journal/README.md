@@ -24,6 +24,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Loading, small files and the sort](load-and-sort.md)
 - [The namespace: pins, reaping and walks](namespace-and-pins.md)
 - [Closing in on the disks' floor](night.md)
+- [Owners, totals and the trash](owners-and-trash.md)
 - [The archive](packaging.md)
 - [Placement and repair](placement-and-repair.md)
 - [Planning many files in little memory](planning.md)

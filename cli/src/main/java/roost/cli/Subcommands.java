@@ -8,13 +8,18 @@ import roost.cli.cohorts.DemoCommand;
 import roost.cli.cohorts.GenerateCommand;
 import roost.cli.cohorts.VerifyCommand;
 import roost.cli.files.CatCommand;
+import roost.cli.files.ChownCommand;
+import roost.cli.files.DfCommand;
+import roost.cli.files.DuCommand;
 import roost.cli.files.FsckCommand;
 import roost.cli.files.GetCommand;
 import roost.cli.files.LocateCommand;
 import roost.cli.files.LsCommand;
 import roost.cli.files.MvCommand;
 import roost.cli.files.PutCommand;
+import roost.cli.files.RestoreCommand;
 import roost.cli.files.RmCommand;
+import roost.cli.files.TrashCommand;
 import roost.cli.jobs.ImportCommand;
 import roost.cli.jobs.JobCommand;
 import roost.cli.jobs.RunCommand;
@@ -48,8 +53,13 @@ final class Subcommands {
           "get",
           "cat",
           "ls",
+          "du",
+          "df",
           "rm",
+          "trash",
+          "restore",
           "mv",
+          "chown",
           "locate",
           "fsck",
           "scan",
@@ -89,6 +99,11 @@ final class Subcommands {
       case "cat" -> CatCommand.class;
       case "ls" -> LsCommand.class;
       case "rm" -> RmCommand.class;
+      case "du" -> DuCommand.class;
+      case "df" -> DfCommand.class;
+      case "trash" -> TrashCommand.class;
+      case "restore" -> RestoreCommand.class;
+      case "chown" -> ChownCommand.class;
       case "mv" -> MvCommand.class;
       case "locate" -> LocateCommand.class;
       case "fsck" -> FsckCommand.class;

@@ -25,6 +25,7 @@ import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Chown;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
@@ -32,8 +33,8 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Move;
-import roost.wire.proto.Remove;
 import roost.wire.proto.StatReply;
+import roost.wire.proto.Totals;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -128,6 +129,14 @@ public final class RoostClient implements AutoCloseable {
     new TreePut(namespace, workers, writer, progress).put(local, RoostPaths.normalize(path));
   }
 
+  /**
+   * As {@link #put(Path, String, Progress)}, but passes over the files that are stored already. One
+   * whose size differs, or that was modified after it was stored, is left out and fails the put.
+   */
+  public void resumePut(Path local, String path, Progress progress) throws IOException {
+    new TreePut(namespace, workers, writer, progress).resume(local, RoostPaths.normalize(path));
+  }
+
   /** Saves files that never lie on a local disk under the path, spread as a folder's are. */
   public void put(Iterator<MemoryFile> files, String path, Progress progress) throws IOException {
     new TreePut(namespace, workers, writer, progress).put(files, RoostPaths.normalize(path));
@@ -177,10 +186,32 @@ public final class RoostClient implements AutoCloseable {
     meta.mutate(Namespace.create(List.of(), List.of(RoostPaths.normalize(path))));
   }
 
-  /** Removes a file or, in one step, a folder. Only an empty one unless {@code recursive}. */
+  /**
+   * Puts a file or, in one step, a folder in the {@link #trash}. Only an empty one unless {@code
+   * recursive}. Fails with DENIED if any of it is somebody else's.
+   */
   public void remove(String path, boolean recursive) throws IOException {
-    Remove.Builder remove = Remove.newBuilder().setPath(RoostPaths.normalize(path));
-    meta.mutate(Command.newBuilder().setRemove(remove.setRecursive(recursive)));
+    trash().remove(path, recursive, true);
+  }
+
+  /** Removes for good what is at the path, and all that the trash holds from there. */
+  public void purge(String path, boolean recursive) throws IOException {
+    trash().purge(path, recursive);
+  }
+
+  public Trash trash() {
+    return new Trash(meta);
+  }
+
+  /** For admins: gives a file, or a folder with all that is in it now, to an owner. One step. */
+  public void chown(String path, String owner) throws IOException {
+    Chown.Builder chown = Chown.newBuilder().setPath(RoostPaths.normalize(path));
+    meta.mutate(Command.newBuilder().setChown(chown.setOwner(owner)));
+  }
+
+  /** What lies below a folder, at the cost of one look-up. A file counts itself. */
+  public Totals totals(String path) throws IOException {
+    return Namespace.totals(namespace.stat(RoostPaths.normalize(path)).getEntry());
   }
 
   /** Renames a file or a tree in one step. Never overwrites. */
@@ -252,6 +283,11 @@ public final class RoostClient implements AutoCloseable {
   }
 
   private static FileStatus status(Entry entry) {
-    return new FileStatus(entry.getPath(), entry.getFolder(), entry.getData().getSize());
+    return new FileStatus(
+        entry.getPath(),
+        entry.getFolder(),
+        entry.getData().getSize(),
+        entry.getOwner(),
+        entry.getSavedMillis());
   }
 }

@@ -16,7 +16,9 @@ import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
 import roost.meta.jobs.Pins;
+import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Reaper;
 import roost.meta.namespace.Tree;
@@ -26,9 +28,9 @@ import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.JobRecord;
-import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Upkeep;
 
@@ -131,15 +133,20 @@ public final class MetaState implements StateMachine {
 
   private Reply execute(Command command, long epoch, long index, Transaction store)
       throws RoostException {
-    Namespace names = new Namespace(store, index, Tree.ROOT);
+    Actor actor = Actor.of(command);
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(store, groups);
-    Jobs jobs = new Jobs(store, epoch, index, blocks);
+    Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
     Reply.Builder reply = Reply.newBuilder();
     switch (command.getKindCase()) {
-      case CREATE_FILES -> create(command.getCreateFiles(), store, names, blocks);
-      case REMOVE -> new Pins(store, names).remove(command.getRemove());
-      case MOVE -> new Pins(store, names).move(command.getMove());
+      case CREATE_FILES -> create(command.getCreateFiles(), store, index, actor, blocks);
+      case REMOVE -> new Pins(store, index, actor).remove(command.getRemove());
+      case PURGE -> new Pins(store, index, actor).purge(command.getPurge());
+      case RESTORE -> new Pins(store, index, actor).restore(command.getRestore());
+      case CHOWN ->
+          new Namespace(store, index, Tree.ROOT, actor)
+              .chown(FilePath.parse(command.getChown().getPath()), command.getChown().getOwner());
+      case MOVE -> new Pins(store, index, actor).move(command.getMove());
       case OPEN_BLOCK -> reply.setOpenedBlock(Openings.apply(command, topology, groups));
       case REGISTER_WORKER ->
           reply.setRegistration(
@@ -162,6 +169,7 @@ public final class MetaState implements StateMachine {
         upkeep.getForgetWorkersMap().forEach(groups::forgetWorker);
         new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).oldestPin());
         jobs.sweep(upkeep.getReap());
+        new FolderTotals(store).count(upkeep.getCount());
       }
       case KIND_NOT_SET ->
           throw new IllegalStateException(
@@ -174,17 +182,19 @@ public final class MetaState implements StateMachine {
     return reply.build();
   }
 
-  private static void create(CreateFiles request, View state, Namespace names, Blocks blocks)
+  private static void create(
+      CreateFiles request, Transaction store, long index, Actor sender, Blocks blocks)
       throws RoostException {
+    Actor actor = sender;
     if (request.getJob() != 0) {
-      new JobRecords(state).requireRunning(request.getJob());
+      String jobOwner = new JobRecords(store).requireRunning(request.getJob()).getOwner();
+      actor = sender.isTask() ? sender.as(jobOwner) : sender;
+    } else if (sender.isTask()) {
+      throw new RoostException(
+          ErrorCode.DENIED, "A task saves files only for a running job. Nothing was changed");
     }
-    for (String folder : request.getFoldersList()) {
-      names.makeFolder(FilePath.parseNew(folder));
-    }
-    for (NamedFile file : request.getFilesList()) {
-      names.createFile(FilePath.parseNew(file.getPath()), file.getData());
-    }
+    new Namespace(store, index, Tree.ROOT, actor)
+        .create(request.getFoldersList(), request.getFilesList());
     blocks.commit(request.getFilesList());
   }
 

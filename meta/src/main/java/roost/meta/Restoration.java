@@ -12,6 +12,7 @@ import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
+import roost.meta.namespace.Actor;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
 import roost.wire.RoostException;
@@ -54,7 +55,7 @@ public final class Restoration {
     Topology topology = Topology.load(state);
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(state, groups);
-    Jobs jobs = new Jobs(state, 0, index, blocks);
+    Jobs jobs = new Jobs(state, 0, index, blocks, new Actor("", true, cluster.getStampMillis()));
     for (JobRecord job : new JobRecords(state).list()) {
       EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setState(JobState.CANCELLED);
       end.getReportBuilder()

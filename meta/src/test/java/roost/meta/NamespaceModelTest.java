@@ -141,7 +141,7 @@ class NamespaceModelTest {
         .allMatch(extent -> covers(live, extent));
   }
 
-  private static boolean covers(List<Long> live, Extent extent) {
+  static boolean covers(List<Long> live, Extent extent) {
     for (int i = 0; i < live.size(); i += 2) {
       if (live.get(i) <= extent.getOffset() && Frames.storedEnd(extent) <= live.get(i + 1)) {
         return true;

@@ -13,12 +13,15 @@ import roost.consensus.View;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
+import roost.meta.stored.Link;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.BlockState;
+import roost.wire.proto.Chown;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
 import roost.wire.proto.EndJob;
@@ -31,9 +34,15 @@ import roost.wire.proto.Manifest;
 import roost.wire.proto.Move;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.Purge;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Remove;
+import roost.wire.proto.Removed;
+import roost.wire.proto.RemovedPart;
+import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Restore;
+import roost.wire.proto.Sender;
 import roost.wire.proto.SubmitJob;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
@@ -133,6 +142,44 @@ final class TestLog {
   static Command.Builder remove(String path, boolean recursive) {
     return Command.newBuilder()
         .setRemove(Remove.newBuilder().setPath(path).setRecursive(recursive));
+  }
+
+  static Command.Builder toTrash(String path) {
+    return Command.newBuilder()
+        .setRemove(Remove.newBuilder().setPath(path).setRecursive(true).setToTrash(true));
+  }
+
+  static Command.Builder purge(RemovedPart part) {
+    return Command.newBuilder().setPurge(Purge.newBuilder().addParts(part).setRecursive(true));
+  }
+
+  static Command.Builder restore(RemovedPart part, String to) {
+    return Command.newBuilder().setRestore(Restore.newBuilder().setPart(part).setTo(to));
+  }
+
+  static Command.Builder chown(String owner, String path) {
+    return Command.newBuilder().setChown(Chown.newBuilder().setOwner(owner).setPath(path));
+  }
+
+  /** As the leader stamps a command of this analyst's, the admin's, or with no name a task's. */
+  static Command.Builder by(String owner, Command.Builder command) {
+    return command.setSender(Sender.newBuilder().setOwner(owner).setAdmin(owner.equals("admin")));
+  }
+
+  void countAll() {
+    upkeep(Upkeep.newBuilder().setCount(Integer.MAX_VALUE));
+  }
+
+  Link link(String path) throws RoostException {
+    return Tree.current(store).get(FilePath.parse(path));
+  }
+
+  List<RemovedPart> trash(String path) throws RoostException {
+    return TrashListing.page(store, RemovedRequest.newBuilder().setPath(path).build())
+        .getRemovedList()
+        .stream()
+        .map(Removed::getPart)
+        .toList();
   }
 
   static Command.Builder move(String from, String to) {

@@ -170,12 +170,14 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private Heartbeat report() {
+    boolean hung = site.disk().isHung(System.nanoTime());
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setWorker(site.self().getName())
             .setIncarnation(incarnation)
             // A hung disk offers no room, so that new blocks go elsewhere.
-            .setFreeBytes(site.disk().isHung(System.nanoTime()) ? 0 : freeBytes)
+            .setFreeBytes(hung ? 0 : freeBytes)
+            .setHung(hung)
             .setCapacityBytes(capacityBytes)
             .addAllLostDisks(lostDisks)
             .addAllOpenBlocks(writes.openBlocks());

@@ -49,7 +49,7 @@ class BackupTest {
         cluster.ok("drain", holder);
       }
       assertThat(cluster.roost("status").out()).doesNotContain("roost meta resume");
-      cluster.ok("rm", "/removed");
+      cluster.ok("rm", "--purge", "/removed");
       Path later = put(cluster, "later");
       cluster.stopNodes();
       for (String holder : holders) {
@@ -76,7 +76,7 @@ class BackupTest {
       assertThat(cluster.blockFiles()).as("a frozen cluster deletes nothing").containsAll(before);
 
       cluster.ok("meta", "resume", "--anyway");
-      cluster.ok("rm", "/removed");
+      cluster.ok("rm", "--purge", "/removed");
       Path fresh = put(cluster, "fresh");
       assertHolds(cluster, "/fresh", fresh);
       assertHolds(cluster, "/kept", kept);

@@ -164,7 +164,7 @@ class ImportTest {
     ClientConfig config = ClientConfig.load(cluster.dir().resolve("client.conf"));
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(source, "/meddled", meddler);
-      importer.survey(1, (_, entry) -> entries.add(entry));
+      importer.survey(1, List.of(), (_, entry) -> entries.add(entry));
       importer.copy(entries.iterator(), 0);
 
       assertThat(problems).singleElement().asString().contains("changed during the import");
@@ -183,7 +183,7 @@ class ImportTest {
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(source, "/late", new Progress());
       List<ImportEntry> entries = new ArrayList<>();
-      importer.survey(1, (_, entry) -> entries.add(entry));
+      importer.survey(1, List.of(), (_, entry) -> entries.add(entry));
 
       assertThatThrownBy(() -> importer.copy(entries.iterator(), ended))
           .hasMessageContaining("Job " + ended + " is not running");

@@ -126,7 +126,7 @@ class ReuseTest {
     await(() -> copiesOf("first5") == COPIES && copiesOf("first6") == COPIES);
 
     cluster.ok("mv", "/batch/6.vcf", "/batch/moved.vcf");
-    cluster.ok("rm", "/batch/5.vcf");
+    cluster.ok("rm", "--purge", "/batch/5.vcf");
     await(() -> copiesOf("first5") == 0);
     put(vcf(5, "second", "1/1"), "/batch/5.vcf");
     Answer after = scan(input);
@@ -138,7 +138,7 @@ class ReuseTest {
         .contains("both /batch/again.vcf and /batch/moved.vcf")
         .isEqualTo(scan(input + " --no-reuse").text());
 
-    cluster.ok("rm", "-r", "/batch");
+    cluster.ok("rm", "--purge", "-r", "/batch");
     await(() -> copiesOf("first") + copiesOf("second") + copiesOf("twice") == 0);
   }
 
@@ -156,7 +156,7 @@ class ReuseTest {
     Answer first = scan(input + " --maps=" + files);
     await(() -> copiesOf("wide") == (long) COPIES * files);
     assertThat(scan(input)).isEqualTo(new Answer(first.text(), size));
-    cluster.ok("rm", "-r", "/wide");
+    cluster.ok("rm", "--purge", "-r", "/wide");
   }
 
   @Test

@@ -134,7 +134,8 @@ class SecurityTest {
 
   @Test
   void anAnalystSmugglesNothingIntoTheLog() throws IOException {
-    Set<String> allowed = Set.of("create_files", "remove", "move", "submit_job");
+    Set<String> allowed =
+        Set.of("create_files", "remove", "purge", "restore", "move", "submit_job");
     try (Rpc rpc = cluster.config("ann.conf").rpc()) {
       MetaClient meta = new MetaClient(rpc, cluster.metas);
       for (FieldDescriptor kind : Command.getDescriptor().getOneofs().getFirst().getFields()) {

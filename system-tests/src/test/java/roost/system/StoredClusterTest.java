@@ -34,6 +34,7 @@ class StoredClusterTest {
       assertThat(cluster.ok("job", "list").out())
           .containsPattern("succeeded.*/scan")
           .containsPattern("failed.*/failed");
+      anyAnalystMayRemoveItUntilItHasAnOwner(cluster);
 
       cluster.ok(
           "scan",
@@ -47,10 +48,24 @@ class StoredClusterTest {
 
       cluster.stopNodes();
       cluster.startNodes();
-      cluster.ok("rm", "-r", "/again");
+      cluster.ok("rm", "--purge", "-r", "/again");
       cluster.ok("get", "/", scratch.resolve("after-a-restart"));
       run("diff", "-r", "expected", "after-a-restart");
     }
+  }
+
+  private void anyAnalystMayRemoveItUntilItHasAnOwner(TestCluster cluster) throws IOException {
+    try (Stream<Path> files = Files.walk(scratch.resolve("expected"))) {
+      assertThat(cluster.ok("du", "/", "--json").json().get("bytes").getAsLong())
+          .isEqualTo(
+              files.filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum());
+    }
+    Path ann = scratch.resolve("ann.conf");
+    cluster.ok("credential", "ann", ann);
+    cluster.ok("rm", "-r", "/cohort", "--conf", ann);
+    cluster.ok("restore", "/cohort", "--conf", ann);
+    cluster.ok("chown", "admin", "/cohort");
+    assertThat(cluster.roost("rm", "/cohort/pheno.tsv", "--conf", ann).exitCode()).isEqualTo(5);
   }
 
   /** Two runs of this test on one machine must not meet. */

@@ -19,7 +19,7 @@ export async function jobView(id) {
     quiet(
       `Submitted ${moment(job.submittedMillis)}`,
       spec.submitter !== "" && [" by ", name(spec.submitter)],
-      path("Input", spec.input),
+      ...[spec.input, ...spec.moreInputs].map((input) => path("Input", input)),
       path("Output", spec.output),
     ),
     h("div", {}, spec.command !== "" && h("pre", {}, spec.command)),

@@ -77,7 +77,14 @@ export type Report = {
 
 export type Job = {
   id: Int64;
-  spec: { name: string; input: string; output: string; command: string; submitter: string };
+  spec: {
+    name: string;
+    input: string;
+    moreInputs: string[];
+    output: string;
+    command: string;
+    submitter: string;
+  };
   state: "RUNNING" | "SUCCEEDED" | "FAILED" | "CANCELLED";
   submittedMillis: Int64;
   endedMillis: Int64;

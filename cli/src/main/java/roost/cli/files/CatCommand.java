@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -15,15 +16,22 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import roost.cli.Connection;
+import roost.cli.files.Stdout.Body;
+import roost.client.FileStatus;
+import roost.client.Listing;
 import roost.client.RoostClient;
 import roost.client.RoostInputStream;
 import roost.client.cluster.Pause;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 
 /** {@code roost cat}. */
 @Command(
     name = "cat",
-    description = {"Write files to stdout, one after another."},
-    footer = {"%nExample:", "  roost cat /results/tonight/part-00000 | head"})
+    description = {
+      "Write files to stdout, one after another. A job's output folder gives its parts."
+    },
+    footer = {"%nExample:", "  roost cat /results/tonight | head"})
 public final class CatCommand implements Callable<Integer> {
   /** A small file takes a few round trips, which the next ones need not wait for. */
   private static final int FILES_AT_ONCE = 16;
@@ -32,47 +40,80 @@ public final class CatCommand implements Callable<Integer> {
 
   @Mixin Connection connection = new Connection();
 
-  @Parameters(arity = "1..*", paramLabel = "PATH", description = "The files.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "PATH",
+      description = "Files, or folders of part-* files.")
   List<String> paths = new ArrayList<>();
-
-  /** A file's content if it is small, and a stream of whatever is left. */
-  private record Opened(ByteBuffer start, RoostInputStream rest) {}
 
   @Override
   public Integer call() throws IOException {
     ExecutorService openers = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     try (RoostClient client = connection.open()) {
-      return Stdout.bytes(
-          out -> {
-            Deque<Future<Opened>> ahead = new ArrayDeque<>();
-            for (String path : paths) {
-              ahead.addLast(openers.submit(() -> open(client, path)));
-              if (ahead.size() == FILES_AT_ONCE) {
-                write(ahead.removeFirst(), out);
-              }
-            }
-            for (Future<Opened> file : ahead) {
-              write(file, out);
-            }
-          });
+      return Stdout.bytes(out -> new Joiner(client, openers).write(paths, out));
     } finally {
       openers.shutdownNow();
     }
   }
 
-  private static Opened open(RoostClient client, String path) throws IOException {
-    RoostInputStream in = client.open(path);
-    return new Opened(
-        ByteBuffer.wrap(in.size() <= SMALL_FILE_BYTES ? in.readAllBytes() : new byte[0]), in);
-  }
-
-  private static void write(Future<Opened> opening, WritableByteChannel out) throws IOException {
-    Opened file = Pause.until(opening);
-    try (RoostInputStream rest = file.rest()) {
-      while (file.start().hasRemaining()) {
-        out.write(file.start());
+  private record Joiner(RoostClient client, ExecutorService openers) {
+    void write(List<String> paths, WritableByteChannel out) throws IOException {
+      Deque<Future<Body<WritableByteChannel>>> ahead = new ArrayDeque<>();
+      for (String path : paths) {
+        ahead.addLast(openers.submit(() -> open(path)));
+        if (ahead.size() == FILES_AT_ONCE) {
+          Pause.until(ahead.removeFirst()).writeTo(out);
+        }
       }
-      rest.transferTo(out);
+      for (Future<Body<WritableByteChannel>> file : ahead) {
+        Pause.until(file).writeTo(out);
+      }
+    }
+
+    private Body<WritableByteChannel> open(String path) throws IOException {
+      try {
+        return start(client.open(path));
+      } catch (RoostException e) {
+        if (e.code() != ErrorCode.INVALID || !client.stat(path).folder()) {
+          throw e;
+        }
+        return out -> write(partsOf(path), out);
+      }
+    }
+
+    /** Reads a small file at once. */
+    private static Body<WritableByteChannel> start(RoostInputStream in) throws IOException {
+      ByteBuffer start =
+          ByteBuffer.wrap(in.size() <= SMALL_FILE_BYTES ? in.readAllBytes() : new byte[0]);
+      return out -> {
+        try (in) {
+          while (start.hasRemaining()) {
+            out.write(start);
+          }
+          in.transferTo(out);
+        }
+      };
+    }
+
+    private List<String> partsOf(String folder) throws IOException {
+      List<String> parts = new ArrayList<>();
+      String hint = "Name a file in it.";
+      try (Listing listing = client.list(folder, false)) {
+        for (FileStatus entry = listing.next(); entry != null; entry = listing.next()) {
+          if (entry.folder()) {
+            hint = "Name a file or a folder in it, such as " + entry.path();
+          } else if (entry.path().startsWith("/part-", entry.path().lastIndexOf('/'))) {
+            parts.add(entry.path());
+          }
+        }
+      }
+      if (parts.isEmpty()) {
+        throw new RoostException(
+            ErrorCode.INVALID, folder + " is a folder without part-* files. " + hint);
+      }
+      // part-100000 follows part-99999.
+      parts.sort(Comparator.comparingInt(String::length));
+      return parts;
     }
   }
 }

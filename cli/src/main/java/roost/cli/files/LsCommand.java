@@ -2,6 +2,7 @@ package roost.cli.files;
 
 import com.google.gson.stream.JsonWriter;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +26,14 @@ public final class LsCommand implements Callable<Integer> {
       description = "List the whole tree.")
   boolean recursive;
 
-  @Option(names = "--json", description = "One object a line: path, type and size.")
+  @Option(
+      names = {"-l", "--long"},
+      description = "Add each entry's owner, and when it was saved.")
+  boolean detailed;
+
+  @Option(
+      names = "--json",
+      description = "One object a line: path, type, size; with -l owner, time.")
   boolean json;
 
   @Parameters(index = "0", paramLabel = "PATH", description = "A folder or a file.")
@@ -49,14 +57,26 @@ public final class LsCommand implements Callable<Integer> {
     }
   }
 
-  private static void print(FileStatus entry, JsonWriter json) throws IOException {
+  private void print(FileStatus entry, JsonWriter json) throws IOException {
     json.beginObject().name("path").value(entry.path());
     json.name("type").value(entry.folder() ? "dir" : "file");
-    json.name("size").value(entry.size()).endObject();
+    json.name("size").value(entry.size());
+    if (detailed) {
+      json.name("owner").value(entry.owner().isEmpty() ? null : entry.owner());
+      json.name("time").value(Times.of(entry.savedMillis()));
+    }
+    json.endObject();
   }
 
-  private static String describe(FileStatus entry) {
+  private String describe(FileStatus entry) {
     String size = entry.folder() ? "dir" : Long.toString(entry.size());
-    return " ".repeat(Math.max(0, 14 - size.length())) + size + "  " + entry.path();
+    String line = " ".repeat(Math.max(0, 14 - size.length())) + size + "  ";
+    if (detailed) {
+      String owner = entry.owner().isEmpty() ? "-" : entry.owner();
+      line +=
+          "%-12s  %-20s  "
+              .formatted(owner, Objects.requireNonNullElse(Times.of(entry.savedMillis()), "-"));
+    }
+    return line + entry.path();
   }
 }

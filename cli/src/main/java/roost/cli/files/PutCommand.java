@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cli.Connection;
 import roost.client.RoostClient;
@@ -25,6 +26,11 @@ import roost.client.RoostClient;
 public final class PutCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
 
+  @Option(
+      names = "--resume",
+      description = "Pass over files that are stored already, and report those that have changed.")
+  boolean resume;
+
   @Parameters(index = "0", paramLabel = "LOCAL", description = "A file, a folder, or - for stdin.")
   String local = "";
 
@@ -36,10 +42,15 @@ public final class PutCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (resume && local.equals("-")) {
+      throw new IllegalArgumentException("--resume needs a local file or folder, not stdin");
+    }
     try (RoostClient client = connection.open();
         TransferProgress progress = new TransferProgress()) {
       if (local.equals("-")) {
         client.put(new FileInputStream(FileDescriptor.in), path, progress);
+      } else if (resume) {
+        client.resumePut(LocalPaths.of(local), path, progress);
       } else {
         client.put(LocalPaths.of(local), path, progress);
       }

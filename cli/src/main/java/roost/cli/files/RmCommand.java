@@ -12,8 +12,15 @@ import roost.client.RoostClient;
 /** {@code roost rm}. */
 @Command(
     name = "rm",
-    description = {"Remove a file or a folder, in one step."},
-    footer = {"%nExample:", "  roost rm -r /results/last-week"})
+    description = {
+      "Remove a file or a folder, in one step. All of it must be yours, unless you are an admin.",
+      "`roost restore` brings it back for up to a day."
+    },
+    footer = {
+      "%nExample:",
+      "  roost rm -r /results/last-week",
+      "  roost rm -r --purge /cohort/withdrawn"
+    })
 public final class RmCommand implements Callable<Integer> {
   @Mixin Connection connection = new Connection();
 
@@ -22,13 +29,22 @@ public final class RmCommand implements Callable<Integer> {
       description = "Remove a folder with all that is in it.")
   boolean recursive;
 
+  @Option(
+      names = "--purge",
+      description = "Remove it for good, and also all that the trash holds from this path.")
+  boolean purge;
+
   @Parameters(index = "0", paramLabel = "PATH", description = "A file or a folder.")
   String path = "";
 
   @Override
   public Integer call() throws IOException {
     try (RoostClient client = connection.open()) {
-      client.remove(path, recursive);
+      if (purge) {
+        client.purge(path, recursive);
+      } else {
+        client.remove(path, recursive);
+      }
     }
     return 0;
   }

@@ -1,7 +1,9 @@
 package roost.cli.jobs;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -45,19 +47,33 @@ public final class ImportCommand implements Callable<Integer> {
       description = "A folder to make in Roost, whose parts name every problem.")
   String report = "";
 
+  @Option(
+      names = "--exclude",
+      paramLabel = "LOCAL",
+      description = "Pass over this file or folder, named from SOURCE. May be repeated.")
+  List<String> excluded = new ArrayList<>();
+
+  @Option(
+      names = "--exclude-from",
+      paramLabel = "FILE",
+      description = "A local file with one such path a line.")
+  List<Path> exclusionLists = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     if (source.isEmpty()) {
       throw new IllegalArgumentException("SOURCE is empty. Write . for the working folder.");
     }
     String target = RoostPaths.normalize(path);
+    Path root = Path.of(source).toAbsolutePath();
+    List<Path> exclusions = exclusions(root.normalize());
     try (RoostClient client = connection.open()) {
       int workers = Workers.near(client.meta(), null).heads().size();
       if (workers == 0) {
         throw Workers.noneLive();
       }
       client.makeFolder(target);
-      var order = new ImportJob.Order(Path.of(source).toAbsolutePath(), target, workers);
+      var order = new ImportJob.Order(root, target, workers, exclusions);
       JobSpec.Builder spec =
           JobSpec.newBuilder()
               .setName(NAME)
@@ -69,5 +85,23 @@ public final class ImportCommand implements Callable<Integer> {
               .setHasFinisher(true);
       return submission.run(client, spec.build(), List.of());
     }
+  }
+
+  /** Relative to the source. */
+  private List<Path> exclusions(Path root) throws IOException {
+    List<String> given = new ArrayList<>(excluded);
+    for (Path list : exclusionLists) {
+      Files.readAllLines(list).stream().filter(line -> !line.isBlank()).forEach(given::add);
+    }
+    List<Path> exclusions = new ArrayList<>();
+    for (String text : given) {
+      Path file = root.resolve(text).normalize();
+      if (!file.startsWith(root) || file.equals(root)) {
+        throw new IllegalArgumentException(
+            "Cannot exclude '%s': name a file or a folder inside %s".formatted(text, root));
+      }
+      exclusions.add(root.relativize(file));
+    }
+    return exclusions;
   }
 }

@@ -2,6 +2,7 @@ package roost.cli.jobs;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
+import roost.wire.JobInputs;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.Usage;
@@ -17,9 +18,13 @@ final class JobJson {
     json.addProperty("id", Long.toString(job.getId()));
     json.addProperty("name", job.getSpec().getName());
     json.addProperty("state", JobText.state(job));
+    json.addProperty("owner", job.getOwner());
     json.addProperty("submitter", job.getSpec().getSubmitter());
     json.addProperty("command", job.getSpec().getCommand());
     json.addProperty("input", job.getSpec().getInput());
+    JsonArray inputs = new JsonArray();
+    JobInputs.of(job.getSpec()).forEach(inputs::add);
+    json.add("inputs", inputs);
     json.addProperty("output", job.getSpec().getOutput());
     json.addProperty("seconds", JobText.seconds(job));
     json.addProperty("plan_seconds", report.getPlanSeconds());

@@ -18,8 +18,11 @@ import roost.wire.proto.JobSpec;
 public final class JobOptions {
   @Mixin Connection connection = new Connection();
 
-  @Option(names = "--input", paramLabel = "PATH", description = "A file, or a whole tree.")
-  String input = "";
+  @Option(
+      names = "--input",
+      paramLabel = "PATH",
+      description = "A file, or a whole tree. May be repeated.")
+  List<String> inputs = new ArrayList<>();
 
   @Option(
       names = "--output",
@@ -103,7 +106,10 @@ public final class JobOptions {
   }
 
   private JobSpec.Builder shape(Pipeline<?, ?, ?> pipeline) {
-    if (input.isEmpty() && maps == null) {
+    if (inputs.contains("")) {
+      throw new IllegalArgumentException("--input is empty. Name a file or a folder.");
+    }
+    if (inputs.isEmpty() && maps == null) {
       throw new IllegalArgumentException("Give --input, or --maps for a job that reads nothing");
     }
     if (output.isEmpty()) {
@@ -111,7 +117,6 @@ public final class JobOptions {
     }
     JobSpec.Builder spec =
         JobSpec.newBuilder()
-            .setInput(input)
             .setOutput(output)
             .setNoReuse(noReuse)
             .setSplittable(pipeline.input().splittable())
@@ -120,6 +125,9 @@ public final class JobOptions {
             .setHasGatherer(pipeline.gatherer() != null)
             .setReduceCost(reduceCost)
             .setTaskTimeoutSeconds(atLeast(0, taskTimeoutSeconds, "--task-timeout"));
+    if (!inputs.isEmpty()) {
+      spec.setInput(inputs.getFirst()).addAllMoreInputs(inputs.subList(1, inputs.size()));
+    }
     if (maps != null) {
       spec.setMaps(atLeast(1, maps, "--maps"));
     }

@@ -123,7 +123,7 @@ public final class ScanCommand implements Callable<Integer> {
   }
 
   private void checkUsage() {
-    refuseIf(job.input.isEmpty(), "Give --input: a VCF file, or a tree of them");
+    refuseIf(job.inputs.isEmpty(), "Give --input: a VCF file, or a tree of them");
     refuseIf(
         Objects.equals(job.reduces(), 0), "A scan needs reducers, so --reduces must be 1 or more");
     refuseIf(linear && binary, "Give --linear or --binary, not both");

@@ -75,7 +75,7 @@ public final class StreamCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (options.input.isEmpty()) {
+    if (options.inputs.isEmpty()) {
       throw new IllegalArgumentException("Give --input: a file or a tree for the mapper to read");
     }
     boolean mapOnly = options.reduces != null && options.reduces == 0;

@@ -66,7 +66,7 @@ public final class Rehearsal {
     roost(List.of("import", conf, dir.resolve("result").toString(), "/imported"));
     roost(List.of("cat", conf, table));
     roost(List.of("mv", conf, table, "/table"));
-    roost(List.of("rm", conf, "/table"));
+    roost(List.of("rm", "--purge", conf, "/table"));
   }
 
   private static void roost(List<String> args) throws IOException {

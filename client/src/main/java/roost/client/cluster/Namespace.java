@@ -22,6 +22,7 @@ import roost.wire.proto.NamedFile;
 import roost.wire.proto.Paths;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
+import roost.wire.proto.Totals;
 import roost.wire.proto.WorkerInfo;
 
 /** Look-ups by normalized path. */
@@ -35,6 +36,19 @@ public record Namespace(MetaClient meta) {
     return new RoostException(
         ErrorCode.ALREADY_EXISTS,
         path + " already exists, and Roost never overwrites. Remove it or choose another path.");
+  }
+
+  /** Of an entry from {@link #stat}, or from a listing that asked for totals. */
+  public static Totals totals(Entry entry) throws RoostException {
+    if (!entry.getFolder()) {
+      return Totals.newBuilder().setFiles(1).setBytes(entry.getData().getSize()).build();
+    }
+    if (!entry.hasTotals()) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          "The files that an earlier release stored are still being counted. Try again in a minute");
+    }
+    return entry.getTotals();
   }
 
   public StatReply stat(String path) throws IOException {

@@ -84,6 +84,11 @@ public final class Workers {
     return roomy.isEmpty() ? full : roomy;
   }
 
+  /** Asks for the space of removed files, and returns whether some is on its way. */
+  public boolean makeRoom() throws IOException {
+    return meta.call(MetaMethods.MAKE_ROOM, Empty.getDefaultInstance()).getComing();
+  }
+
   /** Makes the next call ask again. */
   public void forget() {
     snapshot = null;

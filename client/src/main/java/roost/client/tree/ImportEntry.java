@@ -36,8 +36,18 @@ public record ImportEntry(String target, boolean folder, long size, long modifie
     FileData data = stored.getData();
     boolean sameTime =
         !data.hasSourceModifiedNanos() || data.getSourceModifiedNanos() == modifiedNanos;
-    return folder || (sameTime && data.getSize() == size)
-        ? null
-        : "it has changed since it was stored. Remove " + target + " to import it again";
+    return folder || (sameTime && data.getSize() == size) ? null : changed();
+  }
+
+  /** As {@link #differenceFrom}, for a put: it keeps no time of the source, but has its own. */
+  @Nullable String differenceFromPut(Entry stored) {
+    String difference = differenceFrom(stored);
+    long saved = stored.getSavedMillis();
+    boolean modifiedSince = !folder && saved != 0 && NANOSECONDS.toMillis(modifiedNanos) > saved;
+    return difference == null && modifiedSince ? changed() : difference;
+  }
+
+  private String changed() {
+    return "it has changed since it was stored. Remove " + target + " to copy it again";
   }
 }

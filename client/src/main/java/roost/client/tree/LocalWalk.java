@@ -11,6 +11,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class LocalWalk implements AutoCloseable {
     }
   }
 
+  private final Set<Path> excluded;
   private final Skips skips;
   private final Progress progress;
   private final Crew walkers;
@@ -43,9 +45,11 @@ final class LocalWalk implements AutoCloseable {
 
   private boolean ended;
 
-  LocalWalk(Path root, String target, int threads, Skips skips, Progress progress)
+  LocalWalk(
+      Path root, Set<Path> excluded, String target, int threads, Skips skips, Progress progress)
       throws IOException {
     walkers = new Crew("put-walk", threads);
+    this.excluded = excluded;
     this.skips = skips;
     this.progress = progress;
     Folder top = new Folder(root, target, attributes(root), null);
@@ -111,7 +115,7 @@ final class LocalWalk implements AutoCloseable {
     List<LocalFile> files = new ArrayList<>();
     long bytes = 0;
     for (Path source : slice) {
-      BasicFileAttributes found = usable(source, folder);
+      BasicFileAttributes found = excluded.contains(source) ? null : usable(source, folder);
       if (found == null) {
         continue;
       }

@@ -44,7 +44,7 @@ final class Skips {
     if (count > 0) {
       throw new RoostException(
           ErrorCode.INTERNAL,
-          "Left out %d local file(s), the first being %s. Fix them, and put them one by one."
+          "Left out %d local file(s), the first being %s. Fix them, and put again with --resume."
               .formatted(count, first));
     }
   }

@@ -3,26 +3,27 @@ package roost.client.tree;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import roost.client.Progress;
 import roost.client.cluster.Namespace;
-import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
 import roost.client.write.Batch;
 import roost.client.write.BlockWriter;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.CreateFiles;
-import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Usage;
@@ -38,7 +39,6 @@ public final class TreeImport {
   private static final int WALK_THREADS = 64;
 
   private static final int LANES = 4;
-  private static final int PATHS_PER_LOOK_UP = 4096;
 
   /** Bounds what two attempts at one share both copy. */
   private static final long BYTES_PER_LOOK_UP = 1 << 30;
@@ -51,14 +51,14 @@ public final class TreeImport {
     void add(int share, ImportEntry entry) throws IOException;
   }
 
-  private final Namespace namespace;
+  private final Unstored unstored;
   private final Workers workers;
   private final BlockWriter writer;
   private final Path source;
   private final String path;
   private final Progress progress;
   private final Skips skips;
-  private final AtomicLong metadataCalls = new AtomicLong();
+  private final AtomicLong commits = new AtomicLong();
   private long crossRackBytes;
 
   public TreeImport(
@@ -68,23 +68,35 @@ public final class TreeImport {
       Path source,
       String path,
       Progress progress) {
-    this.namespace = namespace;
     this.workers = workers;
     this.writer = writer;
     this.source = source;
     this.path = path;
     this.progress = progress;
     skips = new Skips(progress);
+    unstored = new Unstored(namespace, source, path, skips, ImportEntry::differenceFrom);
   }
 
-  /** Walks the source, and deals what is new into this many shares of equal bytes. */
-  public void survey(int count, Shares shares) throws IOException {
+  /**
+   * Walks the source, and deals what is new into this many shares of equal bytes.
+   *
+   * @param excluded files and folders to pass over, relative to the source. One that is not there
+   *     is reported, since a slip in its name would let in what it is meant to keep out
+   */
+  public void survey(int count, List<Path> excluded, Shares shares) throws IOException {
+    Set<Path> unwanted = new HashSet<>();
+    for (Path relative : excluded) {
+      Path file = source.resolve(relative);
+      if (unwanted.add(file) && !Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+        skips.add(file, "it is excluded, but is not in the source. Correct or drop the exclusion");
+      }
+    }
     Spread spread = Spread.ofWholeFiles(count);
-    try (LocalWalk walk = new LocalWalk(source, path, WALK_THREADS, skips, progress)) {
+    try (LocalWalk walk = new LocalWalk(source, unwanted, path, WALK_THREADS, skips, progress)) {
       for (var wave = walk.take(Intake.WAVE_FILES);
           !wave.isEmpty();
           wave = walk.take(Intake.WAVE_FILES)) {
-        for (Spread.Load load : spread.plan(unstored(wave, ImportEntry::of))) {
+        for (Spread.Load load : spread.plan(unstored.among(wave, ImportEntry::of))) {
           Spread.Run run = (Spread.Run) load;
           for (LocalFile file : run.files()) {
             shares.add(run.worker(), ImportEntry.of(file));
@@ -113,7 +125,7 @@ public final class TreeImport {
   /** Counts look-ups and commits as calls, and only those copies that ran to their end. */
   public Usage usage() {
     return Usage.newBuilder()
-        .setMetadataCalls(metadataCalls.get())
+        .setMetadataCalls(commits.get() + unstored.lookUps())
         .setCrossRackOutput(crossRackBytes)
         .build();
   }
@@ -123,13 +135,16 @@ public final class TreeImport {
     while (wave.isEmpty() && share.hasNext()) {
       List<ImportEntry> entries = new ArrayList<>();
       long bytes = 0;
-      while (entries.size() < PATHS_PER_LOOK_UP && bytes < BYTES_PER_LOOK_UP && share.hasNext()) {
+      while (entries.size() < Unstored.PATHS_PER_LOOK_UP
+          && bytes < BYTES_PER_LOOK_UP
+          && share.hasNext()) {
         entries.add(share.next());
         bytes += entries.getLast().size();
       }
-      for (ImportEntry entry : unstored(entries, Function.identity())) {
+      for (ImportEntry entry : unstored.among(entries, Function.identity())) {
         FileTime modified = FileTime.from(entry.modifiedNanos(), NANOSECONDS);
-        Source file = new SteadyFile(new Source.OnDisk(sourceOf(entry), entry.size(), modified));
+        Source file =
+            new SteadyFile(new Source.OnDisk(unstored.sourceOf(entry), entry.size(), modified));
         wave.add(new LocalFile(file, entry.target(), entry.folder(), entry.size()));
       }
     }
@@ -143,7 +158,7 @@ public final class TreeImport {
     List<String> folders = empty;
     for (int clashes = 0; !files.isEmpty() || !folders.isEmpty(); clashes++) {
       try {
-        metadataCalls.incrementAndGet();
+        commits.incrementAndGet();
         CreateFiles create = CreateFiles.newBuilder().addAllFolders(folders).setJob(job).build();
         batch.commit(
             files,
@@ -153,37 +168,9 @@ public final class TreeImport {
         if (e.code() != ErrorCode.ALREADY_EXISTS || clashes == MOST_CLASHES) {
           throw e;
         }
-        files = unstored(files, ImportEntry::of);
-        folders = unstored(folders, ImportEntry::ofFolder);
+        files = unstored.among(files, ImportEntry::of);
+        folders = unstored.among(folders, ImportEntry::ofFolder);
       }
     }
-  }
-
-  /** Keeps those whose paths are free, and reports those that differ from what is stored. */
-  private <T> List<T> unstored(List<T> all, Function<T, ImportEntry> describe) throws IOException {
-    List<T> free = new ArrayList<>();
-    for (int from = 0; from < all.size(); from += PATHS_PER_LOOK_UP) {
-      List<T> some = all.subList(from, Math.min(all.size(), from + PATHS_PER_LOOK_UP));
-      List<ImportEntry> entries = some.stream().map(describe).toList();
-      metadataCalls.incrementAndGet();
-      Map<Integer, Entry> stored =
-          namespace.occupants(entries.stream().map(ImportEntry::target).toList());
-      for (int i = 0; i < some.size(); i++) {
-        Entry occupant = stored.get(i);
-        String difference = occupant == null ? null : entries.get(i).differenceFrom(occupant);
-        if (occupant == null) {
-          free.add(some.get(i));
-        } else if (difference != null) {
-          skips.add(sourceOf(entries.get(i)), difference);
-        }
-      }
-    }
-    return free;
-  }
-
-  private Path sourceOf(ImportEntry entry) {
-    return entry.target().equals(path)
-        ? source
-        : source.resolve(RoostPaths.below(path, entry.target()));
   }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import roost.client.MemoryFile;
 import roost.client.Progress;
@@ -56,6 +57,39 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
         putOne(source, local.toString(), path);
       } else {
         putInPieces(new Source.OnDisk(local, attributes), pieces, path);
+      }
+    }
+  }
+
+  public void resume(Path local, String path) throws IOException {
+    BasicFileAttributes attributes = LocalWalk.attributes(local);
+    Skips skips = new Skips(progress);
+    Unstored unstored = new Unstored(namespace, local, path, skips, ImportEntry::differenceFromPut);
+    if (!attributes.isDirectory()) {
+      LocalFile file =
+          new LocalFile(new Source.OnDisk(local, attributes), path, false, attributes.size());
+      if (!unstored.among(List.of(file), ImportEntry::of).isEmpty()) {
+        put(local, path);
+      }
+      skips.failIfAny();
+      return;
+    }
+    // Only what is missing counts as found, so that a progress bar can reach its end.
+    try (LocalWalk walk =
+        new LocalWalk(local, Set.of(), path, WALK_THREADS, skips, new Progress())) {
+      putWaves(() -> nextMissing(walk, unstored), skips, path);
+    }
+  }
+
+  private List<LocalFile> nextMissing(LocalWalk walk, Unstored unstored) throws IOException {
+    while (true) {
+      List<LocalFile> found = walk.take(Intake.WAVE_FILES);
+      List<LocalFile> missing = unstored.among(found, ImportEntry::of);
+      if (found.isEmpty() || !missing.isEmpty()) {
+        missing.stream()
+            .filter(file -> !file.folder())
+            .forEach(file -> progress.addFound(1, file.size()));
+        return missing;
       }
     }
   }
@@ -128,7 +162,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
 
   private void putTree(Path local, String path) throws IOException {
     Skips skips = new Skips(progress);
-    try (LocalWalk walk = new LocalWalk(local, path, WALK_THREADS, skips, progress)) {
+    try (LocalWalk walk = new LocalWalk(local, Set.of(), path, WALK_THREADS, skips, progress)) {
       try {
         Entry existing = namespace.find(path);
         if (existing != null) {
@@ -204,7 +238,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     String outcome = "Nothing was saved.";
     if (changed || code == ErrorCode.OUTCOME_UNKNOWN) {
       outcome =
-          "%d file(s) are known to be saved, each whole; `roost ls -R %s` lists them."
+          "%d file(s) are known to be saved, each whole; `roost ls -R %s` lists them, and `put --resume` adds the rest."
               .formatted(progress.filesSaved(), path);
       // The other codes promise that nothing changed.
       if (code != ErrorCode.ALREADY_EXISTS && code != ErrorCode.OUTCOME_UNKNOWN) {

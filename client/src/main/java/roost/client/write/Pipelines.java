@@ -29,6 +29,7 @@ final class Pipelines {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
   private static final int MOST_REFUSALS = 4;
   private static final long REFUSAL_PAUSE_MILLIS = 100;
+  private static final long ROOM_PAUSE_MILLIS = 2000;
 
   private final Rpc rpc;
   private final Workers workers;
@@ -53,8 +54,27 @@ final class Pipelines {
     workers.forget();
   }
 
-  /** Borrows a block from the wanted head, else from the client's own worker, else from any. */
+  /**
+   * Borrows a block from the wanted head, else from the client's own worker, else from any. Waits
+   * for the space of removed files.
+   */
   WriteSession open(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
+    while (true) {
+      try {
+        return askHeads(wanted, wish);
+      } catch (RoostException e) {
+        boolean full =
+            e.getCause() instanceof RoostException cause && cause.code() == ErrorCode.NO_SPACE;
+        if (!full || !workers.makeRoom()) {
+          throw e;
+        }
+        Pause.millis(ROOM_PAUSE_MILLIS);
+        workers.forget();
+      }
+    }
+  }
+
+  private WriteSession askHeads(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
     List<String> tried = new ArrayList<>();
     RoostException failure = null;
     int refusals = 0;

@@ -93,7 +93,7 @@ record Session(RoostClient client, Cli cli, History history, String base) {
 
   /** Removes a tree without a record. */
   Result discard(String absolute) throws IOException {
-    client.remove(absolute, true);
+    client.purge(absolute, true);
     return Result.OK;
   }
 

@@ -15,10 +15,12 @@ import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.scheduler.plan.FileSink;
+import roost.wire.JobInputs;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.RemovedPart;
 import roost.wire.proto.TaskResult;
 
 /** Reads jobs from one view of the store. */
@@ -87,8 +89,7 @@ public final class JobRecords {
   /** Walks a running job's input as it was at submission, with help from {@code readers}. */
   public void walkInput(JobRecord job, Executor readers, FileSink files) throws IOException {
     requireRunning(job.getId());
-    String input = job.getSpec().getInput();
-    if (!input.isEmpty()) {
+    for (String input : JobInputs.of(job.getSpec())) {
       FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, files::prepare);
     }
   }
@@ -100,6 +101,11 @@ public final class JobRecords {
         .mapToLong(RunningJob::getId)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether a running job may read this, so that purging it would free nothing yet. */
+  public boolean pins(RemovedPart part) throws RoostException {
+    return Pins.holds(index(), part);
   }
 
   public boolean hasLeftovers() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
+import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Tree;
@@ -14,6 +15,7 @@ import roost.meta.stored.Leftovers;
 import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
+import roost.wire.JobInputs;
 import roost.wire.RoostException;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
@@ -35,15 +37,17 @@ public final class Jobs {
   private final long currentEpoch;
   private final long index;
   private final Blocks blocks;
+  private final Actor actor;
   private final Namespace names;
   private final JobRecords records;
 
-  public Jobs(Transaction store, long currentEpoch, long index, Blocks blocks) {
+  public Jobs(Transaction store, long currentEpoch, long index, Blocks blocks, Actor actor) {
     this.store = store;
     this.currentEpoch = currentEpoch;
     this.index = index;
     this.blocks = blocks;
-    this.names = new Namespace(store, index, Tree.ROOT);
+    this.actor = actor;
+    this.names = new Namespace(store, index, Tree.ROOT, actor);
     this.records = new JobRecords(store);
   }
 
@@ -55,9 +59,7 @@ public final class Jobs {
           ErrorCode.UNAVAILABLE,
           MOST_RUNNING + " jobs are running, which is the limit. Submit this one when one ends");
     }
-    if (!spec.getInput().isEmpty()) {
-      names.get(FilePath.parse(spec.getInput()));
-    }
+    requireInputs(spec);
     List<NamedFile> staged = stage(request);
     if (!spec.getOutput().isEmpty()) {
       names.requireFree(FilePath.parseNew(spec.getOutput()));
@@ -68,15 +70,37 @@ public final class Jobs {
             .addRunning(
                 RunningJob.newBuilder()
                     .setId(index)
+                    .setOwner(actor.owner())
                     .setFolder(names.newHiddenFolder())
                     .setPins(!spec.getInput().isEmpty() || spec.getReferencesCount() > 0)
                     .addAllPaths(Pins.pathsOf(spec))));
     return save(
         JobRecord.newBuilder()
             .setId(index)
+            .setOwner(actor.owner())
             .setSpec(spec)
             .addAllStaged(staged)
             .setSubmittedMillis(timeMillis));
+  }
+
+  private void requireInputs(JobSpec spec) throws RoostException {
+    Set<FilePath> inputs = new HashSet<>();
+    for (String text : JobInputs.of(spec)) {
+      FilePath input = FilePath.parse(text);
+      names.get(input);
+      if (!inputs.add(input)) {
+        throw invalid("The input " + input + " is given twice. Its files would be read twice");
+      }
+    }
+    for (String text : JobInputs.of(spec)) {
+      for (FilePath above = FilePath.parse(text); !above.isRoot(); ) {
+        above = above.parent();
+        if (inputs.contains(above)) {
+          throw invalid(
+              "The input %s lies within the input %s. Leave one out".formatted(text, above));
+        }
+      }
+    }
   }
 
   /** The references, then the attachments, under their base names. */
@@ -125,7 +149,7 @@ public final class Jobs {
     if (request.hasProgress()) {
       recordProgress(request, timeMillis);
     } else {
-      new Results(store, index, records.requireRunning(request.getJob()), blocks)
+      new Results(store, index, records.requireRunning(request.getJob()), blocks, actor)
           .record(request.getResultsList());
     }
   }
@@ -154,6 +178,12 @@ public final class Jobs {
     if (running == null) {
       return job;
     }
+    if (!actor.mayChangeWhatIsOwnedBy(job.getOwner())) {
+      throw new RoostException(
+          ErrorCode.DENIED,
+          "Cannot cancel job %d: it belongs to %s, and you are %s. Ask the owner or an admin"
+              .formatted(job.getId(), job.getOwner(), actor.owner()));
+    }
     JobRecord.Builder ended =
         job.toBuilder()
             .setState(request.getState())
@@ -164,7 +194,7 @@ public final class Jobs {
             .setEndedMillis(Math.max(timeMillis, job.getSubmittedMillis()))
             .clearBoundaries()
             .clearStaged();
-    Results results = new Results(store, index, running, blocks);
+    Results results = new Results(store, index, running, blocks, actor);
     if (request.getState() == JobState.SUCCEEDED) {
       results.requireWhole(job.getSpec(), request.getReport());
     }
@@ -199,7 +229,8 @@ public final class Jobs {
           .setError("The job's output path was taken while it ran: " + taken.getMessage());
       return;
     }
-    names.publish(running.getFolder(), output);
+    new Namespace(store, index, Tree.ROOT, actor.as(running.getOwner()))
+        .publish(running.getFolder(), output);
   }
 
   private void retire(RunningJob running) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.blocks.Blocks;
+import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.stored.Leftovers;
@@ -45,11 +46,11 @@ final class Results {
   private final long job;
   private final Namespace output;
 
-  Results(Transaction store, long index, RunningJob job, Blocks blocks) {
+  Results(Transaction store, long index, RunningJob job, Blocks blocks, Actor actor) {
     this.blocks = blocks;
     this.store = store;
     this.job = job.getId();
-    this.output = new Namespace(store, index, job.getFolder());
+    this.output = new Namespace(store, index, job.getFolder(), actor.as(job.getOwner()));
   }
 
   void record(List<TaskResult> results) throws RoostException {
@@ -72,12 +73,10 @@ final class Results {
     }
     List<NamedFile> files = new ArrayList<>();
     for (TaskResult result : fresh.values()) {
-      for (NamedFile file : result.getFilesList()) {
-        if (!Task.of(result).equals(GATHERER)) {
-          output.createFile(FilePath.parseRelative(file.getPath()), file.getData());
-        }
-        files.add(file);
+      if (!Task.of(result).equals(GATHERER)) {
+        output.create(List.of(), result.getFilesList());
       }
+      files.addAll(result.getFilesList());
       store.put(key(Task.of(result)), result.toByteArray());
     }
     blocks.commit(files);
@@ -149,7 +148,7 @@ final class Results {
         if (task.equals(GATHERER)) {
           blocks.free(file.getData());
         } else {
-          output.removeAndPrune(FilePath.parseRelative(file.getPath()));
+          output.purgeAndPrune(FilePath.parseRelative(file.getPath()));
         }
       }
       store.delete(key(task));

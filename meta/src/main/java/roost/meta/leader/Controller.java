@@ -44,6 +44,9 @@ public final class Controller {
   /** For each report while any link is lost, so that the whole cut is known within seconds. */
   private static final int LINKS_TO_CHECK = 2;
 
+  /** For workers to learn of garbage, and to report their space once it is freed. */
+  private static final Duration TIME_TO_RECONCILE = Duration.ofSeconds(30);
+
   /** The leader's part of a node's settings. */
   public record Settings(long blockSize, Duration repairDelay, Duration deleteDelay) {}
 
@@ -148,6 +151,12 @@ public final class Controller {
     upkeep.addAllSteps(moves.plan());
     Forgetting.plan(topology, roster, settings.repairDelay, upkeep);
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
+  }
+
+  public Shortage shortage() {
+    readClock();
+    Duration timeToFree = leases.timeToSettle().plus(settings.deleteDelay).plus(TIME_TO_RECONCILE);
+    return Shortage.of(topology, roster, placement.obstacle().isPresent(), timeToFree);
   }
 
   /** The present moment, for {@link #hasHeardSince}. */

@@ -63,6 +63,7 @@ public final class Roster {
     long usedBytes;
     long freeBytes;
     long capacityBytes;
+    boolean hung;
     List<String> lostDisks = List.of();
     Map<Integer, GroupCopy> complete = Map.of();
     Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
@@ -115,6 +116,7 @@ public final class Roster {
     contact.usedBytes = beat.getUsedBytes();
     contact.freeBytes = beat.getFreeBytes();
     contact.capacityBytes = beat.getCapacityBytes();
+    contact.hung = beat.getHung();
     contact.lostDisks = beat.getLostDisksList();
     Map<Integer, GroupCopy> complete = HashMap.newHashMap(beat.getCompleteCount());
     beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
@@ -223,6 +225,11 @@ public final class Roster {
   /** Empty unless the worker is live. */
   public List<String> lostDisks(String worker) {
     return isLive(worker) ? contact(worker).lostDisks : List.of();
+  }
+
+  /** If so, its free bytes say nothing of its space. */
+  public boolean isHung(String worker) {
+    return contact(worker).hung;
   }
 
   public long capacityBytes(String worker) {

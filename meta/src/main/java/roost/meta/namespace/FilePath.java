@@ -76,6 +76,10 @@ public record FilePath(List<String> names) {
     return new FilePath(names.subList(0, length));
   }
 
+  public boolean isAtOrBelow(FilePath other) {
+    return equals(other) || isBelow(other);
+  }
+
   boolean isBelow(FilePath other) {
     return names.size() > other.names.size() && prefix(other.names.size()).equals(other);
   }

@@ -1,19 +1,24 @@
 package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.meta.stored.Departure;
 import roost.meta.stored.Link;
 import roost.meta.stored.Orphan;
 import roost.meta.tables.Table;
 import roost.wire.RoostException;
+import roost.wire.access.Credential;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
 
 /**
  * One log entry's changes to the names below a root, which is the real one or a hidden folder. A
@@ -21,54 +26,50 @@ import roost.wire.proto.FileData;
  * After a refusal, the caller rolls the transaction back.
  */
 public final class Namespace {
+  /** A link, with its true owner, and the folder that it is in. */
+  private record Place(long folder, String name, Link link) {
+    byte[] key() {
+      return Namespace.key(folder, name);
+    }
+  }
+
   private final Transaction store;
   private final long index;
   private final long root;
+  private final Actor actor;
   private final Tree tree;
+  private final FolderTotals totals;
   private final Map<FilePath, Long> knownFolders = new HashMap<>();
 
-  public Namespace(Transaction store, long index, long root) {
+  public Namespace(Transaction store, long index, long root, Actor actor) {
     this.store = store;
     this.index = index;
     this.root = root;
+    this.actor = actor;
     this.tree = Tree.current(store, root);
+    this.totals = new FolderTotals(store);
   }
 
   public Link get(FilePath path) throws RoostException {
     return tree.get(path);
   }
 
-  public void createFile(FilePath path, FileData data) throws RoostException {
-    link(path, Link.newBuilder().setFile(data));
-  }
-
-  /** Makes the folder and its parents where they are missing, and returns its id. */
-  public long makeFolder(FilePath path) throws RoostException {
-    Long known = knownFolders.get(path);
-    if (known != null) {
-      return known;
+  /** Makes missing parents, and accepts folders that exist. Paths start at this one's root. */
+  public void create(List<String> folders, List<NamedFile> files) throws RoostException {
+    for (String folder : folders) {
+      makeFolder(parseNew(folder));
     }
-    long folder = root;
-    for (int depth = 0; depth < path.names().size(); depth++) {
-      String name = path.names().get(depth);
-      Link link = tree.child(folder, name);
-      if (link == null) {
-        link = Link.newBuilder().setBorn(index).setFolder(newHiddenFolder()).build();
-        store.put(key(folder, name), link.toByteArray());
-      } else if (link.hasFile()) {
-        throw fileInTheWay(path.prefix(depth + 1));
-      }
-      folder = link.getFolder();
+    for (NamedFile file : files) {
+      link(parseNew(file.getPath()), actor.newLink().setFile(file.getData()));
     }
-    knownFolders.put(path, folder);
-    return folder;
+    totals.save();
   }
 
   /** Fails with ALREADY_EXISTS unless an entry could be made at this path. Changes nothing. */
   public void requireFree(FilePath path) throws RoostException {
     long folder = root;
     for (int depth = 1; depth <= path.names().size(); depth++) {
-      Link link = tree.child(folder, path.names().get(depth - 1));
+      Link link = tree.storedChild(folder, path.names().get(depth - 1));
       if (link == null) {
         return;
       }
@@ -80,25 +81,9 @@ public final class Namespace {
     throw exists(path);
   }
 
-  public void remove(FilePath path, boolean recursive) throws RoostException {
-    unlink(path, removable(path, recursive), true);
-  }
-
-  /** Removes an entry that no running job can see. It needs no history, and waits for no job. */
-  public void removeUnpinned(FilePath path, boolean recursive) throws RoostException {
-    Link link = removable(path, recursive);
-    store.delete(key(tree.get(path.parent()).getFolder(), path.name()));
-    knownFolders.clear();
-    if (link.hasFolder()) {
-      discard(link.getFolder());
-    } else {
-      long bin = newHiddenFolder();
-      store.put(key(bin, path.name()), link.toByteArray());
-      discard(bin);
-    }
-  }
-
-  private Link removable(FilePath path, boolean recursive) throws RoostException {
+  /** Fails unless the actor may remove this entry. Messages call it {@code shown}. */
+  public void requireRemovable(FilePath path, FilePath shown, boolean recursive)
+      throws RoostException {
     if (path.isRoot()) {
       throw new RoostException(
           ErrorCode.INVALID, "Cannot remove the root folder. Remove its entries one by one");
@@ -107,30 +92,70 @@ public final class Namespace {
     if (!recursive && link.hasFolder() && !tree.isEmpty(link.getFolder())) {
       throw new RoostException(
           ErrorCode.INVALID,
-          "Cannot remove " + path + ": the folder is not empty. Use -r to remove its content too");
+          "Cannot remove " + shown + ": the folder is not empty. Use -r to remove its content too");
     }
-    return link;
+    requireOwn(path, "remove " + shown);
   }
 
-  /** Removes a file, and the folders that held nothing else. */
-  public void removeAndPrune(FilePath file) throws RoostException {
-    remove(file, false);
+  /**
+   * Frees an entry for good, whoever owns it.
+   *
+   * @param pinned whether a running job may see it. If not, it needs no history and waits for no
+   *     job
+   */
+  public void purge(FilePath path, boolean pinned) throws RoostException {
+    Place place = find(path);
+    unlink(place);
+    if (pinned) {
+      keepInHistory(place, true);
+    } else if (place.link.hasFolder()) {
+      discard(place.link.getFolder());
+    } else {
+      long bin = newHiddenFolder();
+      store.put(key(bin, path.name()), place.link.toByteArray());
+      discard(bin);
+    }
+  }
+
+  /** Purges a file, and the folders that held nothing else. */
+  public void purgeAndPrune(FilePath file) throws RoostException {
+    purge(file, true);
     for (FilePath folder = file.parent();
         !folder.isRoot() && tree.isEmpty(tree.get(folder).getFolder());
         folder = folder.parent()) {
-      remove(folder, false);
+      purge(folder, true);
     }
   }
 
   public void move(FilePath from, FilePath to) throws RoostException {
-    Link link = tree.get(from);
-    if (from.isRoot() || (link.hasFolder() && to.isBelow(from))) {
+    if (from.isRoot() || (tree.get(from).hasFolder() && to.isBelow(from))) {
       throw new RoostException(
           ErrorCode.INVALID,
           "Cannot move " + from + " into itself, at " + to + ". Choose a place outside it");
     }
-    link(to, link.toBuilder());
-    unlink(from, link, false);
+    requireFree(to);
+    requireOwn(from, "move " + from);
+    put(to, take(from));
+  }
+
+  /** Gives an entry, and all that lies below it now, to an owner. */
+  public void chown(FilePath path, String owner) throws RoostException {
+    if (path.isRoot()) {
+      throw new RoostException(
+          ErrorCode.INVALID, "The root folder has no owner. Name its entries one by one");
+    }
+    if (!Credential.isOwnerName(owner)) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "'" + owner + "' cannot be an owner. Give an analyst's name, or admin");
+    }
+    FolderTotals.requireComplete(store);
+    Place place = find(path);
+    Link granted = place.link.toBuilder().setOwner(owner).setGranted(index).build();
+    totals.went(place.key(), place.link);
+    storeGranted(place.key(), granted);
+    totals.came(place.key(), granted);
+    totals.save();
   }
 
   /** A new, empty folder that no name leads to. */
@@ -143,11 +168,96 @@ public final class Namespace {
 
   /** Gives a hidden folder a name, so that all its content appears at once. */
   public void publish(long hiddenFolder, FilePath path) throws RoostException {
-    link(path, Link.newBuilder().setFolder(hiddenFolder));
+    put(path, actor.newLink().setFolder(hiddenFolder));
   }
 
   public void discard(long hiddenFolder) {
     Reaper.ORPHANS.add(store, Orphan.newBuilder().setFolder(hiddenFolder).build());
+  }
+
+  /** Fails with DENIED if the entry, or any below it, is somebody else's. */
+  void requireOwn(FilePath path, String deed) throws RoostException {
+    Link link = find(path).link;
+    if (!actor.mayChangeWhatIsOwnedBy(link.getOwner())) {
+      throw denied(deed, "it belongs to " + link.getOwner());
+    }
+    if (link.hasFolder() && !actor.admin()) {
+      String others =
+          FolderTotals.owners(store, link.getFolder()).entrySet().stream()
+              .filter(owned -> !actor.mayChangeWhatIsOwnedBy(owned.getKey()))
+              .map(owned -> owned.getKey() + " (" + owned.getValue() + ")")
+              .collect(joining(", "));
+      if (!others.isEmpty()) {
+        throw denied(deed, "it holds files or folders of " + others);
+      }
+    }
+  }
+
+  /** Takes an entry's name away, so that it can be given another. */
+  Link.Builder take(FilePath path) throws RoostException {
+    Place place = find(path);
+    unlink(place);
+    keepInHistory(place, false);
+    return place.link.toBuilder();
+  }
+
+  void put(FilePath path, Link.Builder link) throws RoostException {
+    link(path, link);
+    totals.save();
+  }
+
+  private FilePath parseNew(String path) throws RoostException {
+    return root == Tree.ROOT ? FilePath.parseNew(path) : FilePath.parseRelative(path);
+  }
+
+  private Place find(FilePath path) throws RoostException {
+    var _ = tree.get(path);
+    Place place = new Place(root, "", Link.newBuilder().setFolder(root).build());
+    for (String name : path.names()) {
+      place = new Place(place.link.getFolder(), name, requireNonNull(descend(place.link, name)));
+    }
+    totals.save();
+    return place;
+  }
+
+  /** Stores a grant on its way down, so that the totals are true wherever something changes. */
+  private @Nullable Link descend(Link folder, String name) {
+    Link stored = tree.storedChild(folder.getFolder(), name);
+    if (stored == null) {
+      return null;
+    }
+    Link link = Grants.inherit(folder, stored);
+    if (link.getGranted() != stored.getGranted()) {
+      storeGranted(key(folder.getFolder(), name), link);
+    }
+    return link;
+  }
+
+  private void storeGranted(byte[] key, Link link) {
+    store.put(key, link.toByteArray());
+    if (link.hasFolder()) {
+      totals.grant(link.getFolder(), link.getOwner());
+    }
+  }
+
+  private long makeFolder(FilePath path) throws RoostException {
+    Long known = knownFolders.get(path);
+    if (known != null) {
+      return known;
+    }
+    Link folder = Link.newBuilder().setFolder(root).build();
+    for (int depth = 0; depth < path.names().size(); depth++) {
+      String name = path.names().get(depth);
+      Link link = descend(folder, name);
+      if (link == null) {
+        link = add(key(folder.getFolder(), name), actor.newLink().setFolder(newHiddenFolder()));
+      } else if (link.hasFile()) {
+        throw fileInTheWay(path.prefix(depth + 1));
+      }
+      folder = link;
+    }
+    knownFolders.put(path, folder.getFolder());
+    return folder.getFolder();
   }
 
   private void link(FilePath path, Link.Builder target) throws RoostException {
@@ -158,14 +268,26 @@ public final class Namespace {
     if (store.get(key) != null) {
       throw exists(path);
     }
-    store.put(key, target.setBorn(index).build().toByteArray());
+    add(key, target);
   }
 
-  private void unlink(FilePath path, Link link, boolean removed) throws RoostException {
-    long parent = tree.get(path.parent()).getFolder();
-    byte[] historyKey = Children.historyKey(parent, path.name().getBytes(UTF_8), index);
-    store.delete(key(parent, path.name()));
-    store.put(historyKey, link.toByteArray());
+  private Link add(byte[] key, Link.Builder target) {
+    Link link = target.setBorn(index).build();
+    store.put(key, link.toByteArray());
+    totals.came(key, link);
+    return link;
+  }
+
+  private void unlink(Place place) {
+    store.delete(place.key());
+    totals.went(place.key(), place.link);
+    totals.save();
+    knownFolders.clear();
+  }
+
+  private void keepInHistory(Place place, boolean removed) {
+    byte[] historyKey = Children.historyKey(place.folder, place.name.getBytes(UTF_8), index);
+    store.put(historyKey, place.link.toByteArray());
     Reaper.DEPARTURES.add(
         store,
         Departure.newBuilder()
@@ -173,7 +295,13 @@ public final class Namespace {
             .setHistoryKey(ByteString.copyFrom(historyKey))
             .setRemoved(removed)
             .build());
-    knownFolders.clear();
+  }
+
+  private RoostException denied(String deed, String reason) {
+    return new RoostException(
+        ErrorCode.DENIED,
+        "Cannot %s: %s, and you are %s. Nothing was changed. Ask the owner or an admin"
+            .formatted(deed, reason, actor.owner()));
   }
 
   private static byte[] key(long folder, String name) {

@@ -39,7 +39,7 @@ public final class Occupancy {
     if (parent == null || parent.link.hasFile()) {
       return parent;
     }
-    Link link = tree.child(parent.link.getFolder(), path.name());
+    Link link = tree.child(parent.link, path.name());
     return link == null ? null : new Holder(path, link);
   }
 }

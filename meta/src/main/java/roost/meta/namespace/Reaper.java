@@ -91,6 +91,7 @@ public final class Reaper {
     }
     if (rest == null) {
       ORPHANS.removeFirst(store);
+      FolderTotals.forget(store, orphan.getFolder());
     } else {
       ORPHANS.replaceFirst(
           store, orphan.toBuilder().setResume(ByteString.copyFrom(rest.name)).build());
@@ -103,6 +104,8 @@ public final class Reaper {
       budget -= 1 + free.applyAsInt(link.getFile());
     } else {
       ORPHANS.add(store, Orphan.newBuilder().setFolder(link.getFolder()).build());
+      // Its record names a parent that is about to go.
+      FolderTotals.forget(store, link.getFolder());
       budget -= QUEUE_COST;
     }
   }

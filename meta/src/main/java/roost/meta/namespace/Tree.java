@@ -58,7 +58,7 @@ public final class Tree {
         throw new RoostException(
             ErrorCode.NOT_FOUND, path + " does not exist: " + path.prefix(depth) + " is a file");
       }
-      link = child(link.getFolder(), path.names().get(depth));
+      link = child(link, path.names().get(depth));
       if (link == null) {
         throw new RoostException(ErrorCode.NOT_FOUND, path + " does not exist");
       }
@@ -72,7 +72,7 @@ public final class Tree {
     if (top.hasFile()) {
       visitor.visit(start.toString(), top);
     } else {
-      new Walk(this, recursive, visitor, Long.MAX_VALUE)
+      new Walk(this, recursive, Grants.below(top, visitor), Long.MAX_VALUE)
           .run(Span.all(top.getFolder(), start.toString()));
     }
   }
@@ -83,11 +83,25 @@ public final class Tree {
     if (top.hasFile()) {
       throw new RoostException(ErrorCode.INVALID, folder + " is a file, not a folder");
     }
-    new Walk(this, false, visitor, most)
+    new Walk(this, false, Grants.below(top, visitor), most)
         .run(Span.all(top.getFolder(), folder.toString()).resumed(from.getBytes(UTF_8)));
   }
 
-  @Nullable Link child(long folder, String name) {
+  @Nullable Link find(FilePath path) {
+    Link link = Link.newBuilder().setFolder(root).build();
+    for (String name : path.names()) {
+      link = link == null || link.hasFile() ? null : child(link, name);
+    }
+    return link;
+  }
+
+  /** With its true owner. */
+  @Nullable Link child(Link folder, String name) {
+    Link stored = storedChild(folder.getFolder(), name);
+    return stored == null ? null : Grants.inherit(folder, stored);
+  }
+
+  @Nullable Link storedChild(long folder, String name) {
     byte[] bytes = name.getBytes(UTF_8);
     Link live = Values.find(view, Table.LINKS.key(folder, bytes), Link.parser());
     if (live != null && live.getBorn() <= index) {

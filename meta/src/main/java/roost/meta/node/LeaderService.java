@@ -9,6 +9,9 @@ import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
 import roost.meta.leader.Controller;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
+import roost.wire.access.Credential;
+import roost.wire.access.Role;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
@@ -20,6 +23,7 @@ import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Reply;
+import roost.wire.proto.Sender;
 import roost.wire.rpc.RpcServer;
 
 /** What the leader serves to writers and workers. */
@@ -43,14 +47,15 @@ final class LeaderService {
   }
 
   void serveOn(RpcServer server) {
-    server.handle(MetaMethods.MUTATE, this::mutate);
+    server.handleWithCaller(MetaMethods.MUTATE, this::mutate);
+    server.handle(MetaMethods.MAKE_ROOM, _ -> office.term().makeRoom());
     server.handle(MetaMethods.PEERS, _ -> office.term().call(Controller::peers));
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);
     server.handle(MetaMethods.MANIFEST, this::manifest);
   }
 
-  private Reply mutate(Command command) throws RoostException, InterruptedException {
+  private Reply mutate(Command command, Caller caller) throws RoostException, InterruptedException {
     Term current = office.term();
     if (command.getId().size() != COMMAND_ID_BYTES
         || command.hasUpkeep()
@@ -60,8 +65,9 @@ final class LeaderService {
               ErrorCode.INVALID,
               "The command lacks an id, or is of a kind that this cluster takes from no client"));
     }
-    Command.Builder complete = command.toBuilder();
+    Command.Builder complete = command.toBuilder().setSender(sender(caller));
     if (command.hasOpenBlock()) {
+      current.noteWrite();
       try {
         complete.setOpenBlock(place(current, command.getOpenBlock()));
       } catch (RoostException e) {
@@ -78,6 +84,12 @@ final class LeaderService {
       current.await(Controller::isReadyToPlace);
     }
     return proposer.await(complete.setFloor(current.ids().floor()));
+  }
+
+  private static Sender.Builder sender(Caller caller) {
+    return Sender.newBuilder()
+        .setOwner(caller.role().covers(Role.ANALYST) ? Credential.ownerName(caller.identity()) : "")
+        .setAdmin(caller.role().covers(Role.ADMIN));
   }
 
   private OpenBlock place(Term current, OpenBlock request)

@@ -11,7 +11,9 @@ import roost.consensus.View;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.Timelines;
 import roost.meta.namespace.FilePath;
+import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Occupancy;
+import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.wire.Frames;
@@ -30,6 +32,8 @@ import roost.wire.proto.LocateRequest;
 import roost.wire.proto.Locations;
 import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
+import roost.wire.proto.RemovedPage;
+import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.Timeline;
@@ -55,6 +59,7 @@ final class ReadService {
     server.handle(MetaMethods.OCCUPANTS, this::occupants);
     server.stream(MetaMethods.LIST, this::list);
     server.handle(MetaMethods.LOCATE, this::locate);
+    server.handle(MetaMethods.REMOVED, this::removed);
     server.handle(WatchMethods.FOLDER, this::folder);
     server.handle(WatchMethods.TIMELINE, this::timeline);
   }
@@ -76,6 +81,12 @@ final class ReadService {
     return page.build();
   }
 
+  private RemovedPage removed(RemovedRequest request) throws RoostException {
+    try (View.Snapshot snapshot = log.readLatest()) {
+      return TrashListing.page(snapshot, request);
+    }
+  }
+
   private Timeline timeline(TimelineRequest request) throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
       return Timelines.read(snapshot, request);
@@ -85,7 +96,8 @@ final class ReadService {
   private StatReply stat(StatRequest request) throws RoostException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
-      Entry entry = entry(path.toString(), Tree.current(snapshot).get(path), true);
+      Link link = Tree.current(snapshot).get(path);
+      Entry entry = withTotals(snapshot, link, entry(path.toString(), link, true));
       return StatReply.newBuilder()
           .setEntry(entry)
           .addAllLocations(locateNew(snapshot, entry, new HashSet<>()))
@@ -110,7 +122,7 @@ final class ReadService {
   private void list(ListRequest request, Exchange exchange) throws IOException {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
-      Pager pager = new Pager(snapshot, request.getWithExtents(), exchange);
+      Pager pager = new Pager(snapshot, request, exchange);
       Tree.current(snapshot).walk(path, request.getRecursive(), pager);
       exchange.send(pager.page.setLast(true).build());
     }
@@ -142,7 +154,12 @@ final class ReadService {
   }
 
   private static Entry entry(String path, Link link, boolean withExtents) {
-    Entry.Builder entry = Entry.newBuilder().setPath(path).setFolder(link.hasFolder());
+    Entry.Builder entry =
+        Entry.newBuilder()
+            .setPath(path)
+            .setFolder(link.hasFolder())
+            .setOwner(link.getOwner())
+            .setSavedMillis(link.getSavedMillis());
     if (link.hasFile()) {
       FileData file = link.getFile();
       entry.setData(withExtents ? file : file.toBuilder().clearExtents().build());
@@ -150,23 +167,32 @@ final class ReadService {
     return entry.build();
   }
 
+  private static Entry withTotals(View view, Link link, Entry entry) {
+    return link.hasFile()
+        ? entry
+        : FolderTotals.of(view, link)
+            .map(all -> entry.toBuilder().setTotals(all).build())
+            .orElse(entry);
+  }
+
   private final class Pager implements Tree.Visitor {
     private final View view;
-    private final boolean withExtents;
+    private final ListRequest request;
     private final Exchange exchange;
     private final Set<Integer> located = new HashSet<>();
     private final ListPage.Builder page = ListPage.newBuilder();
     private long pageBytes;
 
-    Pager(View view, boolean withExtents, Exchange exchange) {
+    Pager(View view, ListRequest request, Exchange exchange) {
       this.view = view;
-      this.withExtents = withExtents;
+      this.request = request;
       this.exchange = exchange;
     }
 
     @Override
     public void visit(String path, Link link) throws RoostException {
-      Entry entry = entry(path, link, withExtents);
+      Entry plain = entry(path, link, request.getWithExtents());
+      Entry entry = request.getWithTotals() ? withTotals(view, link, plain) : plain;
       page.addEntries(entry).addAllLocations(locateNew(view, entry, located));
       pageBytes += entry.getSerializedSize();
       if (pageBytes >= PAGE_BYTES) {

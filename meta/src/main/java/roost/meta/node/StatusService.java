@@ -8,6 +8,7 @@ import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Drains;
 import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
+import roost.meta.namespace.TrashListing;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Health;
@@ -25,8 +26,10 @@ record StatusService(Office office, ReplicatedLog log, MetaState state) {
   }
 
   private WorkerList workers() throws RoostException {
-    WorkerList list = office.term().call(Controller::workers);
+    WorkerList.Builder workers = office.term().call(Controller::workers).toBuilder();
     try (View.Snapshot snapshot = log.readLocal()) {
+      TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
+      WorkerList list = workers.build();
       if (Restoration.isFrozen(snapshot)) {
         return list.toBuilder().setWriteObstacle(Restoration.WHY_FROZEN).build();
       }

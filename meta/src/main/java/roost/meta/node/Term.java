@@ -14,10 +14,13 @@ import roost.consensus.View;
 import roost.meta.IdGuard;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
+import roost.meta.liveness.Roster;
+import roost.meta.namespace.FolderTotals;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
+import roost.wire.proto.RoomReply;
 import roost.wire.proto.Upkeep;
 import roost.wire.rpc.Rpc;
 
@@ -27,6 +30,8 @@ final class Term implements AutoCloseable {
 
   /** Small enough that a client's command waits only milliseconds behind one entry. */
   private static final int REAPED_PER_ENTRY = 2000;
+
+  private static final int COUNTED_PER_ENTRY = 5000;
 
   /** How often a request that waits for heartbeats looks again. Each look costs O(workers). */
   private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
@@ -49,6 +54,7 @@ final class Term implements AutoCloseable {
   private final Runnable onTick;
   private final Proposer proposer;
   private final Rpc rpc;
+  private final TrashCollector trash;
   private final ReentrantLock lock = new ReentrantLock();
   private final CountDownLatch over = new CountDownLatch(1);
 
@@ -58,11 +64,13 @@ final class Term implements AutoCloseable {
     this.onTick = onTick;
     this.controller = controller;
     this.proposer = proposer;
+    this.trash = new TrashCollector(proposer);
   }
 
   void start() {
     Thread.ofPlatform().daemon().name("meta-upkeep").start(() -> repeat(this::upkeep));
     Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
+    Thread.ofPlatform().daemon().name("meta-trash").start(() -> repeat(this::collectTrash));
     Thread.ofPlatform().daemon().name("meta-pings").start(() -> repeat(this::ping));
   }
 
@@ -102,6 +110,21 @@ final class Term implements AutoCloseable {
     }
   }
 
+  void noteWrite() {
+    trash.noteWrite();
+  }
+
+  RoomReply makeRoom() throws RoostException, InterruptedException {
+    if (call(Controller::nowMillis) < Roster.FIRST_CONTACT_MILLIS) {
+      awaitFreshReports();
+    }
+    trash.noteWrite();
+    collectTrash();
+    return RoomReply.newBuilder()
+        .setComing(trash.isRoomComing(call(Controller::nowMillis)))
+        .build();
+  }
+
   /** Its code makes the caller ask again. */
   static RoostException stillListening() {
     return new RoostException(
@@ -136,12 +159,18 @@ final class Term implements AutoCloseable {
 
   private boolean reap() throws RoostException, InterruptedException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      if (!MetaState.hasGarbage(snapshot)) {
+      if (!MetaState.hasGarbage(snapshot) && FolderTotals.areComplete(snapshot)) {
         return false;
       }
     }
-    proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setReap(REAPED_PER_ENTRY)));
+    proposer.await(
+        Command.newBuilder()
+            .setUpkeep(Upkeep.newBuilder().setReap(REAPED_PER_ENTRY).setCount(COUNTED_PER_ENTRY)));
     return true;
+  }
+
+  private boolean collectTrash() throws RoostException, InterruptedException {
+    return trash.collect(call(Controller::shortage), call(Controller::nowMillis));
   }
 
   private void repeat(Chore chore) {

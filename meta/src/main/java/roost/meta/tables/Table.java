@@ -15,6 +15,10 @@ public enum Table {
   LINKS('L'),
   /** Folder id, name, a zero byte and the index at which the name went, to Link. */
   HISTORY('H'),
+  /** Folder id to FolderRecord. */
+  FOLDERS('Z'),
+  /** The key of LINKS before which all are in their folders' totals. */
+  COUNTED('X'),
   /** The last folder id given out. */
   FOLDER_IDS('F'),
   /** A queue of Departure. */

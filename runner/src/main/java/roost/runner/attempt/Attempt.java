@@ -18,6 +18,7 @@ import roost.api.Pipeline;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
 import roost.wire.FileRuns;
+import roost.wire.JobInputs;
 import roost.wire.Trees;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -116,9 +117,9 @@ public final class Attempt {
   }
 
   private void selectInput(Pipeline<?, ?, ?> pipeline) throws IOException {
-    String root = job.setup().getJob().getSpec().getInput();
+    List<String> roots = JobInputs.of(job.setup().getJob().getSpec());
     InputSelection selection =
-        InputSelection.of(FileRuns.expand(launch.getSplitsList()), root, pipeline.input());
+        InputSelection.of(FileRuns.expand(launch.getSplitsList()), roots, pipeline.input());
     splits = selection.accepted();
     skipped = selection.skipped();
     context = new AttemptContext(this, selection.paths());

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import roost.api.Bytes;
 import roost.api.Codec;
 import roost.api.Finisher;
@@ -38,10 +39,13 @@ public final class ImportJob implements Job {
    * The job's arguments.
    *
    * @param workers how many to spread the files over
+   * @param excluded files and folders to pass over, relative to the source
    */
-  public record Order(Path source, String path, int workers) {
+  public record Order(Path source, String path, int workers, List<Path> excluded) {
     public List<String> toArgs() {
-      return List.of(source.toString(), path, Integer.toString(workers));
+      return Stream.concat(Stream.of(source, path, workers), excluded.stream())
+          .map(String::valueOf)
+          .toList();
     }
 
     public int reduces() {
@@ -64,7 +68,12 @@ public final class ImportJob implements Job {
 
   @Override
   public Pipeline<Bytes, Bytes, Finding> define(List<String> args) {
-    Order order = new Order(Path.of(args.get(0)), args.get(1), Integer.parseInt(args.get(2)));
+    Order order =
+        new Order(
+            Path.of(args.get(0)),
+            args.get(1),
+            Integer.parseInt(args.get(2)),
+            args.stream().skip(3).map(Path::of).toList());
     InputFormat<Bytes> nothing = (_, _) -> {};
     return Pipeline.<Bytes, Bytes, Finding>map(
             nothing, Codec.BYTES, Finding.CODEC, context -> new Survey(order, Attempt.of(context)))

@@ -33,7 +33,9 @@ final class Survey implements Mapper<Bytes, Bytes, Finding> {
     TaskProgress progress = new TaskProgress(attempt, problem -> pass(problem, out));
     progress.run(
         order,
-        importer -> importer.survey(order.reduces(), (share, entry) -> deal(share, entry, out)));
+        importer ->
+            importer.survey(
+                order.reduces(), order.excluded(), (share, entry) -> deal(share, entry, out)));
     context.count(ImportJob.FILES_FOUND, progress.filesFound());
     context.count(ImportJob.FILES_NEW, newFiles);
     context.count(ImportJob.BYTES_NEW, newBytes);

@@ -72,6 +72,18 @@ public final class Credential {
     return ANALYST + name;
   }
 
+  /** What files' owners are called: an analyst's name, or {@code admin} for admins and nodes. */
+  public static String ownerName(String identity) {
+    if (!identity.startsWith(ANALYST)) {
+      return ADMIN;
+    }
+    return identity.equals(ANALYST + ADMIN) ? identity : identity.substring(ANALYST.length());
+  }
+
+  public static boolean isOwnerName(String name) {
+    return isName(name) || name.equals(ANALYST + ADMIN);
+  }
+
   static String task(String name) {
     return TASK + name;
   }

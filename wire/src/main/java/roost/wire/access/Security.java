@@ -48,8 +48,9 @@ public final class Security {
     return withdrawn.contains(identity) ? Optional.empty() : secret.issue(identity);
   }
 
-  /** The role of a caller that has proved to hold {@code credential}. */
-  public Role roleOf(Credential credential) {
-    return credential.identity().equals(ownTasks) ? Role.RUNNER : credential.role();
+  /** A caller that has proved to hold {@code credential}. */
+  public Caller callerWith(Credential credential) {
+    String identity = credential.identity();
+    return new Caller(identity.equals(ownTasks) ? Role.RUNNER : credential.role(), identity);
   }
 }

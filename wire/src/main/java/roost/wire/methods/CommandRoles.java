@@ -11,8 +11,8 @@ final class CommandRoles {
   static Role needed(Command command) {
     return switch (command.getKindCase()) {
       case CREATE_FILES -> Role.TASK;
-      case REMOVE, MOVE, SUBMIT_JOB -> Role.ANALYST;
-      case SET_DRAINING, SURVEY -> Role.ADMIN;
+      case REMOVE, PURGE, RESTORE, MOVE, SUBMIT_JOB -> Role.ANALYST;
+      case CHOWN, SET_DRAINING, SURVEY -> Role.ADMIN;
       case END_JOB ->
           command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;
       case OPEN_BLOCK, REGISTER_WORKER, SET_BOUNDARIES, RECORD_RESULTS, UPKEEP -> Role.NODE;

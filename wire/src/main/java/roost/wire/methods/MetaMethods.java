@@ -16,7 +16,10 @@ import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.Objections;
 import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
+import roost.wire.proto.RemovedPage;
+import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.Reply;
+import roost.wire.proto.RoomReply;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.WorkerList;
@@ -72,6 +75,13 @@ public final class MetaMethods {
   /** Leader only. */
   public static final Method<WorkerNames, Objections> CAN_STOP =
       new Method<>(12, Role.ADMIN, WorkerNames::parser, Objections::parser);
+
+  public static final Method<RemovedRequest, RemovedPage> REMOVED =
+      new Method<>(18, Role.ANALYST, RemovedRequest::parser, RemovedPage::parser);
+
+  /** Leader only. For a writer that found no space. Purges nothing unless the workers lack it. */
+  public static final Method<Empty, RoomReply> MAKE_ROOM =
+      new Method<>(19, Role.TASK, Empty::parser, RoomReply::parser);
 
   private MetaMethods() {}
 }

@@ -2,6 +2,7 @@ package roost.wire.rpc;
 
 import java.time.Duration;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
 import roost.wire.access.Role;
 import roost.wire.proto.Detour;
 import roost.wire.proto.Empty;
@@ -23,12 +24,13 @@ final class Detours {
   private Detours() {}
 
   /** The third node's part. Returns when either end has hung up or gone silent. */
-  static void relay(Exchange caller, Role role, Rpc rpc, String to) throws RoostException {
-    OnBehalf request = OnBehalf.newBuilder().setRole(role.name()).build();
+  static void relay(Exchange caller, Caller who, Rpc rpc, String to) throws RoostException {
+    OnBehalf request =
+        OnBehalf.newBuilder().setRole(who.role().name()).setIdentity(who.identity()).build();
     try (Exchange target = rpc.open(to, ON_BEHALF, request, Rpc.SILENCE)) {
       caller.send(target.receive(Empty.parser()));
       target.timeout(Rpc.SILENCE, NO_LIMIT);
-      caller.timeout(IdleLinks.lifetimeFor(role).multipliedBy(2));
+      caller.timeout(IdleLinks.lifetimeFor(who.role()).multipliedBy(2));
       Thread.startVirtualThread(() -> passOn(target.link(), caller.link()));
       passOn(caller.link(), target.link());
     }

@@ -9,8 +9,8 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Optional;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
 import roost.wire.access.Credential;
-import roost.wire.access.Role;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
 import roost.wire.proto.ErrorCode;
@@ -47,7 +47,7 @@ final class Handshake {
     }
   }
 
-  static Role asServer(Link link, Security node) throws RoostException {
+  static Caller asServer(Link link, Security node) throws RoostException {
     Greeting ours = greet(link, node.tls(), link.localAddress());
     Greeting theirs = Greeting.read(link);
     byte[] binding = PLAIN;
@@ -66,7 +66,7 @@ final class Handshake {
       throw new RoostException(ErrorCode.DENIED, link.peer() + " has no valid credential");
     }
     link.write(ByteBuffer.wrap(caller.get().sign("server", transcript)));
-    return node.roleOf(caller.get());
+    return node.callerWith(caller.get());
   }
 
   private static Greeting greet(Link link, Tls tls, InetSocketAddress server)

@@ -15,11 +15,13 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
 import roost.wire.access.Role;
 import roost.wire.access.Security;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
+import roost.wire.proto.OnBehalf;
 
 /**
  * Serves RPC methods to callers whose role allows them, on a virtual thread for each connection.
@@ -34,13 +36,18 @@ public final class RpcServer implements AutoCloseable {
     R handle(Q request) throws IOException, InterruptedException;
   }
 
+  /** A {@link Handler} that needs to know who asks. */
+  public interface CallerHandler<Q, R> {
+    R handle(Q request, Caller caller) throws IOException, InterruptedException;
+  }
+
   /** Holds a conversation, and returns only after the last message either way. */
   public interface StreamHandler<Q> {
     void handle(Q request, Exchange exchange) throws IOException, InterruptedException;
   }
 
   private interface Service {
-    void serve(Exchange exchange, Role caller, Allowance.Share memory)
+    void serve(Exchange exchange, Caller caller, Allowance.Share memory)
         throws IOException, InterruptedException;
   }
 
@@ -83,7 +90,13 @@ public final class RpcServer implements AutoCloseable {
 
   public <Q extends Message, R extends Message> void handle(
       Method<Q, R> method, Handler<Q, R> handler) {
-    Service service = (call, caller, _) -> call.send(handler.handle(request(method, call, caller)));
+    handleWithCaller(method, (request, _) -> handler.handle(request));
+  }
+
+  public <Q extends Message, R extends Message> void handleWithCaller(
+      Method<Q, R> method, CallerHandler<Q, R> handler) {
+    Service service =
+        (call, caller, _) -> call.send(handler.handle(request(method, call, caller), caller));
     add(new Route(method, service, false));
   }
 
@@ -112,11 +125,11 @@ public final class RpcServer implements AutoCloseable {
         };
     Service relayed =
         (call, caller, _) -> {
-          Role role = Role.valueOf(request(Detours.ON_BEHALF, call, caller).getRole());
+          OnBehalf behalf = request(Detours.ON_BEHALF, call, caller);
           call.send(Empty.getDefaultInstance());
           // What follows must never be served under the relay's own role.
           try (Link link = call.link()) {
-            serve(link, role);
+            serve(link, new Caller(Role.valueOf(behalf.getRole()), behalf.getIdentity()));
           }
         };
     add(new Route(Detours.JOIN, relay, true));
@@ -130,16 +143,16 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** The one way to a handler, so no method goes unchecked. */
-  private static <Q extends Message> Q request(Method<Q, ?> method, Exchange call, Role caller)
+  private static <Q extends Message> Q request(Method<Q, ?> method, Exchange call, Caller caller)
       throws RoostException {
-    if (!caller.covers(method.least())) {
+    if (!caller.role().covers(method.least())) {
       call.skipMessage();
-      throw denied(caller, method.least());
+      throw denied(caller.role(), method.least());
     }
     Q request = call.readBody(method.request().get());
     Role needed = method.roleFor().apply(request);
-    if (!caller.covers(needed)) {
-      throw denied(caller, needed);
+    if (!caller.role().covers(needed)) {
+      throw denied(caller.role(), needed);
     }
     return request;
   }
@@ -179,7 +192,7 @@ public final class RpcServer implements AutoCloseable {
     links.add(link);
     try (link) {
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      Role caller = Handshake.asServer(link, security);
+      Caller caller = Handshake.asServer(link, security);
       lobby.leave(link);
       serve(link, caller);
     } catch (IOException e) {
@@ -191,8 +204,8 @@ public final class RpcServer implements AutoCloseable {
     }
   }
 
-  private void serve(Link link, Role caller) throws RoostException {
-    try (Allowance.Share memory = allowance.shareFor(caller, link)) {
+  private void serve(Link link, Caller caller) throws RoostException {
+    try (Allowance.Share memory = allowance.shareFor(caller.role(), link)) {
       boolean usable = port.calls().isOpen();
       while (usable) {
         usable = serveOne(link, caller, memory);
@@ -202,10 +215,10 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** Returns whether the connection can take another request. */
-  private boolean serveOne(Link link, Role caller, Allowance.Share memory) throws RoostException {
+  private boolean serveOne(Link link, Caller caller, Allowance.Share memory) throws RoostException {
     Exchange exchange = new Exchange(link, _ -> {}, memory);
     // Longer than the client's, so that a request never meets a closing connection.
-    exchange.timeout(IdleLinks.lifetimeFor(caller).multipliedBy(2));
+    exchange.timeout(IdleLinks.lifetimeFor(caller.role()).multipliedBy(2));
     link.shrink();
     int method = exchange.readHeader();
     exchange.timeout(STALL_TIMEOUT);

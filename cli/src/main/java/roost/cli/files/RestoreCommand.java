@@ -1,0 +1,48 @@
+package roost.cli.files;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import roost.cli.Connection;
+import roost.client.RoostClient;
+import roost.wire.proto.RemovedPart;
+
+/** {@code roost restore}. */
+@Command(
+    name = "restore",
+    description = {"Bring back a removed file or tree, or a part of one. Never overwrites."},
+    footer = {"%nExample:", "  roost restore /cohort"})
+public final class RestoreCommand implements Callable<Integer> {
+  @Mixin Connection connection = new Connection();
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "Which removal, as `roost trash` lists it. Default: the latest.")
+  @Nullable Long id;
+
+  @Option(
+      names = "--to",
+      paramLabel = "PATH",
+      description = "Where it lands. Default: where it was.")
+  @Nullable String to;
+
+  @Parameters(index = "0", paramLabel = "PATH", description = "The path that it had.")
+  String path = "";
+
+  @Override
+  public Integer call() throws IOException {
+    try (RoostClient client = connection.open()) {
+      RemovedPart part =
+          id == null
+              ? client.trash().latest(path)
+              : RemovedPart.newBuilder().setId(id).setPath(path).build();
+      client.trash().restore(part, to == null ? path : to);
+    }
+    return 0;
+  }
+}

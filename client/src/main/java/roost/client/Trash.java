@@ -1,0 +1,139 @@
+package roost.client;
+
+import java.io.IOException;
+import roost.client.cluster.RoostPaths;
+import roost.wire.MetaClient;
+import roost.wire.RoostException;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Purge;
+import roost.wire.proto.Remove;
+import roost.wire.proto.Removed;
+import roost.wire.proto.RemovedPage;
+import roost.wire.proto.RemovedPart;
+import roost.wire.proto.RemovedRequest;
+import roost.wire.proto.Restore;
+
+/** What has been removed and can still be brought back, by the paths that it had. Thread-safe. */
+public final class Trash {
+  private static final int PURGED_PER_COMMAND = 200;
+
+  /** Receives a listing. */
+  public interface Visitor {
+    void visit(Removed removed) throws IOException;
+  }
+
+  private final MetaClient meta;
+
+  Trash(MetaClient meta) {
+    this.meta = meta;
+  }
+
+  /**
+   * Lists, oldest first, what was removed at or below the path, and what went from there along with
+   * a folder above it.
+   */
+  public void list(String path, Visitor visitor) throws IOException {
+    RemovedRequest.Builder request =
+        RemovedRequest.newBuilder().setPath(RoostPaths.normalize(path));
+    do {
+      RemovedPage page = meta.call(MetaMethods.REMOVED, request.build());
+      for (Removed removed : page.getRemovedList()) {
+        visitor.visit(removed);
+      }
+      request.setFromId(page.getNextId());
+    } while (request.getFromId() != 0);
+  }
+
+  /** What last went from this path, alone or with a folder above it. */
+  public RemovedPart latest(String path) throws IOException {
+    String wanted = RoostPaths.normalize(path);
+    RemovedPart.Builder latest = RemovedPart.newBuilder();
+    list(
+        wanted,
+        removed -> {
+          if (removed.getPart().getPath().equals(wanted)) {
+            latest.mergeFrom(removed.getPart());
+          }
+        });
+    if (latest.getId() == 0) {
+      throw new RoostException(
+          ErrorCode.NOT_FOUND, wanted + " is not in the trash. `roost trash` lists what is");
+    }
+    return latest.build();
+  }
+
+  /** Brings it back in one step, with its owners and times. Never overwrites. */
+  public void restore(RemovedPart part, String to) throws IOException {
+    Restore.Builder restore = Restore.newBuilder().setPart(part).setTo(RoostPaths.normalize(to));
+    meta.mutate(Command.newBuilder().setRestore(restore));
+  }
+
+  void remove(String path, boolean recursive, boolean toTrash) throws IOException {
+    Remove.Builder remove = Remove.newBuilder().setPath(RoostPaths.normalize(path));
+    meta.mutate(Command.newBuilder().setRemove(remove.setRecursive(recursive).setToTrash(toTrash)));
+  }
+
+  void purge(String path, boolean recursive) throws IOException {
+    Purging purging = new Purging(RoostPaths.normalize(path), recursive);
+    try {
+      remove(path, recursive, false);
+      purging.changed = true;
+    } catch (RoostException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+    }
+    try {
+      list(path, purging);
+      purging.send();
+    } catch (RoostException e) {
+      throw purging.changed ? unfinished(path, e) : e;
+    }
+    if (!purging.changed) {
+      throw new RoostException(
+          ErrorCode.NOT_FOUND, path + " does not exist, and is not in the trash");
+    }
+  }
+
+  /** The other codes promise that nothing changed. */
+  private static RoostException unfinished(String path, RoostException cause) {
+    boolean refused = cause.code() == ErrorCode.DENIED || cause.code() == ErrorCode.INVALID;
+    return new RoostException(
+        refused ? ErrorCode.INTERNAL : ErrorCode.OUTCOME_UNKNOWN,
+        "%s is gone, but what was removed from there earlier may still be in the trash. %s"
+            .formatted(path, cause.getMessage()),
+        cause);
+  }
+
+  /** Purges what it is shown, in log entries of a bounded size. */
+  private final class Purging implements Visitor {
+    private final String path;
+    private final Purge.Builder next;
+    boolean changed;
+
+    Purging(String path, boolean recursive) {
+      this.path = path;
+      next = Purge.newBuilder().setRecursive(recursive);
+    }
+
+    @Override
+    public void visit(Removed removed) throws IOException {
+      if (next.getRecursive() || removed.getPart().getPath().equals(path)) {
+        next.addParts(removed.getPart());
+      }
+      if (next.getPartsCount() == PURGED_PER_COMMAND) {
+        send();
+      }
+    }
+
+    void send() throws IOException {
+      if (next.getPartsCount() > 0) {
+        meta.mutate(Command.newBuilder().setPurge(next));
+        changed = true;
+        next.clearParts();
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package roost.client.tree;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import roost.client.cluster.Namespace;
+import roost.client.cluster.RoostPaths;
+import roost.wire.proto.Entry;
+
+/**
+ * Picks out the local files whose paths are free, and reports those that differ from what is
+ * stored. Thread-safe.
+ */
+final class Unstored {
+  static final int PATHS_PER_LOOK_UP = 4096;
+
+  /** Says how a local entry differs from what holds its path. Null if that is the same one. */
+  interface Comparison {
+    @Nullable String difference(ImportEntry local, Entry stored);
+  }
+
+  private final Namespace namespace;
+  private final Path source;
+  private final String path;
+  private final Skips skips;
+  private final Comparison comparison;
+  private final AtomicLong lookUps = new AtomicLong();
+
+  Unstored(Namespace namespace, Path source, String path, Skips skips, Comparison comparison) {
+    this.namespace = namespace;
+    this.source = source;
+    this.path = path;
+    this.skips = skips;
+    this.comparison = comparison;
+  }
+
+  <T> List<T> among(List<T> all, Function<T, ImportEntry> describe) throws IOException {
+    List<T> free = new ArrayList<>();
+    for (int from = 0; from < all.size(); from += PATHS_PER_LOOK_UP) {
+      List<T> some = all.subList(from, Math.min(all.size(), from + PATHS_PER_LOOK_UP));
+      List<ImportEntry> entries = some.stream().map(describe).toList();
+      lookUps.incrementAndGet();
+      Map<Integer, Entry> stored =
+          namespace.occupants(entries.stream().map(ImportEntry::target).toList());
+      for (int i = 0; i < some.size(); i++) {
+        Entry occupant = stored.get(i);
+        String difference =
+            occupant == null ? null : comparison.difference(entries.get(i), occupant);
+        if (occupant == null) {
+          free.add(some.get(i));
+        } else if (difference != null) {
+          skips.add(sourceOf(entries.get(i)), difference);
+        }
+      }
+    }
+    return free;
+  }
+
+  long lookUps() {
+    return lookUps.get();
+  }
+
+  Path sourceOf(ImportEntry entry) {
+    return entry.target().equals(path)
+        ? source
+        : source.resolve(RoostPaths.below(path, entry.target()));
+  }
+}

@@ -1,0 +1,40 @@
+# Owners, totals and the trash
+
+Any analyst's `rm -r /cohort` destroyed the cohort within minutes. The cure had to leave `rm -r` and `mv` one quick log entry at 30 million files.
+
+## Whose tree is it?
+
+Whoever first writes to `/results/x` makes `/results`, and so owns the parent of everybody's output. Chosen on paper:
+
+| Rule for `rm -r` and `mv` of a folder | Verdict |
+|---|---|
+| Own the folder | The first analyst can destroy all results |
+| Own all below it, found by a walk | 30 million links in one entry, or a check that is stale by the time of the removal |
+| **Own all below it, by totals in each folder** | Chosen. `du` needs the same totals |
+
+`chown` can't visit the tree either. It marks one link with its log index, and a link inherits that owner if it was there by then. The totals by
+owner below the mark are then stale, so a change stores the mark on each folder that it passes on its way down. `OwnersModelTest` checks this
+against a plain map.
+
+## Totals for stored data
+
+Counting everything at the first start would stall the log for as long as a walk takes, with a record for every folder in one transaction. Counting
+tree by tree has to follow moves. Instead one cursor goes through the links in the order of their keys, 5,000 to an entry, and each folder's record names
+its parent. A change counts only behind the cursor, and the pass finds the rest.
+
+A member may replay entries that the others applied with the last release. So an entry without a sender stores no owner and no time, a removal
+purges unless the entry says otherwise, and the cursor moves only in entries that the last release could not write.
+
+## The trash
+
+It is a hidden folder, so a removal is a move and its totals come free. The leader chooses what expires and logs an ordinary purge.
+
+| When to take its space | Verdict |
+|---|---|
+| When any worker is full | One stray file on one machine would empty the trash, though writes go on |
+| When a write has been refused | Space needs a minute or two to return, and a shuffle or a repair never asks |
+| **When most workers are low or writes are refused, and something wants space** | Chosen. A refused writer waits for it |
+
+Low is 16 GiB, which is 80 s of writing at 200 MB/s: about the delete delay. Each round aims at a tenth of the disks, so that a large write does not
+need a round for every few blocks. Neither figure was tuned. A hung disk reports no free bytes, which would have passed for a full one, so a
+heartbeat now says which it is.

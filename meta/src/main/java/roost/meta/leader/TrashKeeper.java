@@ -1,0 +1,94 @@
+package roost.meta.leader;
+
+import java.time.Duration;
+import java.util.List;
+import roost.consensus.View;
+import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.TrashListing;
+import roost.wire.RoostException;
+import roost.wire.proto.Purge;
+import roost.wire.proto.Removed;
+import roost.wire.proto.RemovedPage;
+import roost.wire.proto.RemovedRequest;
+
+/**
+ * Chooses what leaves the trash: all that is a day old, and the oldest of the rest when space is
+ * short and wanted. After taking some for space, it waits for the workers to free that before it
+ * takes more. Not thread-safe.
+ */
+public final class TrashKeeper {
+  public static final Duration KEPT_FOR = Duration.ofDays(1);
+  private static final int LOOKED_AT_PER_ENTRY = 200;
+
+  /**
+   * Nothing older is left. A look from the start would cross the tombstones of all that has gone.
+   */
+  private long oldestId;
+
+  private long bytesToTake;
+  private long nextToTake;
+  private long freedByMillis;
+
+  /** What has had its day. So has what seems to come from a later one, after a clock was wrong. */
+  public Purge expired(View view, long wallMillis) throws RoostException {
+    List<Removed> oldest = page(view, oldestId, 1).getRemovedList();
+    Purge.Builder purge = Purge.newBuilder().setRecursive(true);
+    if (!oldest.isEmpty()) {
+      oldestId = oldest.getFirst().getPart().getId();
+      if (hasExpired(oldest.getFirst(), wallMillis)) {
+        page(view, oldestId, LOOKED_AT_PER_ENTRY).getRemovedList().stream()
+            .filter(removed -> hasExpired(removed, wallMillis))
+            .forEach(removed -> purge.addParts(removed.getPart()));
+      }
+    }
+    return purge.build();
+  }
+
+  /**
+   * The next to purge for space. Call it again while {@link #isTaking}.
+   *
+   * @param writing whether a write has asked for space since the last call
+   */
+  public Purge forSpace(View view, Shortage shortage, boolean writing, long monotonicMillis)
+      throws RoostException {
+    JobRecords jobs = new JobRecords(view);
+    boolean wanted = writing || shortage.movesNeedRoom() || jobs.oldestRunning() != Long.MAX_VALUE;
+    if (wanted && !isTaking() && !isFreeing(monotonicMillis) && FolderTotals.areComplete(view)) {
+      bytesToTake = shortage.bytes();
+      nextToTake = oldestId;
+    }
+    Purge.Builder purge = Purge.newBuilder().setRecursive(true);
+    if (isTaking()) {
+      RemovedPage page = page(view, nextToTake, LOOKED_AT_PER_ENTRY);
+      for (Removed removed : page.getRemovedList()) {
+        if (isTaking() && removed.getTotals().getBytes() > 0 && !jobs.pins(removed.getPart())) {
+          purge.addParts(removed.getPart());
+          bytesToTake -= removed.getTotals().getBytes();
+          freedByMillis = monotonicMillis + shortage.timeToFree().toMillis();
+        }
+      }
+      nextToTake = page.getNextId();
+      bytesToTake = nextToTake == 0 ? 0 : bytesToTake;
+    }
+    return purge.build();
+  }
+
+  public boolean isTaking() {
+    return bytesToTake > 0;
+  }
+
+  /** Whether space that was taken may still be on its way. */
+  public boolean isFreeing(long monotonicMillis) {
+    return monotonicMillis < freedByMillis;
+  }
+
+  private static boolean hasExpired(Removed removed, long wallMillis) {
+    return Math.abs(wallMillis - removed.getRemovedMillis()) >= KEPT_FOR.toMillis();
+  }
+
+  private static RemovedPage page(View view, long fromId, int most) throws RoostException {
+    return TrashListing.page(
+        view, RemovedRequest.newBuilder().setPath("/").setFromId(fromId).build(), most);
+  }
+}

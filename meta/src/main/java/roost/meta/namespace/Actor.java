@@ -1,0 +1,38 @@
+package roost.meta.namespace;
+
+import roost.meta.stored.Link;
+import roost.wire.proto.Command;
+import roost.wire.proto.Sender;
+
+/**
+ * For whom a log entry changes names, and when.
+ *
+ * @param owner empty for the leader's own commands and those of earlier formats. What these make
+ *     has no owner and no time, so that a member that replays an old entry stores what the others
+ *     did
+ */
+public record Actor(String owner, boolean admin, long millis) {
+  public static Actor of(Command command) {
+    Sender sender = command.getSender();
+    return new Actor(
+        sender.getOwner(), sender.getAdmin() || !command.hasSender(), command.getTimeMillis());
+  }
+
+  public boolean isTask() {
+    return owner.isEmpty() && !admin;
+  }
+
+  /** The same moment, for the owner of a job. */
+  public Actor as(String jobOwner) {
+    return new Actor(jobOwner, admin, millis);
+  }
+
+  /** What has no owner is anybody's. */
+  public boolean mayChangeWhatIsOwnedBy(String other) {
+    return admin || other.isEmpty() || other.equals(owner);
+  }
+
+  Link.Builder newLink() {
+    return Link.newBuilder().setOwner(owner).setSavedMillis(owner.isEmpty() ? 0 : millis);
+  }
+}

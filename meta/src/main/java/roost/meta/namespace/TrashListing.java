@@ -1,0 +1,69 @@
+package roost.meta.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+import java.util.Optional;
+import roost.consensus.View;
+import roost.meta.stored.Link;
+import roost.meta.stored.Removal;
+import roost.wire.RoostException;
+import roost.wire.proto.Removed;
+import roost.wire.proto.RemovedPage;
+import roost.wire.proto.RemovedPart;
+import roost.wire.proto.RemovedRequest;
+import roost.wire.proto.Totals;
+
+/** Reads the {@link Trash}. */
+public final class TrashListing {
+  private static final int MOST_LOOKED_AT = 10_000;
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private TrashListing() {}
+
+  /** Empty until {@link FolderTotals} are complete. */
+  public static Optional<Totals> totals(View view) {
+    return FolderTotals.of(view, Link.newBuilder().setFolder(Trash.FOLDER).build());
+  }
+
+  /** The work for a page is bounded, so one may be empty though more follow. */
+  public static RemovedPage page(View view, RemovedRequest request) throws RoostException {
+    return page(view, request, MOST_LOOKED_AT);
+  }
+
+  public static RemovedPage page(View view, RemovedRequest request, int mostLookedAt)
+      throws RoostException {
+    FilePath wanted = FilePath.parse(request.getPath());
+    Tree tree = Tree.current(view, Trash.FOLDER);
+    RemovedPage.Builder page = RemovedPage.newBuilder();
+    int lookedAt = 0;
+    long bytes = 0;
+    try (Children all =
+        tree.children(Trash.FOLDER, Trash.name(request.getFromId()).getBytes(UTF_8))) {
+      for (Children.Child child = all.next(); child != null; child = all.next()) {
+        long id = HexFormat.fromHexDigitsToLong(new String(child.name, UTF_8));
+        if (lookedAt++ == mostLookedAt || bytes > PAGE_BYTES) {
+          return page.setNextId(id).build();
+        }
+        Removal removal = child.link.getRemoval();
+        FilePath path = FilePath.parse(removal.getPath());
+        Link link = path.isAtOrBelow(wanted) ? child.link : null;
+        if (wanted.isBelow(path)) {
+          link = tree.find(Trash.place(id, path, wanted));
+          path = wanted;
+        }
+        if (link != null) {
+          Removed.Builder removed =
+              page.addRemovedBuilder()
+                  .setPart(RemovedPart.newBuilder().setId(id).setPath(path.toString()))
+                  .setRemovedMillis(removal.getMillis())
+                  .setRemovedBy(removal.getBy())
+                  .setFolder(link.hasFolder());
+          FolderTotals.of(view, link).ifPresent(removed::setTotals);
+          bytes += removed.build().getSerializedSize();
+        }
+      }
+    }
+    return page.build();
+  }
+}

@@ -1,0 +1,56 @@
+package roost.meta.node;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.consensus.View;
+import roost.meta.Restoration;
+import roost.meta.leader.Shortage;
+import roost.meta.leader.TrashKeeper;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.Purge;
+import roost.wire.proto.RemovedPart;
+
+/** Logs what the {@link TrashKeeper} chooses, for one term. Thread-safe. */
+final class TrashCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(TrashCollector.class);
+
+  private final Proposer proposer;
+  private final TrashKeeper keeper = new TrashKeeper();
+  private final AtomicBoolean writing = new AtomicBoolean();
+
+  TrashCollector(Proposer proposer) {
+    this.proposer = proposer;
+  }
+
+  void noteWrite() {
+    writing.set(true);
+  }
+
+  /** Returns whether there is more to do at once. */
+  synchronized boolean collect(Shortage shortage, long monotonicMillis)
+      throws RoostException, InterruptedException {
+    Purge expired;
+    Purge forSpace;
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      if (Restoration.isFrozen(snapshot)) {
+        return false;
+      }
+      expired = keeper.expired(snapshot, proposer.clock().millis());
+      forSpace = keeper.forSpace(snapshot, shortage, writing.getAndSet(false), monotonicMillis);
+    }
+    for (RemovedPart part : forSpace.getPartsList()) {
+      LOG.info("Purging the removed {} before its day is over: space is short", part.getPath());
+    }
+    Purge purge = expired.toBuilder().mergeFrom(forSpace).build();
+    if (purge.getPartsCount() > 0) {
+      proposer.await(Command.newBuilder().setPurge(purge));
+    }
+    return purge.getPartsCount() > 0 || keeper.isTaking();
+  }
+
+  synchronized boolean isRoomComing(long monotonicMillis) {
+    return keeper.isTaking() || keeper.isFreeing(monotonicMillis);
+  }
+}
