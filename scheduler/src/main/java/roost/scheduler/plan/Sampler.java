@@ -13,6 +13,9 @@ final class Sampler {
   private static final int FEWEST_WINDOWS = 100;
   private static final int MOST_WINDOWS = 50_000;
 
+  /** A task reads one window at a time, so few groups need several each (journal/disk-queue.md). */
+  private static final int WINDOWS_PER_TASK = 8;
+
   private final boolean splittable;
   private final double stride;
 
@@ -76,6 +79,9 @@ final class Sampler {
         } else {
           cutter.add(window);
           hits.add(1);
+          if (hits.size() % WINDOWS_PER_TASK == 0) {
+            cutter.endTask();
+          }
           lastStart = window.start();
         }
       }

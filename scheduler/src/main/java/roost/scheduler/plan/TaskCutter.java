@@ -105,7 +105,7 @@ final class TaskCutter {
     return tasks;
   }
 
-  private void endTask() throws IOException {
+  void endTask() throws IOException {
     if (files > 0) {
       String others = files > NAMED_FILES ? " and " + (files - NAMED_FILES) + " more" : "";
       String label = String.join(", ", firstPaths) + others;

@@ -11,7 +11,6 @@ import static roost.scheduler.core.Script.resultOf;
 import static roost.wire.proto.Phase.FINISH;
 import static roost.wire.proto.Phase.MAP;
 import static roost.wire.proto.Phase.REDUCE;
-import static roost.wire.proto.Phase.SAMPLE;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -42,11 +41,8 @@ class JobCourseTest {
     JobRecord job =
         script.submit(
             spec().setMaps(3).setReduces(2).setRangePartitioned(true).setHasFinisher(true));
-    Run sample = script.only(SAMPLE);
     ByteString key = ByteString.copyFromUtf8("m");
-    script.finish(
-        sample,
-        resultOf(sample).addSampledKeys(ByteString.EMPTY).addSampledKeys(key).addKeysPerSplit(2));
+    script.finishSample(List.of(ByteString.EMPTY, key));
     assertThat(script.runs).isEmpty();
 
     Boundaries boundaries = script.proposed.element().getSetBoundaries().getBoundaries();

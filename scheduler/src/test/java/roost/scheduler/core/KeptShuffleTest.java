@@ -5,7 +5,6 @@ import static roost.scheduler.Inputs.MIB;
 import static roost.scheduler.Inputs.spec;
 import static roost.scheduler.core.Script.JOB;
 import static roost.scheduler.core.Script.hello;
-import static roost.scheduler.core.Script.resultOf;
 import static roost.wire.proto.Phase.MAP;
 import static roost.wire.proto.Phase.REDUCE;
 import static roost.wire.proto.Phase.SAMPLE;
@@ -242,9 +241,7 @@ class KeptShuffleTest {
   }
 
   private void finishSample() {
-    Run sample = script.only(SAMPLE);
-    script.finish(
-        sample, resultOf(sample).addAllSampledKeys(keys("a", "c", "e", "g")).addKeysPerSplit(4));
+    script.finishSample(keys("a", "c", "e", "g"));
   }
 
   private void answer(String worker) {

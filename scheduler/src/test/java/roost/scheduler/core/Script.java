@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -249,6 +250,13 @@ final class Script {
 
   void finish(Run run, TaskResult.Builder result) {
     end(run, AttemptEnded.newBuilder().setResult(result));
+  }
+
+  /** The first task's first window finds these keys, and the others find none. */
+  void finishSample(List<ByteString> keys) {
+    Run first = running(Phase.SAMPLE).getFirst();
+    finish(first, resultOf(first).addAllSampledKeys(keys).addKeysPerSplit(keys.size()));
+    finishAll(Phase.SAMPLE);
   }
 
   /** After the maps, the homes collect their output too. */

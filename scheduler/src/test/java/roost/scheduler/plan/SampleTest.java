@@ -24,10 +24,16 @@ class SampleTest {
       List.of(file("/in/a", extent(1, 1, 0, 900 * MIB)), file("/in/b", extent(2, 1, 0, 100 * MIB)));
 
   @Test
-  void windowsAreSpreadByBytesAndGatheredByGroup() throws IOException {
+  void windowsAreSpreadByBytesAndGatheredByGroupInShortTasks() throws IOException {
     List<List<InputSplit>> tasks = splitsOf(plan(job(1, ranged(20)), FILES).sample().tasks());
 
-    assertThat(tasks).extracting(List::size).containsExactly(180, 20);
+    assertThat(tasks).hasSize(23 + 3).allMatch(task -> task.size() <= 8);
+    assertThat(tasks.subList(0, 23).stream().flatMap(List::stream))
+        .hasSize(180)
+        .allMatch(window -> window.getFile().getPath().equals("/in/a"));
+    assertThat(tasks.subList(23, 26).stream().flatMap(List::stream))
+        .hasSize(20)
+        .allMatch(window -> window.getFile().getPath().equals("/in/b"));
     assertThat(tasks.getFirst())
         .allMatch(window -> window.getEnd() - window.getStart() == 64 << 10);
   }
