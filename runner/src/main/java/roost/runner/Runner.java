@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,6 +21,7 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Launch;
+import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerAttach;
 import roost.wire.proto.RunnerJob;
 import roost.wire.proto.RunnerOrder;
@@ -41,6 +43,7 @@ final class Runner {
   private final JobClasses classes;
   private final Map<Long, RunningJob> jobs = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
+  private final Map<Long, Attempt> preparing = new ConcurrentHashMap<>();
   private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
 
   private record Ending(AttemptEnded event, boolean outOfMemory) {}
@@ -78,6 +81,7 @@ final class Runner {
     switch (order.getKindCase()) {
       case JOB -> setUp(order.getJob());
       case RUN -> start(order.getRun());
+      case PREPARE_JOB -> prepare(order.getPrepareJob());
       case KILL -> {
         Attempt attempt = attempts.get(order.getKill());
         if (attempt != null) {
@@ -86,6 +90,7 @@ final class Runner {
       }
       case FORGET_JOB -> {
         jobs.remove(order.getForgetJob());
+        Optional.ofNullable(preparing.get(order.getForgetJob())).ifPresent(Attempt::kill);
         attempts.values().stream()
             .filter(attempt -> attempt.id().getJob() == order.getForgetJob())
             .forEach(Attempt::kill);
@@ -113,6 +118,22 @@ final class Runner {
               AttemptEnded ended = attempt.run(Tasks::run);
               attempts.remove(attempt.id());
               endings.add(new Ending(ended, attempt.ranOutOfMemory()));
+            });
+  }
+
+  /** Nobody hears how it ends: a task that needs the same values would fail in the same way. */
+  private void prepare(long id) {
+    RunningJob job = Objects.requireNonNull(jobs.get(id), "An order came before its job");
+    AttemptId.Builder check = AttemptId.newBuilder().setJob(id).setPhase(Phase.SAMPLE);
+    Attempt attempt = new Attempt(machine, job, Launch.newBuilder().setAttempt(check).build());
+    preparing.put(id, attempt);
+    Thread.ofPlatform()
+        .daemon()
+        .name("prepare-" + id)
+        .start(
+            () -> {
+              attempt.run(Tasks::check);
+              preparing.remove(id, attempt);
             });
   }
 

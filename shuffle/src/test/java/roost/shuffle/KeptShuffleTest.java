@@ -210,6 +210,15 @@ class KeptShuffleTest {
   }
 
   @Test
+  void nothingIsLeftOnceAllFilesAreWithdrawn() throws Exception {
+    TestCluster.await(() -> copiesOf(4) == 3000);
+    cluster.withdrawn.addAll(files);
+    TestCluster.await(() -> cluster.workers.stream().allMatch(worker -> worker.files().isEmpty()));
+    cluster.withdrawn.clear();
+    assertThat(night(PARTITIONS)).hasSize(30);
+  }
+
+  @Test
   void theRunsOfManyNightsAreMerged() throws Exception {
     for (int file = 30; file < 40; file++) {
       files.add(file);

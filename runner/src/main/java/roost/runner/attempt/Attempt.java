@@ -209,6 +209,11 @@ public final class Attempt {
     context.source = source;
   }
 
+  /** For a kept pipeline's mapper, which may start before they are on this machine. */
+  public void withholdReferences() {
+    context.referencesWithheld = true;
+  }
+
   /** Shows each later count to a watcher too. */
   public void watchCounts(ObjLongConsumer<String> watcher) {
     context.countWatcher = watcher;

@@ -39,6 +39,7 @@ final class AttemptContext implements TaskContext {
   final AtomicLong opens = new AtomicLong();
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
+  volatile boolean referencesWithheld;
   @Nullable Supplier<FileId> source;
 
   private final RunnerJob setup;
@@ -81,6 +82,10 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public Path reference(String name) {
+    if (referencesWithheld) {
+      throw new IllegalStateException(
+          "The mapper of a kept pipeline may not read references: what it emits must depend on its files alone");
+    }
     if (!referenceNames().contains(name)) {
       throw new IllegalArgumentException(
           "The job has no reference named %s, only %s. Pass it with --ref."

@@ -37,6 +37,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   }
 
   static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
+    attempt.withholdReferences();
     try (ShuffleWriter shuffle = new ShuffleWriter(attempt)) {
       new KeptMapTask<>(attempt, pipeline, shuffle).run();
     }

@@ -40,8 +40,8 @@ final class Sampling<R, K, V> {
   }
 
   static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
-    if (attempt.id().getTask() == 0 && pipeline.check() != null) {
-      pipeline.check().check(attempt.context());
+    if (pipeline.keptVersion() != null) {
+      attempt.withholdReferences();
     }
     new Sampling<>(attempt, pipeline).sampleAll();
   }

@@ -19,7 +19,12 @@ public final class Tasks {
 
   public static void run(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
     switch (attempt.id().getPhase()) {
-      case SAMPLE -> Sampling.run(attempt, pipeline);
+      case SAMPLE -> {
+        if (attempt.id().getTask() == 0) {
+          check(attempt, pipeline);
+        }
+        Sampling.run(attempt, pipeline);
+      }
       case MAP -> {
         if (attempt.job().setup().getReduces() == 0) {
           MapTask.runToText(attempt, pipeline);
@@ -33,6 +38,12 @@ public final class Tasks {
       case REDUCE -> ReduceTask.reduce(attempt, pipeline);
       case FINISH -> finish(attempt, Objects.requireNonNull(pipeline.finisher(), "No finisher"));
       case UNRECOGNIZED -> throw new IllegalArgumentException("Unknown phase in " + attempt.id());
+    }
+  }
+
+  public static void check(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
+    if (pipeline.check() != null) {
+      pipeline.check().check(attempt.context());
     }
   }
 

@@ -110,6 +110,10 @@ public final class Lot {
     return new HashMap<>(receipts);
   }
 
+  public synchronized boolean isEmpty() {
+    return receipts.isEmpty();
+  }
+
   boolean discarded() {
     return discarded;
   }

@@ -115,6 +115,10 @@ public final class KeptShuffle {
     return kept;
   }
 
+  boolean isEmpty() {
+    return liveOutputs().isEmpty() && lots.all().stream().allMatch(Lot::isEmpty);
+  }
+
   FoundKept find(FindKept request, String self) throws IOException {
     Set<Long> blocks = Set.copyOf(request.getBlocksList());
     // Only a home hears which outputs are adopted.

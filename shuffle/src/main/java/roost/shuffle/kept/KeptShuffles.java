@@ -144,10 +144,12 @@ public final class KeptShuffles {
     return all().stream().filter(shuffle -> shuffle.jobs.get() == 0);
   }
 
-  /** Removes those that are too old or too many, or that files need the room of. */
+  /** Removes those that are empty, too old or too many, or that files need the room of. */
   void trim() {
     long oldest = System.currentTimeMillis() - LIFETIME.toMillis();
-    unused().filter(shuffle -> shuffle.usedMillis < oldest).forEach(this::evict);
+    unused()
+        .filter(shuffle -> shuffle.usedMillis < oldest || shuffle.isEmpty())
+        .forEach(this::evict);
     unused()
         .sorted(Comparator.comparingLong(shuffle -> shuffle.folder().bytes()))
         .limit(Math.max(0, shuffles.size() - MOST_SHUFFLES))

@@ -150,7 +150,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     if (staged != null) {
       supervisor.admit(job.runnable(staged));
       if (job.reducesOn(identity.getWorker().getName())) {
-        supervisor.expect(staged.code());
+        supervisor.expect(job.runnable(staged));
       }
       return;
     }

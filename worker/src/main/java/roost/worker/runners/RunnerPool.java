@@ -2,9 +2,11 @@ package roost.worker.runners;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import roost.wire.proto.RunnerJob;
 import roost.wire.proto.RunnerOrder;
@@ -28,6 +30,7 @@ final class RunnerPool {
   private static final class Use {
     final String code;
     final Map<Long, RunnableJob> jobs = new HashMap<>();
+    final Set<Long> prepared = new HashSet<>();
     int attempts;
     boolean exclusive;
     int idleSeconds;
@@ -60,6 +63,11 @@ final class RunnerPool {
     use.attempts++;
     use.exclusive = alone;
     use.idleSeconds = 0;
+    describe(job, runner, use);
+    return runner;
+  }
+
+  private static void describe(RunnableJob job, Runner runner, Use use) {
     if (!job.equals(use.jobs.put(job.id(), job))) {
       RunnerJob.Builder description = job.description().toBuilder().clearScratchFolders();
       for (String folder : job.description().getScratchFoldersList()) {
@@ -67,13 +75,21 @@ final class RunnerPool {
       }
       runner.send(RunnerOrder.newBuilder().setJob(description).build());
     }
-    return runner;
   }
 
-  /** Starts a runner for this code, unless there is one. */
-  void prepare(String code) {
-    if (runners.values().stream().noneMatch(use -> use.code.equals(code))) {
-      start(code);
+  /** Starts a runner for the job unless there is one, and lets it parse the job's references. */
+  void prepare(RunnableJob job) {
+    Map.Entry<Runner, Use> chosen =
+        runners.entrySet().stream()
+            .filter(entry -> entry.getValue().code.equals(job.code()))
+            .findFirst()
+            .orElseGet(() -> start(job.code()));
+    Use use = chosen.getValue();
+    if (job.description().getJob().hasBoundaries()
+        && !use.exclusive
+        && use.prepared.add(job.id())) {
+      describe(job, chosen.getKey(), use);
+      chosen.getKey().send(RunnerOrder.newBuilder().setPrepareJob(job.id()).build());
     }
   }
 
@@ -100,6 +116,7 @@ final class RunnerPool {
   void forget(long job) {
     runners.forEach(
         (runner, use) -> {
+          use.prepared.remove(job);
           if (use.jobs.remove(job) != null) {
             runner.send(RunnerOrder.newBuilder().setForgetJob(job).build());
           }

@@ -92,8 +92,8 @@ public final class Supervisor {
   }
 
   /** Gets a runner ready for attempts that will come later. */
-  public void expect(String code) {
-    pool.prepare(code);
+  public void expect(RunnableJob job) {
+    pool.prepare(job);
   }
 
   public void launch(Launch launch) {

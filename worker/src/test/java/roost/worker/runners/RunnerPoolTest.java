@@ -18,7 +18,7 @@ class RunnerPoolTest {
 
   @Test
   void anIdleRunnerGivesItsMemoryUpOnlyWhenAnotherNeedsIt() {
-    pool.prepare(RunnableJob.BUILT_IN);
+    pool.prepare(new RunnableJob(RunnerJob.getDefaultInstance(), RunnableJob.BUILT_IN));
     FakeRunner warm = runners.getFirst();
     warm.memoryShare = 0.8;
     tickAWhile();

@@ -37,10 +37,16 @@ class SupervisorTest {
 
   @Test
   void anExpectedAttemptFindsItsRunnerStarted() {
-    admit(1, "jar");
-    supervisor.expect("jar");
-    supervisor.expect("jar");
+    RunnerJob.Builder description = RunnerJob.newBuilder();
+    description.getJobBuilder().setId(1).getBoundariesBuilder();
+    RunnableJob job = new RunnableJob(description.build(), "jar");
+    supervisor.admit(job);
+    supervisor.expect(job);
+    supervisor.expect(job);
     assertThat(runners).hasSize(1);
+    assertThat(runner(0).orders)
+        .map(RunnerOrder::getKindCase)
+        .containsExactly(RunnerOrder.KindCase.JOB, RunnerOrder.KindCase.PREPARE_JOB);
 
     launch(reduce(10));
     assertThat(runner(0).tasksRun()).containsExactly(10);
