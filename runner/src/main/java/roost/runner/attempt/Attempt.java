@@ -65,7 +65,7 @@ public final class Attempt {
     this.launch = launch;
     List<String> onEachDisk = job.setup().getScratchFoldersList();
     folder = Path.of(onEachDisk.get(launch.getAttempt().getTask() % onEachDisk.size()), name());
-    outputFiles = new OutputFiles(machine.client(), faults, progress);
+    outputFiles = new OutputFiles(machine.client(), faults, progress, folder);
     context = new AttemptContext(this, List.of());
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,20 +18,32 @@ import roost.wire.proto.NamedFile;
 /** The files that an attempt adds to its job's output. Nobody sees them until the job commits. */
 public final class OutputFiles implements Closeable {
   private static final String PART = "part-";
-  private static final int MOST_FILES = 1000;
+  private static final int MOST_FILES = 25_000;
+
+  /**
+   * A file that is stored as it is written takes megabytes, and a block. Later ones are spooled.
+   */
+  private static final int STREAMED_FILES = 4;
+
+  private static final int STREAMED_BUFFER_BYTES = 32 << 10;
+  private static final int SPOOLED_BUFFER_BYTES = 512;
+  private static final int SPOOL_BYTES = 32 << 20;
   private static final int MOST_NAME_BYTES = 255;
 
   private final RoostClient client;
   private final ClusterFaults faults;
   private final Progress progress;
   private final Map<String, PartStream> files = new LinkedHashMap<>();
+  private final Map<String, Spool.Held> spooled = new LinkedHashMap<>();
+  private final Spool spool;
   private final AtomicLong written = new AtomicLong();
   private @Nullable Upload upload;
 
-  OutputFiles(RoostClient client, ClusterFaults faults, Progress progress) {
+  OutputFiles(RoostClient client, ClusterFaults faults, Progress progress, Path folder) {
     this.client = client;
     this.faults = faults;
     this.progress = progress;
+    spool = new Spool(folder.resolve("spool"), SPOOL_BYTES);
   }
 
   /** All of a job's parts have as many digits, so that name order is task order. */
@@ -72,15 +85,25 @@ public final class OutputFiles implements Closeable {
       if (files.size() == MOST_FILES) {
         throw new IllegalStateException("A task may write " + MOST_FILES + " files at most");
       }
-      if (upload == null) {
-        upload = client.upload();
+      if (files.size() < STREAMED_FILES) {
+        file =
+            new PartStream(faults.watch(store(path), this::count), progress, STREAMED_BUFFER_BYTES);
+      } else {
+        Spool.Held held = spool.create();
+        spooled.put(path, held);
+        file = new PartStream(faults.watch(held, this::count), progress, SPOOLED_BUFFER_BYTES);
       }
-      Upload target = upload;
-      OutputStream stored = faults.call(() -> target.create(path));
-      file = new PartStream(faults.watch(stored, this::count), progress);
       files.put(path, file);
     }
     return file;
+  }
+
+  private OutputStream store(String path) throws IOException {
+    if (upload == null) {
+      upload = client.upload();
+    }
+    Upload target = upload;
+    return faults.call(() -> target.create(path));
   }
 
   private void count(int bytes) throws IOException {
@@ -101,6 +124,11 @@ public final class OutputFiles implements Closeable {
     for (PartStream file : files.values()) {
       file.close();
     }
+    for (Map.Entry<String, Spool.Held> file : spooled.entrySet()) {
+      OutputStream stored = faults.watch(store(file.getKey()), _ -> progress.step());
+      faults.run(() -> file.getValue().copyTo(stored));
+      stored.close();
+    }
     return upload == null ? List.of() : faults.call(upload::finish);
   }
 
@@ -113,5 +141,6 @@ public final class OutputFiles implements Closeable {
     if (upload != null) {
       upload.close();
     }
+    spool.close();
   }
 }

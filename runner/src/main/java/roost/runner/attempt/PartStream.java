@@ -6,17 +6,16 @@ import java.util.Objects;
 
 /** Gathers a job's small writes. Unlike the JDK's buffered stream, it takes no lock for each. */
 final class PartStream extends OutputStream {
-  private static final int BUFFER_BYTES = 32 << 10;
-
   private final OutputStream target;
   private final Progress progress;
-  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private final byte[] buffer;
   private int used;
   private boolean closed;
 
-  PartStream(OutputStream target, Progress progress) {
+  PartStream(OutputStream target, Progress progress, int bufferBytes) {
     this.target = target;
     this.progress = progress;
+    buffer = new byte[bufferBytes];
   }
 
   @Override
@@ -29,7 +28,7 @@ final class PartStream extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, bytes.length);
     makeRoom(length);
-    if (length >= BUFFER_BYTES) {
+    if (length >= buffer.length) {
       target.write(bytes, offset, length);
     } else {
       System.arraycopy(bytes, offset, buffer, used, length);
@@ -42,7 +41,7 @@ final class PartStream extends OutputStream {
       throw new IOException("The output file has been closed");
     }
     progress.step();
-    if (length > BUFFER_BYTES - used) {
+    if (length > buffer.length - used) {
       drain();
     }
   }
