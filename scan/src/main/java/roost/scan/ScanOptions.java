@@ -53,7 +53,12 @@ public record ScanOptions(
   /** The arguments for {@link ScanJob}: lists, each after its length. */
   public List<String> toArgs() {
     List<String> limits =
-        Stream.of(filters.minMac(), filters.minMaf(), filters.maxMissing(), filters.maxP())
+        Stream.<Object>of(
+                filters.minMac(),
+                filters.minMaf(),
+                filters.maxMissing(),
+                filters.maxP(),
+                filters.plotted())
             .map(String::valueOf)
             .toList();
     List<String> args = new ArrayList<>(List.of(MARK));
@@ -72,8 +77,11 @@ public record ScanOptions(
     }
     TableOptions table = TableOptions.fromArgs(nextList(rest));
     DecodeOptions decoding = DecodeOptions.fromArgs(nextList(rest));
-    double[] limits = nextList(rest).stream().mapToDouble(Double::parseDouble).toArray();
-    RowFilters filters = new RowFilters(limits[0], limits[1], limits[2], limits[3]);
+    List<String> choices = nextList(rest);
+    double[] limits = choices.stream().limit(4).mapToDouble(Double::parseDouble).toArray();
+    RowFilters filters =
+        new RowFilters(
+            limits[0], limits[1], limits[2], limits[3], Boolean.parseBoolean(choices.getLast()));
     return new ScanOptions(table, decoding, filters, nextList(rest), nextList(rest));
   }
 

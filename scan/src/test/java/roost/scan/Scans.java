@@ -55,7 +55,8 @@ final class Scans {
             number(words, "--min-mac", 0),
             number(words, "--min-maf", 0),
             number(words, "--max-missing", 1),
-            number(words, "--max-p", 1)),
+            number(words, "--max-p", 1),
+            false),
         values(words, "--exclude"),
         values(words, "--region"));
   }

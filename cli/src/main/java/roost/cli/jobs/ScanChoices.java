@@ -76,14 +76,14 @@ final class ScanChoices {
   @Option(names = "--max-p", paramLabel = "P", description = "Write only rows at or below this P.")
   double maxP = RowFilters.NONE.maxP();
 
-  ScanOptions with(TableOptions table) {
+  ScanOptions with(TableOptions table, boolean plotted) {
     if (dosage != null && !dosage.equals("DS")) {
       throw new IllegalArgumentException("--dosage takes only DS, not " + dosage);
     }
     return new ScanOptions(
         table,
         new DecodeOptions(dosage != null, passOnly, minDepth, minQuality, HalfCall.named(halfCall)),
-        new RowFilters(minMac, minMaf, maxMissing, maxP),
+        new RowFilters(minMac, minMaf, maxMissing, maxP, plotted),
         excluded,
         regions);
   }

@@ -1,7 +1,6 @@
 package roost.cli.jobs;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,12 +11,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import roost.client.FileStatus;
-import roost.client.Listing;
 import roost.client.RoostClient;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
-import roost.scan.plot.ScanPlots;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 
@@ -109,7 +105,7 @@ public final class ScanCommand implements Callable<Integer> {
             categorical,
             zeroOneTwo,
             minusNineIsNumber);
-    ScanOptions options = choices.with(tables);
+    ScanOptions options = choices.with(tables, plotFolder != null);
     if (plotFolder != null) {
       Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.
     }
@@ -117,7 +113,9 @@ public final class ScanCommand implements Callable<Integer> {
     int exitCode =
         job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);
     if (exitCode == 0 && plotFolder != null) {
-      plot(plotFolder);
+      try (RoostClient client = job.connection.open()) {
+        new ScanDrawing(client, plotFolder).draw(job.output(), options);
+      }
     }
     return exitCode;
   }
@@ -138,34 +136,5 @@ public final class ScanCommand implements Callable<Integer> {
     if (wrong) {
       throw new IllegalArgumentException(message);
     }
-  }
-
-  private void plot(Path folder) throws IOException {
-    System.setProperty("java.awt.headless", "true");
-    try (RoostClient client = job.connection.open()) {
-      for (String phenotype : phenotypes) {
-        ScanPlots plots = new ScanPlots(phenotype);
-        String path = phenotypes.size() == 1 ? job.output() : job.output() + "/" + phenotype;
-        for (String part : parts(client, path)) {
-          try (InputStream in = client.open(part)) {
-            plots.addPart(in);
-          }
-        }
-        plots.save(folder).forEach(file -> System.err.println("Drew " + file));
-      }
-    }
-  }
-
-  private static List<String> parts(RoostClient client, String folder) throws IOException {
-    List<String> parts = new ArrayList<>();
-    try (Listing listing = client.list(folder, false)) {
-      for (FileStatus file = listing.next(); file != null; file = listing.next()) {
-        if (file.path().startsWith("/part-", file.path().lastIndexOf('/'))) {
-          parts.add(file.path());
-        }
-      }
-    }
-    parts.sort(null);
-    return parts;
   }
 }

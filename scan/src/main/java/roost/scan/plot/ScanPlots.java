@@ -12,7 +12,19 @@ import org.jfree.chart.ChartUtils;
 
 /** Draws one phenotype's table. Memory doesn't grow with the number of rows. */
 public final class ScanPlots {
-  private static final int P_COLUMN = 10;
+  /** What the lines of a part hold. */
+  public enum Source {
+    /** The table itself. */
+    ROWS(10),
+    /** CHROM, POS and P. */
+    POINTS(2);
+
+    private final int pColumn;
+
+    Source(int pColumn) {
+      this.pColumn = pColumn;
+    }
+  }
 
   private final String phenotype;
   private final Manhattan manhattan = new Manhattan();
@@ -23,12 +35,12 @@ public final class ScanPlots {
   }
 
   /** Takes the table's parts, in name order. */
-  public void addPart(InputStream part) throws IOException {
+  public void addPart(InputStream part, Source source) throws IOException {
     BufferedReader lines = new BufferedReader(new InputStreamReader(part, UTF_8), 1 << 16);
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-      String[] cells = line.split("\t", P_COLUMN + 2);
-      if (!line.startsWith("#") && !cells[P_COLUMN].equals("NA")) {
-        double score = minusLog10(cells[P_COLUMN]);
+      String[] cells = line.split("\t", source.pColumn + 2);
+      if (!line.startsWith("#") && !cells[source.pColumn].equals("NA")) {
+        double score = minusLog10(cells[source.pColumn]);
         manhattan.add(cells[0], Long.parseLong(cells[1]), score);
         quantiles.add(score);
       }

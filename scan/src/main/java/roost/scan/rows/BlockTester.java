@@ -9,121 +9,100 @@ import roost.scan.stats.LinearTest;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Subject;
+import roost.scan.sums.BlockSums;
 import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;
 import roost.scan.sums.SampleLists;
-import roost.scan.sums.WeightedSums;
+import roost.scan.sums.SharedBlock;
+import roost.scan.sums.Summers;
+import roost.scan.sums.WeightedBlock;
 
-/** Tests a block of variants against a panel, for the panels of one design. Not thread-safe. */
+/** Tests blocks of variants against the panels of one design. Not thread-safe. */
 final class BlockTester {
-  /** The rows of so many bytes stay in a core's second cache while the variants visit them. */
-  private static final int TILE_BYTES = 1 << 19;
-
+  private final List<TraitGroup> groups;
   private final Design design;
-  private final Layout layout;
-  private final Budget budget;
   private final LinearTest linear;
   private final CaseControlTest caseControl;
-  private final Map<Integer, WeightedSums> summers = new HashMap<>();
+  private final Summers summers = new Summers();
+
   private final Result result = new Result();
-  private final double[] samplesOfOne;
-  private final double[] carriersOfOne;
-  private double[] carrierSums = {};
-  private double[] missingSums = {};
+  private final double[] samples;
+  private final double[] carriers;
 
-  BlockTester(Design design, SampleLists lists, Budget budget) {
-    this.design = design;
-    this.budget = budget;
-    layout = design.layout();
+  BlockTester(List<TraitGroup> groups, SampleLists lists, Budget budget) {
+    this.groups = groups;
+    design = groups.getFirst().design();
+    Layout layout = design.layout();
     linear = new LinearTest(design);
-    caseControl = new CaseControlTest(design, lists, budget.sums());
-    samplesOfOne = new double[layout.sampleSums()];
-    carriersOfOne = new double[layout.carrierSums()];
+    caseControl = new CaseControlTest(design, lists, budget.fits());
+
+    samples = Layout.allocate(layout.sampleSums());
+    carriers = Layout.allocate(layout.carrierSums());
   }
 
-  /** Hands each row to its phenotype's part. */
-  void test(List<Variant> block, TraitGroup group, Panel panel, List<Part> parts)
+  /** Hands each row to its phenotype's part, and reports progress after each panel. */
+  void test(List<Variant> block, PanelStore.Buffer buffer, List<Part> parts, Runnable progress)
       throws IOException {
-    int width = panel.width();
-    WeightedSums summer = summers.computeIfAbsent(width, _ -> new WeightedSums(design, width));
-    ListSums.Total total = group.listSums().start();
-    int each = layout.carrierSums() * width;
-    int atOnce = Math.clamp(budget.sums() / Double.BYTES / each, 1, block.size());
-    for (int from = 0; from < block.size(); from += atOnce) {
-      List<Variant> variants = block.subList(from, Math.min(from + atOnce, block.size()));
-      sumCarriers(variants, panel, summer);
-      for (int i = 0; i < variants.size(); i++) {
-        Variant variant = variants.get(i);
-        Calls calls = variant.calls();
-        if (calls == null) {
-          for (Trait trait : group.traits()) {
-            parts.get(trait.index()).writeRepeated(variant);
-          }
-          continue;
+    List<Calls> calls = block.stream().map(Variant::calls).toList();
+    Map<Boolean, BlockSums> sums = new HashMap<>();
+    for (TraitGroup group : groups) {
+      test(
+          block,
+          group,
+          group.panel(buffer),
+          sums.computeIfAbsent(
+              group.method() == Method.SHARED_LINEAR,
+              shared ->
+                  shared
+                      ? new SharedBlock(design, calls)
+                      : new WeightedBlock(design, calls, summers)),
+          group.traits().stream().map(trait -> parts.get(trait.index())).toList());
+      progress.run();
+    }
+  }
+
+  private void test(
+      List<Variant> block, TraitGroup group, Panel panel, BlockSums sums, List<Part> lanes)
+      throws IOException {
+    sums.start(panel, lanes.size());
+    ListSums.Totals totals = group.listSums().start();
+    int length = design.layout().sampleSums();
+    for (int i = 0; i < block.size(); i++) {
+      Variant variant = block.get(i);
+      if (variant.repeated()) {
+        for (Part part : lanes) {
+          part.writeRepeated(variant);
         }
-        double[] covered = total.moveTo(calls.lists(), panel, summer);
-        missingSums = Layout.cleared(missingSums, layout.sampleSums() * width);
-        summer.addSamples(panel, calls.missing(), missingSums);
-        for (int lane = 0; lane < group.traits().size(); lane++) {
-          pick(covered, i * each, lane, width);
-          Trait trait = group.traits().get(lane);
-          Subject subject = new Subject(calls, panel, lane, samplesOfOne, carriersOfOne);
-          test(variant, trait, subject, parts.get(trait.index()));
+        continue;
+      }
+      double[] covered = totals.of(variant.calls().lists(), panel, summers.of(panel));
+      for (int lane = 0; lane < lanes.size(); lane++) {
+        sums.pick(panel, i, lane, samples, carriers);
+        for (int sum = 0; sum < length; sum++) {
+          samples[sum] = covered[sum * panel.width() + lane] - samples[sum];
         }
+        test(
+            variant, new Subject(variant.calls(), panel, lane, samples, carriers), lanes.get(lane));
       }
     }
-    total.finish();
+    totals.finish();
   }
 
-  private void sumCarriers(List<Variant> variants, Panel panel, WeightedSums summer) {
-    int each = layout.carrierSums() * panel.width();
-    carrierSums = Layout.cleared(carrierSums, each * variants.size());
-    int tile = Math.max(1, TILE_BYTES / Double.BYTES / (layout.columns() + panel.width()));
-    int[] done = new int[variants.size()];
-    for (int start = 0; start < design.slots(); start += tile) {
-      for (int i = 0; i < done.length; i++) {
-        Calls calls = variants.get(i).calls();
-        if (calls != null) {
-          int end = firstFrom(calls.carriers(), done[i], start + tile);
-          summer.addCarriers(panel, calls, done[i], end, carrierSums, i * each);
-          done[i] = end;
-        }
-      }
-    }
-  }
-
-  private static int firstFrom(int[] slots, int from, int least) {
-    int at = from;
-    while (at < slots.length && slots[at] < least) {
-      at++;
-    }
-    return at;
-  }
-
-  /** Copies out one phenotype's sums. */
-  private void pick(double[] covered, int carriersAt, int lane, int width) {
-    for (int i = 0, at = lane; i < samplesOfOne.length; i++, at += width) {
-      samplesOfOne[i] = covered[at] - missingSums[at];
-    }
-    for (int i = 0, at = carriersAt + lane; i < carriersOfOne.length; i++, at += width) {
-      carriersOfOne[i] = carrierSums[at];
-    }
-  }
-
-  private void test(Variant variant, Trait trait, Subject subject, Part part) throws IOException {
+  private void test(Variant variant, Subject subject, Part part) throws IOException {
     Alleles alleles =
         new Alleles(
-            (int) samplesOfOne[Layout.COUNT],
-            (long) carriersOfOne[Layout.COPIES],
+            (int) samples[Layout.COUNT],
+            (long) carriers[Layout.COPIES],
             subject.calls().countsRef(),
             variant.halved());
     if (part.admits(alleles)) {
+      Trait trait = part.trait();
       Outcome outcome =
           trait.linear()
-              ? linear.test(samplesOfOne, carriersOfOne, result)
+              ? linear.test(samples, carriers, result)
               : caseControl.test(trait.index(), trait.usable(), subject, result);
       part.write(variant, alleles, outcome, result);
     }

@@ -5,26 +5,18 @@ package roost.scan.rows;
  * shared by a machine's tasks, but must fit where there is only one.
  */
 record Budget(long memory) {
-  /** A part's buffers, in the runner and in the client. */
-  static final int BYTES_PER_PART = 48 << 10;
-
   /** For the covariates. */
   long design() {
     return memory / 4;
   }
 
-  /** For the phenotypes' values. If they need more, they go to a file. */
-  long panels() {
-    return memory / 4;
+  /** For the phenotypes. Panels and the sums of sample lists share what their rows leave. */
+  long phenotypes() {
+    return memory * 3 / 8;
   }
 
-  /** For the one panel that a reducer has fetched from that file. */
+  /** For the one panel that a reducer has fetched from a file. */
   long panel() {
-    return memory / 8;
-  }
-
-  /** For the sums of sample lists. */
-  long listSums() {
     return memory / 8;
   }
 
@@ -33,12 +25,13 @@ record Budget(long memory) {
     return memory / 8;
   }
 
-  /** For a block's sums against one panel, and again for null models that were fitted anew. */
+  /** For their sums against one panel. */
   long sums() {
-    return memory / 32;
+    return memory / 16;
   }
 
-  long parts() {
-    return memory / 2;
+  /** For null models that were fitted anew. */
+  long fits() {
+    return memory / 64;
   }
 }

@@ -5,9 +5,8 @@ import java.util.stream.IntStream;
 import roost.scan.stats.Equations;
 import roost.scan.stats.LogisticFit;
 import roost.scan.sums.Design;
-import roost.scan.sums.Layout;
 import roost.scan.sums.Panel;
-import roost.scan.sums.WeightedSums;
+import roost.scan.sums.PlainSums;
 import roost.scan.table.Phenotype;
 
 /** One phenotype's residuals, by slot, as a {@link Panel} holds them. No other plays a part. */
@@ -72,12 +71,9 @@ final class NullModel {
   }
 
   private static Equations factor(Design design, int[] slots) {
-    double[] ones = new double[slots.length];
-    Arrays.fill(ones, 1);
-    double[] sums = Layout.allocate(design.layout().sampleSums());
-    new WeightedSums(design, 1).addSamples(slots, ones, ones, sums);
+
     Equations equations = new Equations(design, WELL_CONDITIONED);
-    equations.factor(sums);
+    equations.factor(new PlainSums(design).of(slots));
     return equations;
   }
 

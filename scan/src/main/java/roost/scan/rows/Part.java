@@ -15,14 +15,26 @@ final class Part {
   private final RowTally tally;
   private final RowText text;
   private final OutputStream out;
+  private final @Nullable OutputStream points;
 
-  Part(Trait trait, RowFilters filters, RowTally tally, RowText text, OutputStream out) {
+  Part(
+      Trait trait,
+      RowFilters filters,
+      RowTally tally,
+      RowText text,
+      OutputStream out,
+      @Nullable OutputStream points) {
     this.trait = trait;
     this.filters = filters;
     this.tally = tally;
     this.text = text;
     this.out = out;
+    this.points = points;
     maxLog10P = StrictMath.log10(filters.maxP());
+  }
+
+  Trait trait() {
+    return trait;
   }
 
   void writeHeader() throws IOException {
@@ -61,6 +73,9 @@ final class Part {
     boolean redundant = tested && result.rank() < trait.rank();
     if (redundant) {
       count(Count.REDUNDANT_COVARIATES);
+    }
+    if (tested && points != null) {
+      text.point(variant.site(), result).writeTo(points);
     }
     if (filters.maxP() < 1 && !(tested && result.log10P() <= maxLog10P)) {
       count(Count.MAX_P);

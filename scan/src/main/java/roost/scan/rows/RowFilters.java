@@ -1,14 +1,24 @@
 package roost.scan.rows;
 
-/** Which rows to write. Each is judged on one phenotype's called samples. */
-public record RowFilters(double minMac, double minMaf, double maxMissing, double maxP) {
-  public static final RowFilters NONE = new RowFilters(0, 0, 1, 1);
+/**
+ * Which rows to write. Each is judged on one phenotype's called samples.
+ *
+ * @param plotted whether plots will be drawn, which need every P, also above {@code maxP}
+ */
+public record RowFilters(
+    double minMac, double minMaf, double maxMissing, double maxP, boolean plotted) {
+  public static final RowFilters NONE = new RowFilters(0, 0, 1, 1, false);
 
   public RowFilters {
     require(minMac >= 0 && Double.isFinite(minMac), "--min-mac", "0 or more", minMac);
     require(minMaf >= 0 && minMaf <= 0.5, "--min-maf", "from 0 to 0.5", minMaf);
     require(maxMissing >= 0 && maxMissing <= 1, "--max-missing", "from 0 to 1", maxMissing);
     require(maxP > 0 && maxP <= 1, "--max-p", "above 0 and at most 1", maxP);
+  }
+
+  /** Whether every P is written apart, for the plots. */
+  public boolean writesPoints() {
+    return plotted && maxP < 1;
   }
 
   private static void require(boolean met, String flag, String range, double value) {

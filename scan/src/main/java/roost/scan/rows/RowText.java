@@ -30,7 +30,18 @@ final class RowText {
             .formatted(trait.linear() ? "T" : "Z"));
   }
 
-  /** Valid until the next row. */
+  /** CHROM, POS and P. Valid until the next line. */
+  Bytes point(Bytes site, Result result) {
+    int length = 0;
+    for (int tabs = 0; tabs < 2; length++) {
+      tabs += site.array()[site.offset() + length] == '\t' ? 1 : 0;
+    }
+    SixDigits.printFromLog10(
+        result.log10P(), text.clear().put(site.array(), site.offset(), length));
+    return text.put('\n').view();
+  }
+
+  /** Valid until the next line. */
   Bytes row(
       Bytes site, Trait trait, Alleles alleles, Outcome outcome, Result result, boolean redundant) {
     text.clear().put(site).put('\t').putDecimal(alleles.samples()).put('\t');

@@ -2,13 +2,12 @@ package roost.scan.rows;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Collectors;
 import roost.api.Bytes;
 import roost.api.TaskContext;
-import roost.scan.sums.Calls;
-import roost.scan.sums.Design;
+import roost.scan.sums.BlockSums;
 import roost.scan.text.ByteReader;
 
 /**
@@ -16,33 +15,45 @@ import roost.scan.text.ByteReader;
  * variants, and tests that against one panel of phenotypes after another.
  */
 public final class RowWriter {
+  /** Has a folder of points for each phenotype, if {@link RowFilters#writesPoints}. */
+  public static final String POINTS_FOLDER = "_summary.points";
+
   /** With this much of genotypes for each phenotype, a panel's rows are used many times a visit. */
-  private static final long BLOCK_BYTES_PER_PHENOTYPE = 4 << 20;
+  private static final long BLOCK_BYTES_PER_PHENOTYPE = 32 << 20;
 
   private static final int MAX_BLOCK_VARIANTS = 4096;
 
-  private final Study study;
   private final TaskContext context;
-  private final Budget budget;
+
   private final RowTally tally;
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
-  private final Map<Design, BlockTester> testers = new HashMap<>();
+  private final List<BlockTester> testers = new ArrayList<>();
   private final PanelStore.Buffer buffer = new PanelStore.Buffer();
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
+  private final int maxBlockVariants;
   private long blockBytes;
   private long tested;
 
   /** Opens the parts. The first reducer's get the headers. */
   public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
-    this.study = study;
+
     this.context = context;
-    budget = new Budget(context.memory());
+    Budget budget = new Budget(context.memory());
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
     calls = new CallsBuilder(study.lists());
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
+    long sumBytes =
+        study.groups().stream()
+            .mapToLong(group -> BlockSums.bytesPerVariant(group.design().layout(), group.width()))
+            .max()
+            .orElseThrow();
+    maxBlockVariants = Math.clamp(budget.sums() / sumBytes, 1, MAX_BLOCK_VARIANTS);
+    study.groups().stream()
+        .collect(Collectors.groupingBy(TraitGroup::design, LinkedHashMap::new, Collectors.toList()))
+        .forEach((_, groups) -> testers.add(new BlockTester(groups, study.lists(), budget)));
     RowText text = new RowText();
     for (Trait trait : traits) {
       Part part =
@@ -51,7 +62,10 @@ public final class RowWriter {
               filters,
               tally,
               text,
-              traits.size() == 1 ? context.output() : context.output(trait.name()));
+              traits.size() == 1 ? context.output() : context.output(trait.name()),
+              filters.writesPoints()
+                  ? context.output(POINTS_FOLDER + "/" + trait.name().replace('/', '_'))
+                  : null);
       if (context.task() == 0) {
         part.writeHeader();
       }
@@ -77,14 +91,12 @@ public final class RowWriter {
    * @param halved whether g counts half, as on Y and MT
    */
   public void endVariant(Bytes site, boolean halved) throws IOException {
-    Calls built = calls.build();
-    blockBytes += built.bytes();
-    hold(new Variant(copy(site), halved, built));
+    hold(new Variant(copy(site), halved, false, calls.build()));
   }
 
   /** Adds a variant that a file repeats, and so has no pieces. */
   public void repeatedVariant(Bytes site) throws IOException {
-    hold(new Variant(copy(site), false, null));
+    hold(new Variant(copy(site), false, true, calls.build()));
   }
 
   private static Bytes copy(Bytes bytes) {
@@ -93,19 +105,16 @@ public final class RowWriter {
 
   private void hold(Variant variant) throws IOException {
     block.add(variant);
-    blockBytes += variant.site().length();
-    if (blockBytes >= maxBlockBytes || block.size() == MAX_BLOCK_VARIANTS) {
+    blockBytes += variant.site().length() + variant.calls().bytes();
+    if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants) {
       testBlock();
     }
   }
 
   private void testBlock() throws IOException {
-    for (TraitGroup group : study.groups()) {
-      testers
-          .computeIfAbsent(group.design(), design -> new BlockTester(design, study.lists(), budget))
-          .test(block, group, group.panel(buffer), parts);
-      // A block may write no row for minutes, and this counts as progress.
-      context.status("Tested " + tested + " variants");
+    for (BlockTester tester : testers) {
+      // A block may write no row for minutes, and a status counts as progress.
+      tester.test(block, buffer, parts, () -> context.status("Tested " + tested + " variants"));
     }
     tested += block.size();
     block.clear();

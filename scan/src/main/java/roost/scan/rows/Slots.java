@@ -20,13 +20,14 @@ final class Slots {
   private static final int LEAST_ABSORBED_LEVELS = 5;
 
   private final Covariates covariates;
+  private final BitSet chosen;
   private final int[] rows;
   private final char[] levels;
   private final SampleLists lists;
 
   Slots(Table table, List<int[]> sampleLists) {
     covariates = table.covariates();
-    BitSet chosen = new BitSet(table.rows());
+    chosen = new BitSet(table.rows());
     for (int[] list : sampleLists) {
       for (int row : list) {
         if (row != Table.NO_ROW) {
@@ -72,6 +73,11 @@ final class Slots {
   /** The table's row for each slot. */
   int[] rows() {
     return rows;
+  }
+
+  /** The same as a set, which is not to be changed. */
+  BitSet rowSet() {
+    return chosen;
   }
 
   SampleLists lists() {

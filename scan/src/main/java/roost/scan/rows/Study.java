@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import roost.api.BadInputException;
 import roost.api.TaskContext;
+import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
@@ -23,11 +24,14 @@ public final class Study {
   /** The most phenotypes in one scan. */
   public static final int MAX_PHENOTYPES = 10_000;
 
+  /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
+  private static final int LEAST_IN_PANEL = 3;
+
   /** Wider panels would share little more. See journal/scan-kernel.md. */
   private static final int MAX_WIDTH = 32;
 
-  /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
-  private static final int LEAST_IN_PANEL = 3;
+  /** A panel is narrowed until the sums of so many variants fit. */
+  private static final int LEAST_BLOCK = 8;
 
   private final SampleLists lists;
   private final List<TraitGroup> groups = new ArrayList<>();
@@ -39,11 +43,11 @@ public final class Study {
   public static void check(Table table, long memory) throws BadInputException {
     Budget budget = new Budget(memory);
     int phenotypes = table.phenotypes().size();
-    long most = Math.min(MAX_PHENOTYPES, budget.parts() / Budget.BYTES_PER_PART);
+    long most = Math.min(MAX_PHENOTYPES, budget.phenotypes() / bytesPerPhenotype(table));
     if (phenotypes > most) {
       throw new BadInputException(
-          "A scan takes at most %d phenotypes with %d MiB for each task, and this one has %d. Split them over several scans."
-              .formatted(most, memory >> 20, phenotypes));
+          "A scan of %d rows takes at most %d phenotypes with %d MiB for each task, and this one has %d. Split them over several scans."
+              .formatted(table.rows(), most, memory >> 20, phenotypes));
     }
     Covariates covariates = table.covariates();
     Covariates.Factor factor = Slots.absorbed(covariates);
@@ -60,6 +64,11 @@ public final class Study {
                   Math.ceilDiv(needed * (memory / budget.design()), 1 << 20),
                   memory >> 20));
     }
+  }
+
+  /** Its set of usable rows and its buffers, which are on the heap wherever its values are. */
+  private static long bytesPerPhenotype(Table table) {
+    return table.rows() / Byte.SIZE + (4L << 10);
   }
 
   private static long bytes(Layout layout, int slots) {
@@ -79,16 +88,17 @@ public final class Study {
   private Study(Table table, Slots slots, TaskContext context) throws IOException {
     Budget budget = new Budget(context.memory());
     lists = slots.lists();
-    store = new PanelStore(context, budget.panels());
-    listSumsRoom = new AtomicLong(budget.listSums());
+    long spare = budget.phenotypes() - table.phenotypes().size() * bytesPerPhenotype(table);
+    store = new PanelStore(context, spare / 2);
+    listSumsRoom = new AtomicLong(spare / 2);
     Design shared = slots.design(IntStream.range(0, lists.slots()).toArray());
     designRoom = budget.design() - bytes(shared.layout(), lists.slots());
     int width = width(shared, budget);
     List<Phenotype> phenotypes = table.phenotypes();
-    for (Phenotype.Kind kind : Phenotype.Kind.values()) {
+    for (Method method : Method.values()) {
       int[] ofKind =
           IntStream.range(0, phenotypes.size())
-              .filter(i -> phenotypes.get(i).kind() == kind)
+              .filter(i -> Method.of(phenotypes.get(i), slots.rowSet()) == method)
               .toArray();
       for (int from = 0; from < ofKind.length; from += width) {
         context.status("Fitting the model of " + phenotypes.get(ofKind[from]).name());
@@ -97,6 +107,7 @@ public final class Study {
                 .parallel()
                 .mapToObj(i -> new NullModel(ofKind[i], phenotypes.get(ofKind[i]), slots, shared))
                 .toList(),
+            method,
             shared);
       }
     }
@@ -105,25 +116,26 @@ public final class Study {
   private static int width(Design design, Budget budget) {
     long fitting =
         Math.min(
-                budget.panel() / Math.max(1, design.slots()),
-                budget.sums() / design.layout().sampleSums())
-            / Double.BYTES;
+            budget.panel() / Double.BYTES / Math.max(1, design.slots()),
+            MAX_WIDTH
+                * budget.sums()
+                / (LEAST_BLOCK * BlockSums.bytesPerVariant(design.layout(), MAX_WIDTH)));
     return Math.max(1, (int) Math.min(fitting, MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void addGroups(List<NullModel> models, Design shared) throws IOException {
+  private void addGroups(List<NullModel> models, Method method, Design shared) throws IOException {
     List<NullModel> sharing = models.stream().filter(model -> model.design() == shared).toList();
     boolean together = sharing.size() >= LEAST_IN_PANEL;
     if (together) {
-      addGroup(sharing);
+      addGroup(sharing, method);
     }
     for (NullModel model : models) {
       if (model.design() != shared) {
         reserveDesign(model);
-        addGroup(List.of(model));
+        addGroup(List.of(model), method);
       } else if (!together) {
-        addGroup(List.of(model));
+        addGroup(List.of(model), method);
       }
     }
   }
@@ -137,19 +149,15 @@ public final class Study {
     }
   }
 
-  private void addGroup(List<NullModel> models) throws IOException {
+  private void addGroup(List<NullModel> models, Method method) throws IOException {
     int width = Panel.widthFor(models.size());
-    double[][] columns = models.stream().map(NullModel::residuals).toArray(double[][]::new);
-    double[] residuals = new double[lists.slots() * width];
-    for (int slot = 0; slot < lists.slots(); slot++) {
-      for (int lane = 0; lane < columns.length; lane++) {
-        residuals[slot * width + lane] = columns[lane][slot];
-      }
-    }
+    double[] residuals =
+        Panel.interleave(models.stream().map(NullModel::residuals).toList(), lists.slots());
     Design design = models.getFirst().design();
     groups.add(
         new TraitGroup(
             models.stream().map(NullModel::trait).toList(),
+            method,
             design,
             store.add(residuals),
             new ListSums(lists, design.layout(), width, listSumsRoom)));

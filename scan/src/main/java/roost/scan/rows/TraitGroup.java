@@ -7,7 +7,11 @@ import roost.scan.sums.Panel;
 
 /** The phenotypes that share a panel, in the order of its lanes. */
 record TraitGroup(
-    List<Trait> traits, Design design, PanelStore.Stored residuals, ListSums listSums) {
+    List<Trait> traits,
+    Method method,
+    Design design,
+    PanelStore.Stored residuals,
+    ListSums listSums) {
   int width() {
     return Panel.widthFor(traits.size());
   }

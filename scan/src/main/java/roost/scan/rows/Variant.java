@@ -1,6 +1,5 @@
 package roost.scan.rows;
 
-import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.sums.Calls;
 
@@ -9,6 +8,6 @@ import roost.scan.sums.Calls;
  *
  * @param site the first six cells of its rows
  * @param halved whether g counts half, as on Y and MT
- * @param calls null if a file repeats it
+ * @param repeated whether a file has it twice, so that it has no calls
  */
-record Variant(Bytes site, boolean halved, @Nullable Calls calls) {}
+record Variant(Bytes site, boolean halved, boolean repeated, Calls calls) {}

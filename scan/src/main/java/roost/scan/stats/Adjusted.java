@@ -60,14 +60,13 @@ final class Adjusted {
     }
     residualSum = 0;
     firstMoment = 0;
-    secondMoment = 0;
+
     for (int level = 0; level < layout.levels(); level++) {
       residualSum += samples[layout.residuals(level)];
       firstMoment += carriers[layout.carriers(level)];
-      secondMoment += carriers[layout.carriers(level) + layout.columns()];
     }
     firstMoment /= UNITS_PER_COPY;
-    secondMoment /= (double) UNITS_PER_COPY * UNITS_PER_COPY;
+    secondMoment = carriers[Layout.SQUARES] / UNITS_PER_COPY / UNITS_PER_COPY;
     explainedScore = Equations.dot(genotype, residual);
     explainedSquares = Equations.dot(residual, residual);
     score = carriers[Layout.SCORE] / UNITS_PER_COPY - explainedScore;

@@ -3,7 +3,7 @@ package roost.scan.stats;
 import java.util.Arrays;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
-import roost.scan.sums.WeightedSums;
+import roost.scan.sums.NarrowSums;
 
 /**
  * Firth's fit of the whole model. Each round gives every sample half a case and half a control,
@@ -18,7 +18,7 @@ final class FullFirth {
 
   private final Design design;
   private final int[] slots;
-  private final WeightedSums summer;
+  private final NarrowSums summer;
   private final Equations equations;
   private final double[] sums;
   private final double[] weights;
@@ -27,7 +27,7 @@ final class FullFirth {
   private FullFirth(Design design) {
     this.design = design;
     slots = design.allSlots();
-    summer = new WeightedSums(design, 1);
+    summer = new NarrowSums(design);
     equations = new Equations(design, 1e-14);
     sums = Layout.allocate(design.layout().sampleSums());
     weights = new double[slots.length];

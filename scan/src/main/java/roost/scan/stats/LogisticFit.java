@@ -3,8 +3,8 @@ package roost.scan.stats;
 import java.util.Arrays;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
+import roost.scan.sums.NarrowSums;
 import roost.scan.sums.Panel;
-import roost.scan.sums.WeightedSums;
 
 /**
  * The logistic model without a genotype, fitted on some slots by Newton's method. Immutable.
@@ -40,7 +40,7 @@ public final class LogisticFit {
     coefficients = levelLogOdds(design, slots, outcomes, 0);
     sums = Layout.allocate(layout.sampleSums());
     Panel panel = new Panel(design, false, 1, outcomes);
-    WeightedSums summer = new WeightedSums(design, 1);
+    NarrowSums summer = new NarrowSums(design);
     Equations equations = new Equations(design);
     double[] whitened = equations.newVector();
     double[] step = equations.newVector();

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
+import roost.scan.sums.NarrowSums;
 import roost.scan.sums.Panel;
 import roost.scan.sums.SampleLists;
-import roost.scan.sums.WeightedSums;
 
 /**
  * Fits the null model again, for variants whose called samples are unlike the phenotype's as a
@@ -19,7 +19,7 @@ final class Refits {
 
   private final Design design;
   private final SampleLists lists;
-  private final WeightedSums summer;
+  private final NarrowSums summer;
   private final long mostPatterns;
   private final LinkedHashMap<Pattern, LogisticFit> fits = new LinkedHashMap<>(16, 0.75f, true);
   private @Nullable Panel panel;
@@ -27,7 +27,7 @@ final class Refits {
   Refits(Design design, SampleLists lists, long cacheBytes) {
     this.design = design;
     this.lists = lists;
-    summer = new WeightedSums(design, 1);
+    summer = new NarrowSums(design);
     mostPatterns = cacheBytes / (8L * design.layout().sampleSums() + lists.size() / 8 + 500);
   }
 

@@ -12,7 +12,8 @@ import java.util.BitSet;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Calls(BitSet lists, int[] missing, int[] carriers, char[] units, boolean countsRef) {
+  /** The heap that it takes in a block, which also holds its lists by slot. */
   public long bytes() {
-    return lists.size() / Byte.SIZE + 4L * missing.length + 6L * carriers.length;
+    return lists.size() / Byte.SIZE + 8L * missing.length + 10L * carriers.length;
   }
 }

@@ -60,7 +60,7 @@ public final class Design {
   }
 
   public int level(int slot) {
-    return levels[slot];
+    return layout.levels() == 1 ? 0 : levels[slot];
   }
 
   public double covariate(int slot, int slope) {
@@ -71,7 +71,7 @@ public final class Design {
   public double predict(int slot, double[] coefficients) {
     int slopes = layout.slopes();
     int at = slot * (slopes + 1) + 1;
-    double sum = coefficients[slopes + levels[slot]];
+    double sum = coefficients[slopes + level(slot)];
     for (int j = 0; j < slopes; j++) {
       sum += coefficients[j] * rows[at + j];
     }
@@ -80,6 +80,9 @@ public final class Design {
 
   /** Where the run of one level ends that starts at {@code slots[from]}. */
   int endOfLevel(int[] slots, int from, int to) {
+    if (layout.levels() == 1) {
+      return to;
+    }
     char level = levels[slots[from]];
     int end = levels[slots[to - 1]] == level ? to : from + 1;
     while (end < to && levels[slots[end]] == level) {

@@ -28,6 +28,9 @@ public record Layout(int slopes, int levels) {
   /** Over carriers: Σgr. */
   public static final int SCORE = 1;
 
+  /** Over carriers: Σg²w. */
+  public static final int SQUARES = 2;
+
   /** The length of x. */
   public int columns() {
     return slopes + 1;
@@ -41,10 +44,6 @@ public record Layout(int slopes, int levels) {
     return roundUp(columns(), FEATURES_AT_ONCE);
   }
 
-  int carrierStride() {
-    return roundUp(columns() + 1, FEATURES_AT_ONCE);
-  }
-
   /** Over a level's samples: Σwx. */
   public int weights(int level) {
     return TRIANGLE + triangleStride() + 2 * rowStride() * level;
@@ -55,9 +54,9 @@ public record Layout(int slopes, int levels) {
     return weights(level) + rowStride();
   }
 
-  /** Over a level's carriers: Σgwx, and then Σg²w. */
+  /** Over a level's carriers: Σgwx. */
   public int carriers(int level) {
-    return SCORE + 1 + carrierStride() * level;
+    return SQUARES + 1 + rowStride() * level;
   }
 
   public int sampleSums() {

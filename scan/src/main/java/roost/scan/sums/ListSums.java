@@ -2,15 +2,16 @@ package roost.scan.sums;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * One panel's sums over the samples of whole lists, which a machine's reducers share.
  *
- * <p>Neighbouring variants mostly come from the same lists, so a {@link Total} is moved from one
- * set of lists to the next. A list's sums are first rounded to a grid on which all totals are
- * exact. So a total depends on its lists alone, and not on the way there, or on what was cached.
+ * <p>Neighbouring variants mostly come from the same lists, so a total is moved from one set of
+ * lists to the next. A list's sums are first rounded to a grid on which all totals are exact. So a
+ * total depends on its lists alone, and not on the way there, or on what was cached.
  */
 public final class ListSums {
   private final SampleLists lists;
@@ -22,7 +23,7 @@ public final class ListSums {
   /** Adding it rounds a sum to the grid. No sum passes the number of slots. */
   private final double rounder;
 
-  private volatile Total last;
+  private volatile List<Total> last;
 
   /**
    * Makes nothing until it is asked.
@@ -35,62 +36,75 @@ public final class ListSums {
     length = layout.sampleSums() * width;
     cached = new AtomicReferenceArray<>(lists.size());
     rounder = Math.scalb(1.5, Math.getExponent(lists.slots() + 1.0) + 3);
-    keepsLast = reserve();
-    last = new Total(new BitSet(), new double[0]);
+    keepsLast = reserve(2);
+    last = List.of(new Total(), new Total());
   }
 
-  private boolean reserve() {
-    long bytes = (long) Double.BYTES * length;
+  private boolean reserve(int totals) {
+    long bytes = (long) Double.BYTES * length * totals;
     return room.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
   }
 
-  /** A total for one thread, near where the last one ended. */
-  public Total start() {
-    Total from = last;
-    return new Total(from.present, Arrays.copyOf(from.sums, length));
+  /** Totals for one thread, which start where the last ones ended. */
+  public Totals start() {
+    return new Totals();
   }
 
-  /** The sums over a set of lists that share no usable sample. */
-  public final class Total {
-    private final double[] sums;
-    private final BitSet changed = new BitSet();
-    private BitSet present;
+  /** Variants that most lists have, and the others, each move a total of their own. */
+  public final class Totals {
+    private final List<Total> both = last.stream().map(Total::copy).toList();
 
-    private Total(BitSet present, double[] sums) {
-      this.present = present;
-      this.sums = sums;
+    private Totals() {}
+
+    /** The sums over lists that share no usable sample. Neither they nor the set may be changed. */
+    public double[] of(BitSet wanted, Panel panel, WeightedSums summer) {
+      Total total = both.get(4 * wanted.cardinality() > 3 * lists.size() ? 1 : 0);
+      total.moveTo(wanted, panel, summer);
+      return total.sums;
     }
 
-    /** Returns the sums, which are not to be changed. Nor is the set. */
-    public double[] moveTo(BitSet wanted, Panel panel, WeightedSums summer) {
-      changed.clear();
-      changed.or(present);
+    /** Offers them as the next ones' start, so that they must not be used again. */
+    public void finish() {
+      if (keepsLast) {
+        last = both;
+      }
+    }
+  }
+
+  private final class Total {
+    private BitSet present = new BitSet();
+    private double[] sums = {};
+
+    Total copy() {
+      Total copy = new Total();
+      copy.present = present;
+      copy.sums = Arrays.copyOf(sums, length);
+      return copy;
+    }
+
+    void moveTo(BitSet wanted, Panel panel, WeightedSums summer) {
+      if (present.equals(wanted)) {
+        return;
+      }
+      BitSet changed = (BitSet) present.clone();
       changed.xor(wanted);
       for (int list = changed.nextSetBit(0); list >= 0; list = changed.nextSetBit(list + 1)) {
         double[] part = cached.get(list);
         if (part == null) {
           part = sum(list, panel, summer);
           // Only a list that some variant lacks will be needed again.
-          if (present.get(list) && reserve()) {
+          if (present.get(list) && reserve(1)) {
             cached.set(list, part);
           }
         }
         add(part, present.get(list) ? -1 : 1);
       }
       present = wanted;
-      return sums;
     }
 
     private void add(double[] part, double sign) {
       for (int i = 0; i < sums.length; i++) {
         sums[i] += sign * part[i];
-      }
-    }
-
-    /** Offers it as the next one's start. It must not be moved again. */
-    public void finish() {
-      if (keepsLast) {
-        last = this;
       }
     }
   }

@@ -3,18 +3,66 @@ package roost.scan.sums;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The matrix product in which most of a scan's arithmetic is done. See journal/scan-kernel.md. */
+/**
+ * The loops in which most of a scan's arithmetic is done. Each adds terms to sums that it holds in
+ * registers, for i from {@code from} to {@code to}. Row i of an operand starts at {@code
+ * starts[i]}. See journal/scan-kernel.md.
+ */
 final class Products {
   static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
   static final int LANES = DOUBLES.length();
 
-  /** Six features of two vectors of phenotypes fit in the 16 registers of AVX2. */
-  static final int FEATURES_AT_ONCE = 6;
+  /** With more features of two vectors each, the compiler runs out of AVX2's 16 registers. */
+  static final int FEATURES_AT_ONCE = 4;
 
   static final int PHENOTYPES_AT_ONCE = 2 * LANES;
 
   /** How far past its last value an array may be read. */
   static final int SLACK = 32;
+
+  /** The rows of some samples, within an array. */
+  static final class Rows {
+    double[] values;
+    final int[] starts;
+
+    /** Keeps the compiler from dropping the loads of a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
+
+    Rows(double[] values, int capacity) {
+      this.values = values;
+      starts = new int[capacity];
+    }
+
+    /** Rows that follow each other in an array of their own. */
+    static Rows packed(int capacity, int length) {
+      Rows rows = new Rows(Layout.allocate(capacity * length), capacity);
+      for (int i = 0; i < capacity; i++) {
+        rows.starts[i] = i * length;
+      }
+      return rows;
+    }
+
+    /** Reads each cache line of the rows. In so short a loop, many are fetched at once. */
+    void prefetch(int count, int length) {
+      long bits = 0;
+      for (int i = 0; i < count; i++) {
+        bits += Double.doubleToRawLongBits(values[starts[i] + length - 1]);
+      }
+      for (int j = 0; j < length - 1; j += 8) {
+        for (int i = 0; i < count; i++) {
+          bits += Double.doubleToRawLongBits(values[starts[i] + j]);
+        }
+      }
+      fetched = bits;
+    }
+
+    void pick(int[] slots, int from, int count, int length) {
+      for (int i = 0; i < count; i++) {
+        starts[i] = slots[from + i] * length;
+      }
+    }
+  }
 
   private Products() {}
 
@@ -22,110 +70,76 @@ final class Products {
     return (count + multiple - 1) / multiple * multiple;
   }
 
+  static DoubleVector load(double[] values, int at) {
+    return DoubleVector.fromArray(DOUBLES, values, at);
+  }
+
   /**
-   * Adds {@code features[i][f] * factors[i][p]} to {@code sums[f][p]}, for each i in turn.
+   * Adds {@code features[i][f] * factors[i][p]} to {@code sums[f][p]}. The sums must have room for
+   * a multiple of {@link #FEATURES_AT_ONCE} features.
    *
-   * @param stride the features of each i, a multiple of {@link #FEATURES_AT_ONCE}
-   * @param width the factors of each i: 1, or a multiple of {@link #PHENOTYPES_AT_ONCE}
+   * @param width the factors in a row, a multiple of {@link #PHENOTYPES_AT_ONCE}
    */
-  static void add(
-      double[] features,
-      int stride,
-      double[] factors,
-      int width,
-      int from,
-      int to,
-      double[] sums,
-      int at) {
-    if (width == 1) {
-      for (int f = 0; f < stride; f += 3 * LANES) {
-        addAcrossFeatures(features, f, stride, factors, from, to, sums, at + f);
-      }
-      return;
-    }
-    for (int f = 0; f < stride; f += FEATURES_AT_ONCE) {
+  static void addOuter(
+      Rows features, int count, Rows factors, int width, int from, int to, double[] sums, int at) {
+    for (int f = 0; f < count; f += FEATURES_AT_ONCE) {
       for (int p = 0; p < width; p += PHENOTYPES_AT_ONCE) {
-        addAcrossPhenotypes(
-            features,
-            from * stride + f,
-            stride,
-            factors,
-            from * width + p,
-            width,
-            to - from,
-            sums,
-            at + f * width + p);
+        addTile(features, f, factors, p, width, from, to, sums, at + f * width + p);
       }
     }
   }
 
-  private static void addAcrossFeatures(
-      double[] features,
-      int first,
-      int stride,
-      double[] factors,
-      int from,
-      int to,
-      double[] sums,
-      int at) {
-    DoubleVector a = load(sums, at);
-    DoubleVector b = load(sums, at + LANES);
-    DoubleVector c = load(sums, at + 2 * LANES);
-    for (int i = from, f = from * stride + first; i < to; i++, f += stride) {
-      DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors[i]);
-      a = load(features, f).fma(factor, a);
-      b = load(features, f + LANES).fma(factor, b);
-      c = load(features, f + 2 * LANES).fma(factor, c);
+  /**
+   * Adds {@code rows[i][a] * rows[i][b]} to the lower half of a square of sums, for the columns
+   * that follow the first.
+   */
+  static void addSquare(Rows rows, int slopes, int side, int to, double[] sums) {
+    for (int a = 0; a < slopes; a += FEATURES_AT_ONCE) {
+      for (int b = 0; b < Math.min(a + FEATURES_AT_ONCE, slopes); b += PHENOTYPES_AT_ONCE) {
+        addTile(rows, 1 + a, rows, 1 + b, side, 0, to, sums, a * side + b);
+      }
     }
-    int wanted = stride - first;
-    a.intoArray(sums, at, DOUBLES.indexInRange(0, wanted));
-    b.intoArray(sums, at + LANES, DOUBLES.indexInRange(LANES, wanted));
-    c.intoArray(sums, at + 2 * LANES, DOUBLES.indexInRange(2 * LANES, wanted));
   }
 
-  private static void addAcrossPhenotypes(
-      double[] features,
+  private static void addTile(
+      Rows features,
       int firstFeature,
-      int stride,
-      double[] factors,
+      Rows factors,
       int firstFactor,
       int width,
-      int count,
+      int from,
+      int to,
       double[] sums,
       int at) {
-    DoubleVector low0 = DoubleVector.fromArray(DOUBLES, sums, at);
-    DoubleVector high0 = DoubleVector.fromArray(DOUBLES, sums, at + LANES);
-    DoubleVector low1 = DoubleVector.fromArray(DOUBLES, sums, at + width);
-    DoubleVector high1 = DoubleVector.fromArray(DOUBLES, sums, at + width + LANES);
-    DoubleVector low2 = DoubleVector.fromArray(DOUBLES, sums, at + 2 * width);
-    DoubleVector high2 = DoubleVector.fromArray(DOUBLES, sums, at + 2 * width + LANES);
-    DoubleVector low3 = DoubleVector.fromArray(DOUBLES, sums, at + 3 * width);
-    DoubleVector high3 = DoubleVector.fromArray(DOUBLES, sums, at + 3 * width + LANES);
-    DoubleVector low4 = DoubleVector.fromArray(DOUBLES, sums, at + 4 * width);
-    DoubleVector high4 = DoubleVector.fromArray(DOUBLES, sums, at + 4 * width + LANES);
-    DoubleVector low5 = DoubleVector.fromArray(DOUBLES, sums, at + 5 * width);
-    DoubleVector high5 = DoubleVector.fromArray(DOUBLES, sums, at + 5 * width + LANES);
-    for (int i = 0, f = firstFeature, p = firstFactor; i < count; i++, f += stride, p += width) {
-      DoubleVector low = DoubleVector.fromArray(DOUBLES, factors, p);
-      DoubleVector high = DoubleVector.fromArray(DOUBLES, factors, p + LANES);
-      DoubleVector feature = DoubleVector.broadcast(DOUBLES, features[f]);
+    DoubleVector low0 = load(sums, at);
+    DoubleVector high0 = load(sums, at + LANES);
+    DoubleVector low1 = load(sums, at + width);
+    DoubleVector high1 = load(sums, at + width + LANES);
+    DoubleVector low2 = load(sums, at + 2 * width);
+    DoubleVector high2 = load(sums, at + 2 * width + LANES);
+    DoubleVector low3 = load(sums, at + 3 * width);
+    DoubleVector high3 = load(sums, at + 3 * width + LANES);
+    double[] x = features.values;
+    double[] y = factors.values;
+    int[] xStarts = features.starts;
+    int[] yStarts = factors.starts;
+    for (int i = from; i < to; i++) {
+      int f = xStarts[i] + firstFeature;
+      int p = yStarts[i] + firstFactor;
+      DoubleVector low = load(y, p);
+      DoubleVector high = load(y, p + LANES);
+      DoubleVector feature = DoubleVector.broadcast(DOUBLES, x[f]);
       low0 = feature.fma(low, low0);
       high0 = feature.fma(high, high0);
-      feature = DoubleVector.broadcast(DOUBLES, features[f + 1]);
+      feature = DoubleVector.broadcast(DOUBLES, x[f + 1]);
       low1 = feature.fma(low, low1);
       high1 = feature.fma(high, high1);
-      feature = DoubleVector.broadcast(DOUBLES, features[f + 2]);
+      feature = DoubleVector.broadcast(DOUBLES, x[f + 2]);
       low2 = feature.fma(low, low2);
       high2 = feature.fma(high, high2);
-      feature = DoubleVector.broadcast(DOUBLES, features[f + 3]);
+      feature = DoubleVector.broadcast(DOUBLES, x[f + 3]);
       low3 = feature.fma(low, low3);
       high3 = feature.fma(high, high3);
-      feature = DoubleVector.broadcast(DOUBLES, features[f + 4]);
-      low4 = feature.fma(low, low4);
-      high4 = feature.fma(high, high4);
-      feature = DoubleVector.broadcast(DOUBLES, features[f + 5]);
-      low5 = feature.fma(low, low5);
-      high5 = feature.fma(high, high5);
     }
     low0.intoArray(sums, at);
     high0.intoArray(sums, at + LANES);
@@ -135,13 +149,94 @@ final class Products {
     high2.intoArray(sums, at + 2 * width + LANES);
     low3.intoArray(sums, at + 3 * width);
     high3.intoArray(sums, at + 3 * width + LANES);
-    low4.intoArray(sums, at + 4 * width);
-    high4.intoArray(sums, at + 4 * width + LANES);
-    low5.intoArray(sums, at + 5 * width);
-    high5.intoArray(sums, at + 5 * width + LANES);
   }
 
-  static DoubleVector load(double[] values, int at) {
-    return DoubleVector.fromArray(DOUBLES, values, at);
+  /** Adds {@code rows[i][j] * factors[i]} to {@code sums[j]}, for the first columns of the rows. */
+  static void addScaled(
+      Rows rows, int columns, double[] factors, int from, int to, double[] sums, int at) {
+    int j = 0;
+    for (; j + 2 * LANES < columns; j += 4 * LANES) {
+      addFourVectors(rows, j, columns - j, factors, from, to, sums, at + j);
+    }
+    if (j < columns) {
+      addTwoVectors(rows, j, columns - j, factors, from, to, sums, at + j);
+    }
+  }
+
+  private static void addTwoVectors(
+      Rows rows, int first, int wanted, double[] factors, int from, int to, double[] sums, int at) {
+    DoubleVector a = load(sums, at);
+    DoubleVector b = load(sums, at + LANES);
+    double[] x = rows.values;
+    int[] starts = rows.starts;
+    for (int i = from; i < to; i++) {
+      int j = starts[i] + first;
+      DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors[i]);
+      a = load(x, j).fma(factor, a);
+      b = load(x, j + LANES).fma(factor, b);
+    }
+    a.intoArray(sums, at, DOUBLES.indexInRange(0, wanted));
+    b.intoArray(sums, at + LANES, DOUBLES.indexInRange(LANES, wanted));
+  }
+
+  private static void addFourVectors(
+      Rows rows, int first, int wanted, double[] factors, int from, int to, double[] sums, int at) {
+    DoubleVector a = load(sums, at);
+    DoubleVector b = load(sums, at + LANES);
+    DoubleVector c = load(sums, at + 2 * LANES);
+    DoubleVector d = load(sums, at + 3 * LANES);
+    double[] x = rows.values;
+    int[] starts = rows.starts;
+    for (int i = from; i < to; i++) {
+      int j = starts[i] + first;
+      DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors[i]);
+      a = load(x, j).fma(factor, a);
+      b = load(x, j + LANES).fma(factor, b);
+      c = load(x, j + 2 * LANES).fma(factor, c);
+      d = load(x, j + 3 * LANES).fma(factor, d);
+    }
+    a.intoArray(sums, at, DOUBLES.indexInRange(0, wanted));
+    b.intoArray(sums, at + LANES, DOUBLES.indexInRange(LANES, wanted));
+    c.intoArray(sums, at + 2 * LANES, DOUBLES.indexInRange(2 * LANES, wanted));
+    d.intoArray(sums, at + 3 * LANES, DOUBLES.indexInRange(3 * LANES, wanted));
+  }
+
+  /**
+   * Adds {@code rows[i][a] * rows[i][b] * weights[i]} to the lower triangle of sums, for the
+   * columns that follow the first.
+   */
+  static void addTriangle(Rows rows, int slopes, double[] weights, int to, double[] sums, int at) {
+    for (int a = 0; a < slopes; a += 4) {
+      for (int b = 0; b < Math.min(a + 4, slopes); b += LANES) {
+        addTrianglePart(rows, a, b, slopes, weights, to, sums, at);
+      }
+    }
+  }
+
+  private static void addTrianglePart(
+      Rows rows, int a, int b, int slopes, double[] weights, int to, double[] sums, int at) {
+    // Past the last row, the last one is summed again, to the same result.
+    int a1 = Math.min(a + 1, slopes - 1);
+    int a2 = Math.min(a + 2, slopes - 1);
+    int a3 = Math.min(a + 3, slopes - 1);
+    DoubleVector sum0 = load(sums, at + a * (a + 1) / 2 + b);
+    DoubleVector sum1 = load(sums, at + a1 * (a1 + 1) / 2 + b);
+    DoubleVector sum2 = load(sums, at + a2 * (a2 + 1) / 2 + b);
+    DoubleVector sum3 = load(sums, at + a3 * (a3 + 1) / 2 + b);
+    double[] x = rows.values;
+    int[] starts = rows.starts;
+    for (int i = 0; i < to; i++) {
+      int j = starts[i] + 1;
+      DoubleVector columns = load(x, j + b);
+      DoubleVector weight = DoubleVector.broadcast(DOUBLES, weights[i]);
+      sum0 = columns.mul(DoubleVector.broadcast(DOUBLES, x[j + a])).fma(weight, sum0);
+      sum1 = columns.mul(DoubleVector.broadcast(DOUBLES, x[j + a1])).fma(weight, sum1);
+      sum2 = columns.mul(DoubleVector.broadcast(DOUBLES, x[j + a2])).fma(weight, sum2);
+      sum3 = columns.mul(DoubleVector.broadcast(DOUBLES, x[j + a3])).fma(weight, sum3);
+    }
+    sum0.intoArray(sums, at + a * (a + 1) / 2 + b, DOUBLES.indexInRange(b, a + 1));
+    sum1.intoArray(sums, at + a1 * (a1 + 1) / 2 + b, DOUBLES.indexInRange(b, a1 + 1));
+    sum2.intoArray(sums, at + a2 * (a2 + 1) / 2 + b, DOUBLES.indexInRange(b, a2 + 1));
+    sum3.intoArray(sums, at + a3 * (a3 + 1) / 2 + b, DOUBLES.indexInRange(b, a3 + 1));
   }
 }

@@ -25,7 +25,8 @@ class ScanPlotsTest {
         "#CHROM POS ID REF ALT A1 OBS_CT BETA SE T_STAT P A1_FREQ\nX 5 . A C C 9 1 1 1 "
             + p
             + " 0.5\n";
-    plots.addPart(new ByteArrayInputStream(table.replace(' ', '\t').getBytes(UTF_8)));
+    plots.addPart(
+        new ByteArrayInputStream(table.replace(' ', '\t').getBytes(UTF_8)), ScanPlots.Source.ROWS);
     List<Path> files = plots.save(folder);
     assertThat(files)
         .containsExactly(folder.resolve("kg_m2.manhattan.png"), folder.resolve("kg_m2.qq.png"));

@@ -50,7 +50,7 @@ class RowChoiceTest {
   void keepsARowWithoutStatistics(String values, String calls, int called, String note, String why)
       throws IOException {
     Reduction reduction = reduction(values, calls);
-    cohort.category("SITE", i -> i / 4);
+    cohort.category("SITE", i -> i < 4 ? 0 : 1);
     Row row = reduction.run().rows("Y").getFirst();
     assertThat(List.of(row.beta(), row.error(), row.statistic(), row.log10P()))
         .containsOnly(Double.NaN);
@@ -79,7 +79,7 @@ class RowChoiceTest {
             "1..000010",
             "000012221",
             "000000001");
-    reduction.filters = new RowFilters(mac, maf, missing, p);
+    reduction.filters = new RowFilters(mac, maf, missing, p, false);
     List<String> found =
         reduction.run().rows("Y").stream().map(row -> Integer.toString(row.variant())).toList();
     assertThat(String.join(" ", found)).isEqualTo(kept);
@@ -87,6 +87,17 @@ class RowChoiceTest {
         .containsEntry("Rows", (long) found.size())
         .containsEntry("Rows left out by " + flag, 6L - found.size());
     assertThat(reduction.tally().whyAllNa(0)).isEmpty();
+  }
+
+  @Test
+  void plotsGetEveryPThatMaxPLeavesOut() throws IOException {
+    Reduction reduction = reduction("13245987", "00100100", "00000000", "00001222");
+    List<String> all =
+        reduction.run().text("Y").lines().skip(1).map(row -> row.split("\t", -1)[10]).toList();
+    reduction.filters = new RowFilters(0, 0, 1, 0.01, true);
+    assertThat(reduction.run().rows("Y")).hasSize(1);
+    assertThat(reduction.text(RowWriter.POINTS_FOLDER + "/Y"))
+        .isEqualTo("1\t0\t%s\n1\t2\t%s\n".formatted(all.get(0), all.get(2)));
   }
 
   @Test
@@ -109,7 +120,7 @@ class RowChoiceTest {
       wide.phenotype("Y" + i, _ -> wide.random.nextGaussian());
     }
     Reduction reduction = new Reduction(wide, folder);
-    reduction.memory = 1 << 19;
+    reduction.memory = 1 << 18;
     assertThatThrownBy(reduction::run)
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("this one has 30");
@@ -121,7 +132,8 @@ class RowChoiceTest {
 
   @Test
   void filtersNameTheFlagThatIsOutOfRange() {
-    assertThatThrownBy(() -> new RowFilters(0, 0.6, 1, 1)).hasMessageContaining("--min-maf");
-    assertThatThrownBy(() -> new RowFilters(0, 0, 1, Double.NaN)).hasMessageContaining("--max-p");
+    assertThatThrownBy(() -> new RowFilters(0, 0.6, 1, 1, false)).hasMessageContaining("--min-maf");
+    assertThatThrownBy(() -> new RowFilters(0, 0, 1, Double.NaN, false))
+        .hasMessageContaining("--max-p");
   }
 }

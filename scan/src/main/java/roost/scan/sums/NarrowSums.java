@@ -1,0 +1,121 @@
+package roost.scan.sums;
+
+import roost.scan.sums.Products.Rows;
+
+/** Sums for one phenotype, with vectors across the covariates. */
+public final class NarrowSums implements WeightedSums {
+  /** The rows of so many samples stay in the first cache between passes. */
+  private static final int CHUNK = 96;
+
+  private final Design design;
+  private final Layout layout;
+  private final Rows rows;
+
+  private final double[] weights = new double[CHUNK];
+  private final double[] residuals = new double[CHUNK];
+
+  public NarrowSums(Design design) {
+    this.design = design;
+    layout = design.layout();
+    rows = new Rows(design.rows, CHUNK);
+  }
+
+  @Override
+  public void addSamples(Panel panel, int[] slots, double[] sums) {
+    for (int from = 0; from < slots.length; from += CHUNK) {
+      int count = Math.min(CHUNK, slots.length - from);
+      gatherSamples(panel, slots, from, count, sums);
+      addWeights(slots, from, count, sums);
+      addResiduals(slots, from, count, sums);
+    }
+  }
+
+  /** With each listed slot's weight and residual given. Leaves out the counts. */
+  public void addSamples(int[] slots, double[] weights, double[] residuals, double[] sums) {
+    for (int from = 0; from < slots.length; from += CHUNK) {
+      int count = Math.min(CHUNK, slots.length - from);
+      System.arraycopy(weights, from, this.weights, 0, count);
+      System.arraycopy(residuals, from, this.residuals, 0, count);
+      addWeights(slots, from, count, sums);
+      addResiduals(slots, from, count, sums);
+    }
+  }
+
+  private void gatherSamples(Panel panel, int[] slots, int from, int count, double[] sums) {
+    double[] values = panel.residuals();
+    double outcome = sums[Layout.OUTCOME];
+    int usable = 0;
+    for (int i = 0; i < count; i++) {
+      double r = values[slots[from + i]];
+      int has = isNotZero(r);
+      usable += has;
+      residuals[i] = r;
+      weights[i] = panel.linear() ? has : Panel.weight(r);
+      outcome = panel.linear() ? Math.fma(r, r, outcome) : outcome + (r > 0 ? 1 : 0);
+    }
+    sums[Layout.COUNT] += usable;
+    sums[Layout.OUTCOME] = outcome;
+  }
+
+  private void addWeights(int[] slots, int from, int count, double[] sums) {
+    rows.pick(slots, from, count, layout.columns());
+    rows.prefetch(count, layout.columns());
+    for (int i = 0, end; i < count; i = end) {
+      end = design.endOfLevel(slots, from + i, from + count) - from;
+      int at = layout.weights(design.level(slots[from + i]));
+      Products.addScaled(rows, layout.columns(), weights, i, end, sums, at);
+    }
+    Products.addTriangle(rows, layout.slopes(), weights, count, sums, Layout.TRIANGLE);
+  }
+
+  private void addResiduals(int[] slots, int from, int count, double[] sums) {
+    for (int i = 0, end; i < count; i = end) {
+      end = design.endOfLevel(slots, from + i, from + count) - from;
+      int at = layout.residuals(design.level(slots[from + i]));
+      Products.addScaled(rows, layout.columns(), residuals, i, end, sums, at);
+    }
+  }
+
+  @Override
+  public void addCarriers(Panel panel, Calls calls, int from, int to, double[] sums, int at) {
+    for (int start = from, end; start < to; start = end) {
+      end = design.endOfLevel(calls.carriers(), start, Math.min(to, start + CHUNK));
+      gatherCarriers(panel, calls, start, end - start, sums, at);
+      addCarrierRows(calls.carriers(), start, end - start, sums, at);
+    }
+  }
+
+  private void gatherCarriers(
+      Panel panel, Calls calls, int from, int count, double[] sums, int at) {
+    double[] values = panel.residuals();
+    int[] slots = calls.carriers();
+    char[] units = calls.units();
+    long copies = 0;
+    double score = sums[at + Layout.SCORE];
+    double squares = sums[at + Layout.SQUARES];
+    for (int i = 0; i < count; i++) {
+      double r = values[slots[from + i]];
+      double g = units[from + i];
+      int usable = units[from + i] & -isNotZero(r);
+      weights[i] = panel.linear() ? usable : g * Panel.weight(r);
+      copies += usable;
+      score = Math.fma(g, r, score);
+      squares = Math.fma(g, weights[i], squares);
+    }
+    sums[at + Layout.COPIES] += (double) copies;
+    sums[at + Layout.SCORE] = score;
+    sums[at + Layout.SQUARES] = squares;
+  }
+
+  /** For carriers of one level, whose gw are in {@link #weights}. */
+  private void addCarrierRows(int[] slots, int from, int count, double[] sums, int at) {
+    rows.pick(slots, from, count, layout.columns());
+    int first = at + layout.carriers(design.level(slots[from]));
+    Products.addScaled(rows, layout.columns(), weights, 0, count, sums, first);
+  }
+
+  /** 1 or 0, with no branch. */
+  private static int isNotZero(double residual) {
+    return (int) (-(Double.doubleToRawLongBits(residual) & Long.MAX_VALUE) >>> 63);
+  }
+}

@@ -1,0 +1,57 @@
+package roost.scan.sums;
+
+import java.util.List;
+
+/** Sums in which each phenotype has its own weights, so that they share only the covariates. */
+public final class WeightedBlock implements BlockSums {
+  private static final int NONE = -1;
+
+  private final Layout layout;
+  private final List<Calls> block;
+  private final Summers summers;
+
+  /** By variant, sum and lane. */
+  private double[] carrierSums = {};
+
+  /** Of one variant. Tiles wouldn't help, since they are as large as its rows in a tile. */
+  private double[] uncalledSums = {};
+
+  private int summedVariant = NONE;
+
+  public WeightedBlock(Design design, List<Calls> block, Summers summers) {
+    this.block = block;
+    this.summers = summers;
+    layout = design.layout();
+  }
+
+  @Override
+  public void start(Panel panel, int lanes) {
+    int each = layout.carrierSums() * panel.width();
+    WeightedSums summer = summers.of(panel);
+    summedVariant = NONE;
+    carrierSums = Layout.cleared(carrierSums, each * block.size());
+    Tiles.visit(
+        panel.design(),
+        layout.columns() + panel.width(),
+        block,
+        Calls::carriers,
+        (i, calls, from, to) -> summer.addCarriers(panel, calls, from, to, carrierSums, i * each));
+  }
+
+  @Override
+  public void pick(Panel panel, int variant, int lane, double[] uncalled, double[] carriers) {
+    int width = panel.width();
+    if (variant != summedVariant) {
+      summedVariant = variant;
+      uncalledSums = Layout.cleared(uncalledSums, layout.sampleSums() * width);
+      summers.of(panel).addSamples(panel, block.get(variant).missing(), uncalledSums);
+    }
+    for (int i = 0; i < layout.sampleSums(); i++) {
+      uncalled[i] = uncalledSums[i * width + lane];
+    }
+    int at = variant * layout.carrierSums() * width + lane;
+    for (int i = 0; i < layout.carrierSums(); i++) {
+      carriers[i] = carrierSums[at + i * width];
+    }
+  }
+}
