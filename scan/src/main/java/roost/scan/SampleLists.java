@@ -3,14 +3,14 @@ package roost.scan;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
@@ -25,12 +25,21 @@ final class SampleLists {
   /** A header, and one file that has it. */
   record Listed(VcfHeader header, String path) {}
 
+  private static final class Matched {
+    private final int[] rows;
+    private final long batch;
+
+    Matched(int[] rows, long batch) {
+      this.rows = rows;
+      this.batch = batch;
+    }
+  }
+
   private static final long FNV_PRIME = 0x100000001B3L;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final Map<Long, Integer> byDigest = new HashMap<>();
-  private final List<int[]> rows = new ArrayList<>();
-  private final long[] batches;
+  private final List<Matched> matched;
   private final BitSet genotyped = new BitSet();
   private final int strangers;
 
@@ -55,37 +64,60 @@ final class SampleLists {
         });
   }
 
-  private SampleLists(ByteReader in, Table table, String tablePath) throws BadInputException {
-    batches = new long[in.getCount()];
-    Set<String> strangerIds = new HashSet<>();
-    int[] lastSeen = new int[table.rows()];
-    Arrays.fill(lastSeen, -1);
-    for (int list = 0; list < batches.length; list++) {
+  private SampleLists(ByteReader in, Table table, String tablePath) throws IOException {
+    String[] paths = new String[in.getCount()];
+    Bytes[] ids = new Bytes[paths.length];
+    for (int list = 0; list < paths.length; list++) {
       byDigest.put(in.getLong(), list);
-      String path = in.getSized(new Bytes()).toString();
-      List<String> ids = VcfHeader.split(in.getSized(new Bytes()));
-      int[] matched = new int[ids.size()];
-      for (int column = 0; column < matched.length; column++) {
-        int row = table.rowOf(ids.get(column));
-        matched[column] = row;
-        batches[list] += hash(ids.get(column));
-        if (row == Table.NO_ROW) {
-          strangerIds.add(ids.get(column));
-        } else if (lastSeen[row] == list) {
-          throw new BadInputException(
-              "%s has sample %s twice, by its IID and by its FID_IID. Remove one of the columns."
-                  .formatted(path, table.shownId(row)));
-        } else {
-          lastSeen[row] = list;
-          genotyped.set(row);
-        }
-      }
-      rows.add(matched);
+      paths[list] = in.getSized(new Bytes()).toString();
+      ids[list] = in.getSized(new Bytes());
+    }
+    Set<String> strangerIds = ConcurrentHashMap.newKeySet();
+    try {
+      matched = Arrays.stream(ids).parallel().map(list -> match(list, table, strangerIds)).toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
     strangers = strangerIds.size();
+    int[] lastSeen = new int[table.rows()];
+    Arrays.fill(lastSeen, -1);
+    for (int list = 0; list < paths.length; list++) {
+      for (int row : matched.get(list).rows) {
+        if (row == Table.NO_ROW) {
+          continue;
+        }
+        if (lastSeen[row] == list) {
+          throw new BadInputException(
+              "%s has sample %s twice, by its IID and by its FID_IID. Remove one of the columns."
+                  .formatted(paths[list], table.shownId(row)));
+        }
+        lastSeen[row] = list;
+        genotyped.set(row);
+      }
+    }
     if (genotyped.isEmpty()) {
       throw noOverlap(strangerIds, table, tablePath);
     }
+  }
+
+  /** Every reducer waits for this, and each look-up misses the cache, so all cores share it. */
+  private static Matched match(Bytes list, Table table, Set<String> strangerIds) {
+    List<String> ids = VcfHeader.split(list);
+    int[] rows = new int[ids.size()];
+    Arrays.parallelSetAll(
+        rows,
+        column -> {
+          try {
+            int row = table.rowOf(ids.get(column));
+            if (row == Table.NO_ROW) {
+              strangerIds.add(ids.get(column));
+            }
+            return row;
+          } catch (BadInputException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    return new Matched(rows, ids.stream().mapToLong(SampleLists::hash).sum());
   }
 
   private static BadInputException noOverlap(Set<String> ids, Table table, String tablePath) {
@@ -120,12 +152,12 @@ final class SampleLists {
 
   /** For each list, the table's row of each of its columns, or {@link Table#NO_ROW}. */
   List<int[]> rows() {
-    return rows;
+    return matched.stream().map(list -> list.rows).toList();
   }
 
   /** The same for lists that have the same samples, in any order. */
   long batch(int list) {
-    return batches[list];
+    return matched.get(list).batch;
   }
 
   /** The table's rows that some file has. */

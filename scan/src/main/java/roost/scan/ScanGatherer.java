@@ -10,7 +10,6 @@ import roost.api.Gatherer;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.shuffle.Notice;
-import roost.scan.vcf.HeaderCache;
 import roost.scan.vcf.VcfHeader;
 
 /** Fails the job if any file is bad, and else gives the reducers each distinct list of samples. */
@@ -20,7 +19,6 @@ final class ScanGatherer implements Gatherer {
   private final TaskContext context;
   private final BadFiles badFiles = new BadFiles();
   private final List<Example> examples = new ArrayList<>();
-  private final HeaderCache headers = new HeaderCache();
 
   ScanGatherer(TaskContext context) {
     this.context = context;
@@ -47,7 +45,7 @@ final class ScanGatherer implements Gatherer {
 
   private SampleLists.Listed readHeader(Example example) throws IOException {
     Split file = context.inputFile(example.file());
-    VcfHeader header = VcfHeader.read(file, headers);
+    VcfHeader header = VcfHeader.readChecked(file);
     if (header.digest() != example.digest()) {
       throw new IllegalStateException(file.path() + " has another header than its map found");
     }

@@ -36,8 +36,22 @@ public final class VcfHeader {
     }
   }
 
+  /** Makes a header of a line. */
+  interface Parser {
+    VcfHeader parse(byte[] text, int from, int to) throws MalformedLine;
+  }
+
+  /** Reads a header that a map has already checked. */
+  public static VcfHeader readChecked(Split file) throws IOException {
+    return read(file, VcfHeader::of);
+  }
+
+  private static VcfHeader of(byte[] text, int from, int to) {
+    return new VcfHeader(Arrays.copyOfRange(text, from, to), Fields.parts(text, from, to, '\t'));
+  }
+
   /** Reads the header from the top of a file. */
-  public static VcfHeader read(Split file, HeaderCache cache) throws IOException {
+  static VcfHeader read(Split file, Parser parser) throws IOException {
     long line = 1;
     try (LineChunks top = LineChunks.borrow()) {
       top.openTop(file);
@@ -46,7 +60,7 @@ public final class VcfHeader {
         for (int at = top.start(); at < top.end(); line++) {
           int newline = ByteSearch.first(text, at, top.end(), '\n');
           if (!VcfReader.isIgnored(text, at)) {
-            return cache.get(text, at, Fields.withoutReturn(text, at, newline));
+            return parser.parse(text, at, Fields.withoutReturn(text, at, newline));
           }
           at = newline + 1;
         }
@@ -64,8 +78,7 @@ public final class VcfHeader {
     if (!Fields.startsWith(text, from, to, "#CHROM")) {
       throw new MalformedLine("no #CHROM line comes before this one, so it is not VCF text");
     }
-    byte[] line = Arrays.copyOfRange(text, from, to);
-    List<String> columns = split(Bytes.of(line));
+    List<String> columns = split(new Bytes().set(text, from, to - from));
     int fixed = Math.min(columns.size(), FIXED_COLUMNS.size());
     if (fixed < FIXED_COLUMNS.size() - 1
         || !columns.subList(0, fixed).equals(FIXED_COLUMNS.subList(0, fixed))) {
@@ -82,7 +95,7 @@ public final class VcfHeader {
         throw new MalformedLine("sample %s is in the header twice".formatted(Names.shown(id)));
       }
     }
-    return new VcfHeader(line, columns.size());
+    return of(text, from, to);
   }
 
   /** The {@link Names raw} strings between tabs, and none for no bytes. */

@@ -112,7 +112,7 @@ public final class VcfReader implements AutoCloseable {
   /** The header of the file whose split was read last. */
   public VcfHeader header(Split split) throws IOException {
     if (header == null) {
-      header = VcfHeader.read(split, headers);
+      header = VcfHeader.read(split, headers::get);
     }
     return header;
   }
