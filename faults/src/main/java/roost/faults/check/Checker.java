@@ -8,7 +8,9 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import roost.faults.history.Demand;
 import roost.faults.history.Op;
 import roost.faults.history.Op.Kind;
 import roost.faults.history.Op.Outcome;
@@ -29,7 +31,7 @@ public final class Checker {
     ONE_ORDER,
     /** Faults of machines delay a job, and never fail it. */
     JOBS_SURVIVE,
-    /** Service goes on during tolerable faults, and every call returns. */
+    /** During tolerable faults no call stalls long and little is done twice. Every call returns. */
     PROGRESS,
     /** After a fault, the cluster heals. */
     RECOVERY
@@ -52,7 +54,7 @@ public final class Checker {
         .values()
         .forEach(checker::checkArea);
     ops.forEach(checker::checkOutcome);
-    checker.checkProgress("the run", Long.MIN_VALUE, Long.MAX_VALUE);
+    checker.reportLacking("the run", Progress.lacking(ops, Long.MIN_VALUE, Long.MAX_VALUE));
     if (ops.stream().noneMatch(op -> op.kind() == Kind.CONDITION && op.path().equals(AUDIT))) {
       checker.report(Promise.RECOVERY, "the record ends before its audit");
     }
@@ -102,8 +104,14 @@ public final class Checker {
   }
 
   private void checkOutcome(Op op) {
-    if (op.kind() == Kind.FAULT && op.value().equals(Op.TOLERABLE)) {
-      checkProgress(op.path(), op.start(), op.end());
+    Optional<Demand> demand = Demand.of(op);
+    if (demand.isPresent()) {
+      List<String> lacking = new ArrayList<>(Progress.lacking(ops, op.start(), op.end()));
+      lacking.addAll(Progress.excess(ops, op, demand.get()));
+      if (op.outcome() != Outcome.OK && lacking.isEmpty()) {
+        lacking.add(op.detail());
+      }
+      reportLacking(op.path(), lacking);
     } else if (!op.byClient() && op.outcome() != Outcome.OK) {
       report(Promise.RECOVERY, "not true: " + op.path() + ": " + op.detail());
     } else if (op.outcome() == Outcome.HUNG) {
@@ -113,8 +121,7 @@ public final class Checker {
     }
   }
 
-  private void checkProgress(String during, long from, long to) {
-    List<String> lacking = Progress.lacking(ops, from, to);
+  private void reportLacking(String during, List<String> lacking) {
     if (!lacking.isEmpty()) {
       report(Promise.PROGRESS, "during " + during + ": " + String.join(", ", lacking));
     }

@@ -1,13 +1,19 @@
 package roost.faults.check;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import roost.faults.history.Demand;
 import roost.faults.history.Op;
 import roost.faults.history.Op.Kind;
 import roost.faults.history.Op.Outcome;
 
 /** What it means that service went on. */
 public final class Progress {
+  private static final Set<Outcome> FAILURES = Set.of(Outcome.REFUSED, Outcome.UNKNOWN);
+
   private Progress() {}
 
   /**
@@ -26,5 +32,24 @@ public final class Progress {
         .filter(op -> op.byClient() && op.start() < from && op.end() > to)
         .forEach(op -> lacking.add(op.kind() + " " + op.path() + " did not end"));
     return lacking;
+  }
+
+  /** What a fault cost beyond its demand: stalled calls, failed writes and work done again. */
+  static List<String> excess(List<Op> ops, Op fault, Demand demand) {
+    List<String> excess = new ArrayList<>();
+    for (Op op : ops) {
+      long held = Math.min(op.end(), fault.end()) - Math.max(op.start(), fault.start());
+      boolean within = op.start() >= fault.start() && op.end() <= fault.end();
+      if (op.isCall() && held > SECONDS.toMicros(demand.stallSeconds())) {
+        excess.add("%s %s stalled for %.1f s".formatted(op.kind(), op.path(), held / 1e6));
+      } else if (within && op.kind() == Kind.WRITE && FAILURES.contains(op.outcome())) {
+        excess.add("WRITE " + op.path() + " failed: " + op.detail());
+      } else if (within
+          && op.kind() == Kind.RERUNS
+          && Integer.parseInt(op.value()) > demand.rerunPercent()) {
+        excess.add(op.path() + " ran " + op.value() + "% of its maps again");
+      }
+    }
+    return excess;
   }
 }

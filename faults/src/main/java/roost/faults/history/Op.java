@@ -24,8 +24,10 @@ public record Op(
     JOB,
     /** The value is the source's files, as {@code name=content}. A read gives those it found. */
     IMPORT,
-    /** The path names the fault. The value is {@link #TOLERABLE} if service must go on. */
+    /** The path names the fault. The value is a {@link Demand} if service must go on. */
     FAULT,
+    /** The path is a job. The value is how many in 100 of its maps ran again during a fault. */
+    RERUNS,
     /** The path says what had to become true, such as a healthy fsck. */
     CONDITION
   }
@@ -50,14 +52,17 @@ public record Op(
     }
   }
 
-  public static final String TOLERABLE = "tolerable";
-
   public boolean is(Kind wanted, Outcome result) {
     return kind == wanted && outcome == result;
   }
 
   public boolean byClient() {
-    return kind != Kind.FAULT && kind != Kind.CONDITION;
+    return kind != Kind.FAULT && kind != Kind.RERUNS && kind != Kind.CONDITION;
+  }
+
+  /** A call that a client waits for, as against a job. */
+  public boolean isCall() {
+    return byClient() && kind != Kind.JOB && kind != Kind.IMPORT;
   }
 
   public boolean mutates() {

@@ -16,6 +16,10 @@ public record Result(Outcome outcome, String received, String detail) {
     return new Result(outcome, "", detail);
   }
 
+  public static Result unless(boolean failed, String why) {
+    return failed ? of(Outcome.FAILED, why) : OK;
+  }
+
   public static Result of(IOException error) {
     if (!(error instanceof RoostException roost)) {
       return of(Outcome.FAILED, error.toString());

@@ -23,15 +23,14 @@ import roost.wire.proto.Empty;
 import roost.wire.proto.Health;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerList;
+import roost.wire.proto.WorkerState;
 
 /**
- * Five metadata nodes and three racks of workers, on a switch that leads nowhere else. It must run
+ * Five metadata nodes and three racks of workers, on a network that leads nowhere else. It must run
  * in the private network, mount and process namespaces that {@code bin/faults} makes, whose end
  * removes all of it.
  */
 public final class Cluster implements AutoCloseable {
-  static final String CLIENTS_IP = "10.0.0.1";
-  static final List<String> RACKS = List.of("r1", "r2", "r3");
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   interface Step {
@@ -46,14 +45,11 @@ public final class Cluster implements AutoCloseable {
       throws IOException, InterruptedException {
     this.cli = cli;
     Files.createDirectories(logs);
-    Shell.run(
-        """
-        ip link add name switch up type bridge
-        ip address add $1/24 dev switch
-        ip link set lo up
-        """,
-        CLIENTS_IP);
-    List<String> metas = IntStream.range(0, 5).mapToObj(i -> ip(i) + ":" + Machine.PORT).toList();
+    Racks.build();
+    List<String> metas =
+        IntStream.range(0, 5)
+            .mapToObj(i -> Racks.ip(rackOfMeta(i), i + 1) + ":" + Machine.PORT)
+            .toList();
     Path keys = cli.conf().resolveSibling("keys");
     List<String> init =
         cli.command(List.of("init", "" + keys, "--meta=" + String.join(",", metas)));
@@ -65,13 +61,15 @@ public final class Cluster implements AutoCloseable {
     for (int i = 0; i < metas.size(); i++) {
       List<String> args =
           List.of("meta", conf, "--block-size=256k", "--repair-delay=4", "--delete-delay=3");
-      String rack = RACKS.get(i % RACKS.size());
-      all.add(new Machine("meta" + (i + 1), rack, ip(i), cli.command(args), disks, logs));
+      String rack = rackOfMeta(i);
+      all.add(
+          new Machine(
+              "meta" + (i + 1), rack, Racks.ip(rack, i + 1), cli.command(args), disks, logs));
     }
-    for (String rack : RACKS) {
+    for (String rack : Racks.NAMES) {
       for (int i = 1; i <= workersPerRack; i++) {
         String name = rack + "w" + i;
-        String ip = ip(all.size());
+        String ip = Racks.ip(rack, 10 + i);
         String address = "--address=" + ip + ":" + Machine.PORT;
         List<String> args =
             List.of("worker", conf, address, "--rack=" + rack, "--machine=" + name, "--slots=2");
@@ -80,8 +78,8 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  private static String ip(int machine) {
-    return "10.0.0." + (11 + machine);
+  private static String rackOfMeta(int index) {
+    return Racks.NAMES.get(index % Racks.NAMES.size());
   }
 
   List<Machine> metas() {
@@ -126,7 +124,8 @@ public final class Cluster implements AutoCloseable {
     }
     long serving =
         workerList().getWorkersList().stream()
-            .filter(worker -> !worker.getWorker().getSilent() && worker.getCaughtUp())
+            .filter(worker -> !worker.getWorker().getSilent() && !worker.getWorker().getCutOff())
+            .filter(WorkerState::getCaughtUp)
             .count();
     return serving == workers().size()
         ? replicated()
@@ -135,6 +134,10 @@ public final class Cluster implements AutoCloseable {
 
   WorkerList workerList() throws IOException {
     return client.meta().call(MetaMethods.WORKERS, Empty.getDefaultInstance());
+  }
+
+  WorkerList peers() throws IOException {
+    return client.meta().call(MetaMethods.PEERS, Empty.getDefaultInstance());
   }
 
   Result replicated() throws IOException {

@@ -62,6 +62,14 @@ final class Disk {
         mount);
   }
 
+  void fillAllBut(int mebibytes) throws IOException, InterruptedException {
+    Shell.run("fallocate -l $2M \"$1/filler\"", mount, freeMib() - mebibytes);
+  }
+
+  long freeMib() throws IOException {
+    return Files.getFileStore(mount).getUsableSpace() >> 20;
+  }
+
   void unfill() throws IOException, InterruptedException {
     Shell.run("rm -f \"$1/filler\"; sync -f \"$1\"", mount);
   }

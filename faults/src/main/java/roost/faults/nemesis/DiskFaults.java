@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import roost.faults.history.Demand;
 import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 import roost.faults.workload.JobKind;
@@ -108,7 +109,7 @@ final class DiskFaults {
     stage.awaitMoment();
     each(victims, machine -> machine.disk.freeze());
     try {
-      stage.tolerate(victims);
+      stage.tolerate(victims, Demand.SLOWNESS, stage.random().nextInt(1, 7));
     } finally {
       each(victims, machine -> machine.disk.thaw());
     }

@@ -40,16 +40,7 @@ final class Machine {
     log = logs.resolve(name + ".log");
     clock = disks.resolve(name + ".clock");
     setClock(0);
-    Shell.run(
-        """
-        ip netns add $1
-        ip link add name $1 master switch up type veth peer name eth0 netns $1
-        ip -n $1 address add $2/24 dev eth0
-        ip -n $1 link set eth0 up
-        ip -n $1 link set lo up
-        """,
-        name,
-        ip);
+    Racks.plugIn(name, rack, ip);
   }
 
   boolean isMeta() {

@@ -2,10 +2,17 @@ package roost.faults.nemesis;
 
 import static roost.faults.nemesis.Cluster.each;
 
+import java.io.IOException;
 import java.util.List;
+import roost.faults.history.Demand;
+import roost.faults.history.Result;
+import roost.faults.workload.JobKind;
 
 /** Faults of the network. Packets vanish, and no connection is reset. */
 final class NetworkFaults {
+  /** Long enough for whole jobs to run, or to be seen looping. */
+  private static final int LASTING_SECONDS = 15;
+
   private NetworkFaults() {}
 
   static void partition(Stage stage) throws InterruptedException {
@@ -45,14 +52,65 @@ final class NetworkFaults {
     List<Machine> others = drawn.subList(1, drawn.size());
     stage.awaitMoment();
     stage.cut(others, drawn.subList(0, 1));
-    stage.tolerate(drawn.getFirst() + " from " + others);
+    stage.tolerate(
+        drawn.getFirst() + " from " + others, Demand.PARTIAL_CUT, stage.random().nextInt(1, 7));
+  }
+
+  /** The leader keeps its quorum, but hears no worker. */
+  static void leaderWithoutWorkers(Stage stage) throws InterruptedException {
+    Machine leader = stage.leader();
+    stage.awaitMoment();
+    stage.cut(stage.cluster().workers(), List.of(leader));
+    stage.tolerate(leader, Demand.PARTIAL_CUT, LASTING_SECONDS);
+  }
+
+  static void leaderWithoutClients(Stage stage) throws IOException, InterruptedException {
+    Machine leader = stage.leader();
+    stage.awaitMoment();
+    leader.ignore(List.of(Racks.CLIENTS_IP));
+    stage.tolerate(leader, Demand.PARTIAL_CUT, LASTING_SECONDS);
+  }
+
+  static void workerWithoutWorkers(Stage stage) throws InterruptedException {
+    cutFromWorkers(stage, stage.pick(stage.cluster().workers(), 1));
+  }
+
+  static void rackWithoutRacks(Stage stage) throws InterruptedException {
+    cutFromWorkers(stage, stage.workersOfARack());
+  }
+
+  /** They reach each other, the metadata nodes and the clients. */
+  private static void cutFromWorkers(Stage stage, List<Machine> victims)
+      throws InterruptedException {
+    List<Machine> others = stage.allBut(victims).stream().filter(m -> !m.isMeta()).toList();
+    boolean oneWay = stage.random().nextBoolean();
+    stage.awaitMoment();
+    stage.cut(others, victims);
+    if (!oneWay) {
+      stage.cut(victims, others);
+    }
+    stage.tolerate(victims + (oneWay ? " deaf" : ""), Demand.PARTIAL_CUT, LASTING_SECONDS);
+  }
+
+  /** No rack reaches another, so no output can be saved, for many times a job's task timeout. */
+  static void longStall(Stage stage) throws IOException, InterruptedException {
+    stage.workload().prepare(JobKind.HASTY);
+    List<Machine> workers = stage.cluster().workers();
+    for (Machine worker : workers) {
+      stage.cut(
+          workers.stream().filter(m -> !m.rack.equals(worker.rack)).toList(), List.of(worker));
+    }
+    Thread job = stage.workload().startJob(JobKind.HASTY);
+    stage.endure("all racks", 40);
+    each(workers, Machine::hearAll);
+    stage.check("the delayed job ends", Result.unless(!job.join(Stage.HEALING), "it still runs"));
   }
 
   static void lossy(Stage stage) throws InterruptedException {
     List<Machine> victims = stage.victims();
     int percent = stage.random().nextInt(5, 30);
     each(victims, machine -> machine.losePackets(percent));
-    stage.tolerate(victims + " lose " + percent + "%", 6);
+    stage.tolerate(victims + " lose " + percent + "%", Demand.SLOWNESS, 6);
   }
 
   /** Splits that shift faster than Roost can settle, with kills among them. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import roost.faults.history.Demand;
 import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 import roost.faults.nemesis.Stage.Moment;
@@ -135,7 +136,7 @@ final class ProcessFaults {
                 }
                 return victims;
               });
-      stage.tolerate(victims + " in stops of " + stopMillis + " ms", 8);
+      stage.tolerate(victims + " in stops of " + stopMillis + " ms", Demand.SLOWNESS, 8);
       over.set(true);
     }
   }

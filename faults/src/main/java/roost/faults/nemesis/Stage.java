@@ -1,5 +1,7 @@
 package roost.faults.nemesis;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -9,11 +11,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import roost.client.jobs.JobClient;
 import roost.faults.check.Progress;
+import roost.faults.history.Demand;
 import roost.faults.history.History;
 import roost.faults.history.Op;
 import roost.faults.history.Op.Kind;
@@ -64,12 +68,16 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
   }
 
   List<Machine> rack() {
-    String rack = Cluster.RACKS.get(random.nextInt(Cluster.RACKS.size()));
+    String rack = Racks.NAMES.get(random.nextInt(Racks.NAMES.size()));
     return cluster.all.stream().filter(machine -> machine.rack.equals(rack)).toList();
   }
 
+  List<Machine> workersOfARack() {
+    return rack().stream().filter(machine -> !machine.isMeta()).toList();
+  }
+
   List<Machine> rackMates() {
-    return pick(rack().stream().filter(machine -> !machine.isMeta()).toList(), 2);
+    return pick(workersOfARack(), 2);
   }
 
   List<Machine> allBut(List<Machine> some) {
@@ -89,7 +97,7 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
 
   /** Makes machines deaf to everyone, so that their death goes unannounced. */
   void unplug(List<Machine> machines) throws InterruptedException {
-    Cluster.each(machines, machine -> machine.ignore(List.of(Cluster.CLIENTS_IP)));
+    Cluster.each(machines, machine -> machine.ignore(List.of(Racks.CLIENTS_IP)));
     part(machines);
   }
 
@@ -115,10 +123,9 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
   }
 
   private void awaitJob(Predicate<JobRecord> wanted) throws InterruptedException {
-    JobClient jobs = new JobClient(cluster.client);
     long deadline = System.nanoTime() + MOMENT.toNanos();
     try {
-      while (System.nanoTime() < deadline && jobs.list().stream().noneMatch(wanted)) {
+      while (System.nanoTime() < deadline && jobs().stream().noneMatch(wanted)) {
         Thread.sleep(10);
       }
     } catch (IOException ignored) {
@@ -157,21 +164,32 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     return history.require(condition, HEALING, cluster::whole);
   }
 
-  /** Holds a fault that Roost must work through: for that long, and until it has. */
-  void tolerate(Object victims, int seconds) {
+  void check(String condition, Result result) {
+    history.require(condition, Duration.ZERO, () -> result);
+  }
+
+  /** Holds a fault that Roost must work through: for {@code span}, and until it has. */
+  void tolerate(Object victims, Demand demand, History.Action span) {
     hold(
         victims,
-        Op.TOLERABLE,
+        demand.toString(),
         () -> {
           long from = history.now();
-          Thread.sleep(Duration.ofSeconds(seconds));
-          return History.retry(
-              PROGRESS,
-              () -> {
-                List<String> lacking = Progress.lacking(history.ops(), from, history.now());
-                return lacking.isEmpty() ? Result.OK : Result.of(Outcome.FAILED, jobsWaiting());
-              });
+          Map<Long, Integer> rerunsBefore = rerunsByJob();
+          Result held = span.run();
+          long until = history.now();
+          Result served = History.retry(PROGRESS, () -> served(from, until));
+          recordReruns(rerunsBefore);
+          return held.succeeded() ? served : held;
         });
+  }
+
+  void tolerate(Object victims, Demand demand, int seconds) {
+    tolerate(victims, demand, () -> sleep(seconds));
+  }
+
+  void tolerate(Object victims, int seconds) {
+    tolerate(victims, Demand.LOSS, seconds);
   }
 
   void tolerate(Object victims) {
@@ -180,13 +198,41 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
 
   /** Holds a fault under which Roost may stop, and must only stay right. */
   void endure(Object victims, int seconds) {
-    hold(
-        victims,
-        "",
-        () -> {
-          Thread.sleep(Duration.ofSeconds(seconds));
-          return Result.OK;
-        });
+    hold(victims, "", () -> sleep(seconds));
+  }
+
+  Result someJobExplains() throws IOException {
+    boolean none = running().stream().allMatch(job -> job.getReport().getWaitingCount() == 0);
+    return Result.unless(none, jobsWaiting());
+  }
+
+  private static Result sleep(int seconds) throws InterruptedException {
+    Thread.sleep(Duration.ofSeconds(seconds));
+    return Result.OK;
+  }
+
+  /** Healing would hide the stall of a call that is still under way. */
+  private Result served(long from, long until) throws IOException {
+    List<Op> ops = history.ops();
+    long now = history.now();
+    boolean done =
+        Progress.lacking(ops, from, now).isEmpty()
+            && ops.stream().noneMatch(op -> op.isCall() && op.start() < until && op.end() > now);
+    return done ? Result.OK : Result.of(Outcome.FAILED, jobsWaiting());
+  }
+
+  private Map<Long, Integer> rerunsByJob() throws IOException {
+    return jobs().stream().collect(toMap(JobRecord::getId, job -> job.getReport().getMapsRerun()));
+  }
+
+  private void recordReruns(Map<Long, Integer> before) throws IOException {
+    for (JobRecord job : jobs()) {
+      int reruns = job.getReport().getMapsRerun() - before.getOrDefault(job.getId(), 0);
+      if (reruns > 0) {
+        int percent = Math.ceilDiv(100 * reruns, job.getReport().getMaps());
+        history.record(Kind.RERUNS, "job " + job.getId(), "" + percent, () -> Result.OK);
+      }
+    }
   }
 
   void say(Object what) {
@@ -203,12 +249,18 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
   }
 
   private String jobsWaiting() throws IOException {
-    return new JobClient(cluster.client)
-        .list().stream()
-            .filter(job -> job.getState() == JobState.RUNNING)
-            .map(job -> job.getSpec().getOutput() + " " + job.getReport())
-            .toList()
-            .toString()
-            .replaceAll("\\s+", " ");
+    return running().stream()
+        .map(job -> job.getSpec().getOutput() + " " + job.getReport())
+        .toList()
+        .toString()
+        .replaceAll("\\s+", " ");
+  }
+
+  private List<JobRecord> running() throws IOException {
+    return jobs().stream().filter(job -> job.getState() == JobState.RUNNING).toList();
+  }
+
+  private List<JobRecord> jobs() throws IOException {
+    return new JobClient(cluster.client).list();
   }
 }

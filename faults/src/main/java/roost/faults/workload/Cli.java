@@ -1,11 +1,17 @@
 package roost.faults.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 
 /**
@@ -28,6 +34,21 @@ public record Cli(Path checkout, Path conf) {
 
   public Result run(String... args) throws IOException, InterruptedException {
     return finish(start(List.of(args)));
+  }
+
+  /** Like {@link #run}, but gives up on the command after a time. */
+  Result runWithin(Duration limit, List<String> args) throws IOException, InterruptedException {
+    Process process = start(args);
+    FutureTask<Result> ending = new FutureTask<>(() -> finish(process));
+    Thread.startVirtualThread(ending);
+    try {
+      return ending.get(limit.toSeconds(), SECONDS);
+    } catch (TimeoutException e) {
+      process.destroyForcibly();
+      return Result.of(Outcome.HUNG, "no end in " + limit.toSeconds() + " s");
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    }
   }
 
   /** Waits for a command. What it printed is the result's detail. */

@@ -19,7 +19,11 @@ public enum JobKind {
   /** Sends one reducer more than its worker keeps in memory. Run only on demand. */
   SPILL,
   /** Does so too, and sends a little to seven others, which then share that worker's spills. */
-  SKEW;
+  SKEW,
+  /** Shuffles 120 MB that can't be compressed much. Run only on demand. */
+  FLOOD,
+  /** Like COPY, but its tasks may make no progress for only 5 s. Run only on demand. */
+  HASTY;
 
   static final List<JobKind> ROUTINE = List.of(SCAN, SUMS, KEYS, KEYS, COPY, SORT);
 
@@ -35,6 +39,10 @@ public enum JobKind {
   private static final String INFLATE_ONE_KEY =
       "awk '{ s = $0; while (NR % 8 == 0 && length(s) < 49152) s = s s;"
           + " print (NR % 8 ? $1 : 0) \"\\t\" substr(s, 1, 49152) }'";
+
+  private static final String NOISE =
+      "awk '{ srand($1); printf \"%s\\t\", $1; for (i = 0; i < 250; i++) printf \"%08x\", rand() * 2^31;"
+          + " print \"\" }'";
 
   /** The start of the name of such a job's output. */
   public String label() {
@@ -67,6 +75,8 @@ public enum JobKind {
               "--reduces=5");
       case SPILL -> stream(lines, 1, INFLATE, "--reducer=cksum");
       case SKEW -> stream(lines, 8, INFLATE_ONE_KEY, "--reducer=cksum");
+      case FLOOD -> stream(lines, 12, NOISE, "--reducer=cksum");
+      case HASTY -> stream(lines, 0, "cat", "--task-timeout=5");
     };
   }
 

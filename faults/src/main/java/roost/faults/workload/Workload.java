@@ -83,6 +83,11 @@ public final class Workload implements AutoCloseable {
     return spawn(() -> user.run(kind));
   }
 
+  /** For jobs that a fault runs and judges itself. */
+  public SideJobs sideJobs() {
+    return new SideJobs(own, inputs);
+  }
+
   /** Reads every file through one worker, which so meets any damage in its own copies. */
   public Result readAllThrough(String worker) throws IOException {
     try (RoostClient client = RoostClient.connect(ClientConfig.load(cli.conf()), worker)) {

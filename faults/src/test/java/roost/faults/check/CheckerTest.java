@@ -32,6 +32,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import roost.faults.check.Checker.Promise;
 import roost.faults.check.Checker.Violation;
+import roost.faults.history.Demand;
 import roost.faults.history.Op;
 import roost.faults.history.Op.Kind;
 import roost.faults.history.Op.Outcome;
@@ -176,12 +177,25 @@ class CheckerTest {
 
   @Test
   void serviceMustGoOnDuringATolerableFault() {
-    Op fault = op(800, 950, FAULT, "kill", Op.TOLERABLE, OK);
+    Op fault = op(800, 950, FAULT, "kill", Demand.LOSS.toString(), OK);
     assertThat(broken(fault)).isEmpty();
     assertThat(broken(op(0, 903, FAULT, "kill-all", "", OK))).isEmpty();
-    assertThat(broken(op(0, 903, FAULT, "kill", Op.TOLERABLE, OK))).containsExactly(PROGRESS);
+    assertThat(broken(op(0, 903, FAULT, "kill", Demand.LOSS.toString(), OK)))
+        .containsExactly(PROGRESS);
     assertThat(broken(fault, op(700, 960, JOB, "/slow", ONE, OK))).containsExactly(PROGRESS);
     assertThat(broken(op(0, Long.MAX_VALUE, READ, A, "", HUNG))).containsExactly(PROGRESS);
+  }
+
+  @Test
+  void aFaultMayStallNoCallForLongFailNoWriteAndCauseFewReruns() {
+    long second = 1_000_000;
+    Op fault = op(0, 60 * second, FAULT, "cut", new Demand(10, 50).toString(), OK);
+    assertThat(broken(fault, op(second, 11 * second, WRITE, A, ONE, OK))).isEmpty();
+    assertThat(broken(fault, op(second, 12 * second, WRITE, A, ONE, OK))).containsExactly(PROGRESS);
+    assertThat(broken(fault, op(55 * second, 90 * second, WRITE, A, ONE, OK))).isEmpty();
+    assertThat(broken(fault, op(1, 2, WRITE, A, ONE, REFUSED))).containsExactly(PROGRESS);
+    assertThat(broken(fault, op(1, 2, Kind.RERUNS, "job 1", "50", OK))).isEmpty();
+    assertThat(broken(fault, op(1, 2, Kind.RERUNS, "job 1", "51", OK))).containsExactly(PROGRESS);
   }
 
   @Test

@@ -1,0 +1,112 @@
+package roost.faults.nemesis;
+
+import static roost.faults.nemesis.Cluster.each;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import roost.faults.history.Demand;
+import roost.faults.history.History;
+import roost.faults.history.Op.Outcome;
+import roost.faults.history.Result;
+import roost.faults.nemesis.Stage.Moment;
+import roost.faults.workload.JobKind;
+import roost.wire.proto.WorkerState;
+
+/** Links, disks and slots that run out. */
+final class LoadFaults {
+  private static final int UPLINK_MEGABITS = 20;
+  private static final Duration FLOOD_LASTS = Duration.ofMinutes(4);
+  private static final int FREE_MIB = 150;
+  private static final int ROOM_FOR_OTHERS_MIB = 40;
+  private static final Duration TO_FAIL = Duration.ofSeconds(60);
+  private static final Duration TO_GET_SLOTS = Duration.ofSeconds(40);
+  private static final Pattern NAMES_SPACE = Pattern.compile("(?i)\\b(space|room|full)\\b");
+
+  private LoadFaults() {}
+
+  /** Nothing fails, but a large shuffle fills the uplinks, which delay and drop packets. */
+  static void fullUplinks(Stage stage) throws IOException, InterruptedException {
+    stage.workload().prepare(JobKind.FLOOD);
+    int queueMillis = stage.random().nextInt(100, 500);
+    Racks.capUplinks(UPLINK_MEGABITS, queueMillis);
+    Set<String> doubted = new TreeSet<>();
+    Thread job = stage.workload().startJob(JobKind.FLOOD);
+    stage.tolerate(
+        "queues of " + queueMillis + " ms",
+        Demand.LOAD,
+        () ->
+            History.retry(
+                FLOOD_LASTS,
+                () -> {
+                  stage.cluster().peers().getWorkersList().stream()
+                      .map(WorkerState::getWorker)
+                      .filter(worker -> worker.getSilent() || worker.getCutOff())
+                      .forEach(worker -> doubted.add(worker.getName()));
+                  return Result.unless(job.isAlive(), "the shuffle has not ended");
+                }));
+    stage.check("no worker is doubted", Result.unless(!doubted.isEmpty(), doubted.toString()));
+    stage.check("the uplinks overflowed", Result.unless(Racks.drops() == 0, "nothing was dropped"));
+    Racks.uncapUplinks();
+  }
+
+  /** A job's output, and then another's shuffle, is several times the free space. */
+  static void jobTooBig(Stage stage) throws InterruptedException {
+    List<Machine> workers = stage.cluster().workers();
+    each(workers, machine -> machine.disk.fillAllBut(FREE_MIB));
+    for (int reduces : List.of(0, 6)) {
+      String job = "a job with " + reduces + " reduces that is too big";
+      stage.say(job);
+      stage.check(job + " fails for lack of space", failsForSpace(stage, reduces));
+      stage
+          .history()
+          .require("the space of " + job + " returns", Stage.HEALING, () -> hasRoom(workers));
+      stage.tolerate("after " + job, 2);
+    }
+    each(workers, machine -> machine.disk.unfill());
+  }
+
+  private static Result failsForSpace(Stage stage, int reduces) {
+    String mapper = "--mapper=head -c 100m /dev/urandom | base64";
+    Result ended =
+        History.attempt(
+            () ->
+                stage
+                    .workload()
+                    .sideJobs()
+                    .streamOverInput(TO_FAIL, mapper, "--reduces=" + reduces));
+    boolean explained =
+        ended.outcome() == Outcome.FAILED && NAMES_SPACE.matcher(ended.detail()).find();
+    return Result.unless(!explained, ended.toString());
+  }
+
+  private static Result hasRoom(List<Machine> workers) throws IOException {
+    for (Machine worker : workers) {
+      if (worker.disk.freeMib() < ROOM_FOR_OTHERS_MIB) {
+        return Result.of(Outcome.FAILED, worker + " has " + worker.disk.freeMib() + " MiB free");
+      }
+    }
+    return Result.OK;
+  }
+
+  /** Reducers lose their maps' output, and the maps their holders. Other jobs need the slots. */
+  static void mapWithoutHolders(Stage stage) throws IOException, InterruptedException {
+    Set<String> names = stage.workload().sideJobs().holdersOfSomeInput();
+    List<Machine> workers = stage.cluster().workers();
+    List<Machine> holders = workers.stream().filter(m -> names.contains(m.name)).toList();
+    stage.await(Moment.HALF_REDUCED);
+    each(holders, Machine::kill);
+    for (Machine other : workers.stream().filter(m -> !holders.contains(m)).toList()) {
+      other.kill();
+      other.start();
+      stage.endure(holders + " down, " + other + " restarted", 3);
+    }
+    stage.history().require("a job says what it waits for", TO_GET_SLOTS, stage::someJobExplains);
+    stage.check(
+        "a job over live input ends",
+        History.attempt(() -> stage.workload().sideJobs().countNewLargeFile(TO_GET_SLOTS)));
+  }
+}
