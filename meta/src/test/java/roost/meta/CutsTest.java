@@ -43,13 +43,19 @@ class CutsTest {
   }
 
   @Test
-  void aDeadWorkerCutsNobodyOff() throws RoostException {
+  void aWorkerThatIsDeadOrHasJustReturnedIsNotCutOff() throws RoostException {
     TestCluster cluster = new TestCluster(3, 3, 1);
     cluster.cut = (_, to) -> to.equals("r1w1");
     cluster.workers.get("r2w2").lost.add("r1w1");
     cluster.stop("r1w1");
     cluster.run(5);
     assertThat(cluster.leader.cutOff()).isEmpty();
+
+    cluster.start("r1w1");
+    cluster.run(3);
+    assertThat(cluster.leader.cutOff()).isEmpty();
+    cluster.run(3);
+    assertThat(cluster.leader.cutOff()).containsExactly("r1w1");
   }
 
   @Test

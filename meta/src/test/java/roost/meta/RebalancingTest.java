@@ -9,6 +9,7 @@ import static roost.meta.TestCluster.rack;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,20 @@ class RebalancingTest {
       cluster.workers.get(name).capacityBytes = DISK_BYTES;
     }
     return names;
+  }
+
+  @Test
+  void noMoveForBalanceSealsABlockThatIsBeingWritten() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    Set<Long> open = cluster.workers.get("r1w1").open;
+    cluster.log.state.topology().groups().forEach(group -> open.addAll(group.getOpenList()));
+    add(cluster, 5, 1, 3);
+    cluster.run(3 * REPAIR_SECONDS);
+    assertThat(cluster.steps).isEmpty();
+
+    open.clear();
+    cluster.run(3 * REPAIR_SECONDS);
+    assertThat(cluster.steps).isNotEmpty();
   }
 
   @ParameterizedTest

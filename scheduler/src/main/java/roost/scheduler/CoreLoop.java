@@ -33,6 +33,7 @@ final class CoreLoop {
   private final long epoch;
   private final SchedulerCore core;
   private final Effects effects;
+  private final QuietSessions quiet;
   private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private final AtomicLong sessionIds = new AtomicLong();
   private Set<String> draining = Set.of();
@@ -43,6 +44,7 @@ final class CoreLoop {
     this.epoch = epoch;
     this.core = new SchedulerCore(epoch, firstAttempt, System.nanoTime(), ledger::locate);
     this.effects = new Effects(ledger, planner, epoch, this::post);
+    this.quiet = new QuietSessions(ledger);
   }
 
   /** Runs until {@link #stop}. When it returns or throws, nothing of this core is in flight. */
@@ -67,6 +69,9 @@ final class CoreLoop {
       }
       if (System.nanoTime() - nextTick >= 0) {
         // Behind the signs of life that are queued already, so that a backlog kills no worker.
+        quiet
+            .stillAlive()
+            .forEach(id -> post(new Event.Heard(id, WorkerEvent.getDefaultInstance())));
         post(new Event.CutOff(ledger.cutOff()));
         post(new Event.Tick());
         nextTick = System.nanoTime() + TICK_NANOS;
@@ -116,6 +121,7 @@ final class CoreLoop {
       Thread.startVirtualThread(session::write);
       while (!stopped) {
         if (room.tryAcquire(1, TimeUnit.SECONDS)) {
+          quiet.heard(id, attach.getWorker().getAddress());
           Event heard = new Event.Heard(id, exchange.receive(WorkerEvent.parser()));
           queue.add(
               () -> {
@@ -125,6 +131,7 @@ final class CoreLoop {
         }
       }
     } finally {
+      quiet.ended(id);
       effects.ended(id);
       post(new Event.Detached(id));
     }

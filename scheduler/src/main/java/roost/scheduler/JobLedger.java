@@ -1,6 +1,7 @@
 package roost.scheduler;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,9 @@ public interface JobLedger {
 
   /** The names of the few workers without whom the others can reach each other. Does no I/O. */
   Set<String> cutOff();
+
+  /** See {@link roost.wire.rpc.Rpc#silence}. Never blocks. */
+  Duration silence(String address, Duration quiet);
 
   /**
    * Logs a command, giving it a time but no id, since nothing resends it. One whose epoch is not

@@ -154,6 +154,25 @@ class SchedulerHostTest {
   }
 
   @Test
+  void aQuietSessionLastsForAsLongAsItsWorkerAnswersPings() throws Exception {
+    ledger.answersPings = true;
+    try (Exchange session = attach(0)) {
+      Thread.sleep(Duration.ofSeconds(5));
+      submit(1);
+      assertThat(nextLaunch(session).getAttempt().getJob()).isEqualTo(1);
+
+      ledger.answersPings = false;
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  session.receive(SchedulerOrder.parser());
+                }
+              })
+          .hasMessageContaining("closed");
+    }
+  }
+
+  @Test
   void aFollowerOrADeposedLeaderSendsCallersOn() throws IOException {
     try (Exchange session = attach(4)) {
       assertThatThrownBy(() -> nextLaunch(session)).hasMessage("not the leader");
@@ -190,6 +209,7 @@ class SchedulerHostTest {
 
   private final class Ledger implements JobLedger {
     final Map<Long, JobRecord> jobs = new ConcurrentSkipListMap<>();
+    volatile boolean answersPings;
     final Queue<Exception> walkFailures = new ConcurrentLinkedQueue<>();
 
     @Override
@@ -219,6 +239,11 @@ class SchedulerHostTest {
     @Override
     public Set<String> cutOff() {
       return Set.of();
+    }
+
+    @Override
+    public Duration silence(String address, Duration quiet) {
+      return answersPings ? Duration.ZERO : quiet;
     }
 
     @Override

@@ -40,6 +40,9 @@ public final class Roster {
   /** Answering pings excuses a worker from reporting for no longer than this. */
   private static final long LONGEST_OVERDUE_MILLIS = 30_000;
 
+  /** The others find out this soon that a worker which has come back is in reach again. */
+  private static final long SETTLING_MILLIS = 5000;
+
   /** How a worker stands with this leader. */
   public enum Status {
     /** It has not reported yet, and has had little time to. */
@@ -59,6 +62,7 @@ public final class Roster {
 
     long lastMillis;
     long lastAnswerMillis;
+    long backSinceMillis = -SETTLING_MILLIS;
     List<String> outOfReach = List.of();
     long usedBytes;
     long freeBytes;
@@ -109,6 +113,7 @@ public final class Roster {
     }
     if (status(contact) == Status.SILENT || (contact.restarted && !contact.reported)) {
       returns++;
+      contact.backSinceMillis = nowMillis;
     }
     contact.reported = true;
     contact.lastMillis = nowMillis;
@@ -144,7 +149,9 @@ public final class Roster {
   public void findCuts() {
     Map<String, String> liveByAddress = new HashMap<>();
     for (WorkerInfo worker : topology.workers()) {
-      if (isLive(worker.getName())) {
+      Contact contact = contact(worker.getName());
+      if (status(contact) == Status.LIVE
+          && nowMillis - contact.backSinceMillis >= SETTLING_MILLIS) {
         liveByAddress.put(worker.getAddress(), worker.getName());
       }
     }

@@ -1,6 +1,7 @@
 package roost.meta.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,10 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
+import roost.wire.rpc.Rpc;
 
 /** The scheduler's view of the node that hosts it. */
-record Ledger(Proposer proposer, MetaState state, Office office) implements JobLedger {
+record Ledger(Proposer proposer, MetaState state, Office office, Rpc rpc) implements JobLedger {
   /** Not all cores, as the node has other callers to answer. Idle threads end. */
   private static final Executor READERS =
       new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 2, 16));
@@ -68,6 +70,11 @@ record Ledger(Proposer proposer, MetaState state, Office office) implements JobL
   @Override
   public Set<String> cutOff() {
     return office.cutOff();
+  }
+
+  @Override
+  public Duration silence(String address, Duration quiet) {
+    return rpc.silence(address, quiet);
   }
 
   /** The command gets no id: nothing sends it twice, so its reply need not be remembered. */

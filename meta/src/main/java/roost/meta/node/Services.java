@@ -36,7 +36,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     new ReadService(log, office::withHints).serveOn(server);
     scheduler =
         new SchedulerHost(
-            new Ledger(proposer, state, office), server, config.folder().resolve("scratch"));
+            new Ledger(proposer, state, office, rpc), server, config.folder().resolve("scratch"));
   }
 
   @Override

@@ -61,10 +61,7 @@ final class Levelling {
     }
     Collections.shuffle(options, round.random);
     return options.stream()
-        .min(
-            MOST_USEFUL_FIRST
-                .thenComparing(option -> option.move.group().getOpenCount() > 0)
-                .thenComparingLong(this::groupsSharedAlready))
+        .min(MOST_USEFUL_FIRST.thenComparingLong(this::groupsSharedAlready))
         .map(Option::move)
         .orElse(null);
   }
@@ -108,11 +105,15 @@ final class Levelling {
     }
   }
 
-  /** The group must be whole, and end up on two racks, or on as many as it has now. */
+  /**
+   * The group must be whole, and end up on two racks, or on as many as it has now. A move seals its
+   * open blocks, which would cost the tasks that are writing there all their work.
+   */
   private boolean isSafe(Relief move, Load target) {
     List<String> holders = move.group().getHoldersList();
     long racks = round.copies.racks(move.outcome());
     return (racks == 2 || racks == round.copies.racks(holders))
+        && move.group().getOpenCount() == 0
         && !holders.contains(target.name())
         && round.copies.machines(move.outcome()) == Groups.COPIES
         && round.copies.areWhole(holders, move.group())

@@ -77,12 +77,6 @@ public final class Rpc implements AutoCloseable {
     return start(link(peer(address), greeting), method, request, timeout);
   }
 
-  /** Like {@link #open}, but the handshake gets the whole timeout, however long that is. */
-  public <Q extends Message> Exchange openPatiently(
-      String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    return start(link(peer(address), timeout), method, request, timeout);
-  }
-
   /**
    * Returns once the server has greeted, or at once if a connection to it is idle. It costs neither
    * end a handshake.
