@@ -18,6 +18,7 @@ import roost.wire.proto.WorkerState;
 
 /** The cluster's workers as last heard of, and which one is the client's own. Thread-safe. */
 public final class Workers {
+  private static final long FRESH_NANOS = Duration.ofMillis(500).toNanos();
   private static final long USABLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record Snapshot(WorkerList list, @Nullable WorkerInfo own, long takenNanos) {}
@@ -55,7 +56,7 @@ public final class Workers {
     }
     Snapshot known = snapshot;
     // A client that has no worker doesn't look for one again, so reads outlast the leader.
-    return (known != null && known.own() == null ? known : recent()).own();
+    return (known != null && known.own() == null ? known : within(USABLE_NANOS)).own();
   }
 
   /** Empty outside the cluster. */
@@ -65,7 +66,7 @@ public final class Workers {
   }
 
   public long blockSize() throws IOException {
-    return recent().list().getBlockSize();
+    return within(USABLE_NANOS).list().getBlockSize();
   }
 
   /**
@@ -75,7 +76,7 @@ public final class Workers {
   public List<WorkerInfo> heads() throws IOException {
     List<WorkerInfo> roomy = new ArrayList<>();
     List<WorkerInfo> full = new ArrayList<>();
-    for (WorkerState state : recent().list().getWorkersList()) {
+    for (WorkerState state : within(USABLE_NANOS).list().getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (!worker.getSilent() && !worker.getDraining()) {
         (state.getFull() ? full : roomy).add(worker);
@@ -89,14 +90,21 @@ public final class Workers {
     return meta.call(MetaMethods.MAKE_ROOM, Empty.getDefaultInstance()).getComing();
   }
 
+  /** Whether the leader does not hear from the worker at this moment. */
+  public boolean isSilentNow(String name) throws IOException {
+    return within(FRESH_NANOS).list().getWorkersList().stream()
+        .map(WorkerState::getWorker)
+        .anyMatch(worker -> worker.getSilent() && worker.getName().equals(name));
+  }
+
   /** Makes the next call ask again. */
   public void forget() {
     snapshot = null;
   }
 
-  private Snapshot recent() throws IOException {
+  private Snapshot within(long ageNanos) throws IOException {
     Snapshot known = snapshot;
-    if (known == null || System.nanoTime() - known.takenNanos() > USABLE_NANOS) {
+    if (known == null || System.nanoTime() - known.takenNanos() > ageNanos) {
       WorkerList list = meta.call(MetaMethods.PEERS, Empty.getDefaultInstance());
       known = new Snapshot(list, self == null ? findOwn(list) : self, System.nanoTime());
       snapshot = known;

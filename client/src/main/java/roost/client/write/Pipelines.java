@@ -26,6 +26,7 @@ final class Pipelines {
   private static final Duration LONGEST_STALL = Duration.ofSeconds(40);
 
   private static final Duration SHOW_LIFE_EVERY = Duration.ofMillis(500);
+  private static final Duration USUAL_GRANT = Duration.ofSeconds(1);
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
   private static final int MOST_REFUSALS = 4;
   private static final long REFUSAL_PAUSE_MILLIS = 100;
@@ -35,7 +36,7 @@ final class Pipelines {
   private final Workers workers;
   private final Throttle throttle;
   private final Suspects suspects = new Suspects();
-  private final Ticker<WriteSession> sessions = new Ticker<>(SHOW_LIFE_EVERY, Pipelines::keepAlive);
+  private final Ticker<WriteSession> sessions = new Ticker<>(SHOW_LIFE_EVERY, this::watch);
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
   Pipelines(Rpc rpc, Workers workers, Throttle throttle) {
@@ -153,9 +154,9 @@ final class Pipelines {
         rpc.open(head.getAddress(), StoreMethods.WRITE, request.build(), Rpc.SILENCE);
     exchange.timeout(Rpc.SILENCE, LONGEST_STALL);
     WriteSession session = new WriteSession(exchange, head, rack, throttle);
+    sessions.add(session);
     try {
       session.awaitGrant();
-      sessions.add(session);
       return session;
     } catch (RoostException e) {
       session.breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
@@ -163,9 +164,27 @@ final class Pipelines {
     }
   }
 
-  private static void keepAlive(Set<WriteSession> all) {
+  private void watch(Set<WriteSession> all) {
     all.removeIf(WriteSession::isOver);
-    // A send may block, and must not hold up the other sessions.
-    all.forEach(session -> Thread.startVirtualThread(session::keepAlive));
+    // What may block gets its own thread, so as not to hold up the other sessions.
+    for (WriteSession session : all) {
+      if (session.isGranted()) {
+        Thread.startVirtualThread(session::keepAlive);
+      } else if (session.age().compareTo(USUAL_GRANT) > 0) {
+        Thread.startVirtualThread(() -> leaveIfSilent(session));
+      }
+    }
+  }
+
+  /** A head that the leader can't hear may answer this client, but can open no block. */
+  private void leaveIfSilent(WriteSession session) {
+    String head = session.head().getName();
+    try {
+      if (workers.isSilentNow(head) && !session.isGranted()) {
+        session.breakOff(new BrokenPipeline(head, "it has gone silent"));
+      }
+    } catch (IOException ignored) {
+      // With no leader to ask, the connection's timeout decides.
+    }
   }
 }

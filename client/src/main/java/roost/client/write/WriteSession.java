@@ -33,6 +33,7 @@ final class WriteSession {
   private final WorkerInfo head;
   private final String ownRack;
   private final Throttle throttle;
+  private final long startNanos = System.nanoTime();
   private final ReentrantLock sending = new ReentrantLock();
   private final Thread listener = Thread.ofVirtual().unstarted(this::listen);
   private volatile WriteGrant grant = WriteGrant.getDefaultInstance();
@@ -72,6 +73,14 @@ final class WriteSession {
 
   long capacity() {
     return grant.getCapacity();
+  }
+
+  boolean isGranted() {
+    return grant.getPipelineCount() > 0;
+  }
+
+  Duration age() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   int rackCrossings() {

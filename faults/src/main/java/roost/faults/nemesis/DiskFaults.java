@@ -109,7 +109,7 @@ final class DiskFaults {
     stage.awaitMoment();
     each(victims, machine -> machine.disk.freeze());
     try {
-      stage.tolerate(victims, Demand.SLOWNESS, stage.random().nextInt(1, 7));
+      stage.tolerate(victims, Demand.SLOWNESS);
     } finally {
       each(victims, machine -> machine.disk.thaw());
     }
@@ -152,7 +152,8 @@ final class DiskFaults {
     int kept = flip(stage, stage.cluster().workers(), KEPT, new HashSet<>());
     stage.tolerate(
         "%s: %d blocks, %d chunks, %d references, %d kept files"
-            .formatted(victims, blocks, chunks, references, kept));
+            .formatted(victims, blocks, chunks, references, kept),
+        Demand.DAMAGE);
     // Damage that nobody has met would count as a third failure in a later fault.
     for (Machine victim : victims) {
       for (int pass = 0; pass < 2; pass++) {

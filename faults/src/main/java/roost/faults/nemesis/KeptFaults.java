@@ -5,12 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import roost.client.jobs.JobClient;
+import roost.faults.history.Demand;
 import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 import roost.faults.workload.JobKind;
@@ -20,13 +20,12 @@ import roost.faults.workload.JobKind;
  * first scan, for which nothing had been kept.
  */
 final class KeptFaults {
-  /** These workers are never idle, so what they decode waits two minutes for the disk. */
-  private static final Duration KEEPING = Duration.ofMinutes(4);
-
   private KeptFaults() {}
 
   static void spoil(Stage stage) throws IOException, InterruptedException {
-    stage.history().require("a scan reuses what earlier ones kept", KEEPING, () -> reuses(stage));
+    stage
+        .history()
+        .require("a scan reuses what earlier ones kept", Stage.HEALING, () -> reuses(stage));
     List<Path> files = new ArrayList<>();
     for (Machine worker : stage.cluster().workers()) {
       files.addAll(worker.disk.files(DiskFaults.KEPT));
@@ -39,7 +38,7 @@ final class KeptFaults {
       }
     }
     stage.workload().startJob(JobKind.SCAN).join();
-    stage.tolerate(files.size() + " kept files");
+    stage.tolerate(files.size() + " kept files", Demand.DAMAGE);
   }
 
   private static Result reuses(Stage stage) throws IOException, InterruptedException {

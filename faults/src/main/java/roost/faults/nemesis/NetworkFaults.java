@@ -52,8 +52,7 @@ final class NetworkFaults {
     List<Machine> others = drawn.subList(1, drawn.size());
     stage.awaitMoment();
     stage.cut(others, drawn.subList(0, 1));
-    stage.tolerate(
-        drawn.getFirst() + " from " + others, Demand.PARTIAL_CUT, stage.random().nextInt(1, 7));
+    stage.tolerate(drawn.getFirst() + " from " + others, Demand.PARTIAL_CUT);
   }
 
   /** The leader keeps its quorum, but hears no worker. */

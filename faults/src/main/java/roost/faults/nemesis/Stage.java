@@ -192,8 +192,12 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     tolerate(victims, Demand.LOSS, seconds);
   }
 
+  void tolerate(Object victims, Demand demand) {
+    tolerate(victims, demand, random.nextInt(1, 7));
+  }
+
   void tolerate(Object victims) {
-    tolerate(victims, random.nextInt(1, 7));
+    tolerate(victims, Demand.LOSS);
   }
 
   /** Holds a fault under which Roost may stop, and must only stay right. */
