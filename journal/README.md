@@ -34,6 +34,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [What we use of Ratis, and what we replaced](ratis-integration.md)
 - [Rebalancing, draining and rolling restarts](rebalancing.md)
 - [One loop for repair, catch-up and the return of space](reconciling.md)
+- [Slow is not dead](slow-is-not-dead.md)
 - [Supervising runners](runner-supervision.md)
 - [The scan's map kernel](scan-kernel.md)
 - [What the scan shuffles](scan-shuffle.md)
