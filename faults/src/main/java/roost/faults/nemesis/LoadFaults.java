@@ -20,7 +20,7 @@ import roost.wire.proto.WorkerState;
 final class LoadFaults {
   private static final int UPLINK_MEGABITS = 20;
   private static final Duration FLOOD_LASTS = Duration.ofMinutes(4);
-  private static final int FREE_MIB = 150;
+  private static final int FREE_MIB = 400;
   private static final int ROOM_FOR_OTHERS_MIB = 40;
   private static final Duration TO_FAIL = Duration.ofSeconds(60);
   private static final Duration TO_GET_SLOTS = Duration.ofSeconds(40);
@@ -83,6 +83,11 @@ final class LoadFaults {
     return Result.unless(!explained, ended.toString());
   }
 
+  private static Result takesWrites(Stage stage) throws IOException {
+    String obstacle = stage.cluster().workerList().getWriteObstacle();
+    return Result.unless(!obstacle.isEmpty(), obstacle);
+  }
+
   private static Result hasRoom(List<Machine> workers) throws IOException {
     for (Machine worker : workers) {
       if (worker.disk.freeMib() < ROOM_FOR_OTHERS_MIB) {
@@ -104,6 +109,7 @@ final class LoadFaults {
       other.start();
       stage.endure(holders + " down, " + other + " restarted", 3);
     }
+    stage.history().require("the other workers are back", Stage.HEALING, () -> takesWrites(stage));
     stage.history().require("a job says what it waits for", TO_GET_SLOTS, stage::someJobExplains);
     stage.check(
         "a job over live input ends",
