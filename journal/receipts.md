@@ -15,6 +15,9 @@ was about to commit. That writer then failed, and the block's repair never ended
 A receipt covers a session from its start, so a file needs one for each block. It rides in `FileData`, so it passes through runners, workers and the scheduler
 without their knowing. The leader checks each distinct receipt of a command once, and takes them out before logging, so the log and the state don't grow.
 
+One client saved 1,500 files of 4 KiB in turn, after 1,000 to warm up, on a local cluster of four workers on an otherwise idle 32-core EPYC. Over four runs
+each, the median close took 9.6 ms (9.2 to 10.4) without receipts and 9.7 ms (8.7 to 10.5) with them. Bulk loads were not measured.
+
 It doesn't prove that an extent starts and ends on frames. That would take a signature for each file, and a writer that gets it wrong spoils only its own file.
 
 ## A bad sector at the edge of a repair's write
