@@ -7,7 +7,8 @@ import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.api.Split;
-import roost.scan.rows.Study;
+import roost.scan.rows.Budget;
+import roost.scan.rows.Limits;
 import roost.scan.vcf.VcfFiles;
 
 /**
@@ -30,7 +31,7 @@ public final class ScanJob implements Job {
             Codec.BYTES,
             Codec.BYTES,
             context -> new ScanMapper(context, files, options.decoding()))
-        .check(context -> Study.check(options.readTable(context), context.memory()))
+        .check(context -> Limits.check(options.readTable(context), Budget.of(context)))
         .partition(new Partitioner.ByRange<>())
         .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
         .gather(ScanGatherer::new)

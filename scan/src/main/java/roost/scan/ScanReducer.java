@@ -9,6 +9,7 @@ import roost.api.FileId;
 import roost.api.Reducer;
 import roost.api.TaskContext;
 import roost.scan.Locus.Listing;
+import roost.scan.rows.Budget;
 import roost.scan.rows.RowWriter;
 import roost.scan.rows.Study;
 import roost.scan.shuffle.Alleles;
@@ -49,7 +50,9 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     SampleLists lists = SampleLists.of(context, table, options.table().path());
     classes =
         context.shared(SampleClasses.class, () -> new SampleClasses(lists.rows(), usableRows()));
-    Study study = context.shared(Study.class, () -> Study.build(table, lists.rows(), context));
+    Study study =
+        context.shared(
+            Study.class, () -> Study.build(table, lists.rows(), Budget.of(context), context));
     regions = Regions.parse(options.regions());
     locus = new Locus(lists);
     rows = new RowWriter(study, options.filters(), context);

@@ -1,37 +1,47 @@
 package roost.scan.rows;
 
+import roost.api.TaskContext;
+
 /**
- * How a task's heap is shared out, in bytes. Results depend on none of it. What the study holds is
- * shared by a machine's tasks, but must fit where there is only one.
+ * How the heap is shared out, in bytes. Results depend on none of it.
+ *
+ * @param task what one reducer may use
+ * @param machine what all of a machine's tasks may use, who share one study
  */
-record Budget(long memory) {
-  /** For the covariates. */
-  long design() {
-    return memory / 4;
+public record Budget(long task, long machine) {
+  public static Budget of(TaskContext context) {
+    return new Budget(context.memory(), Runtime.getRuntime().maxMemory());
   }
 
-  /** For the phenotypes. Panels and the sums of sample lists share what their rows leave. */
+  /** For the study's covariates. */
+  long design() {
+    return machine / 6;
+  }
+
+  /**
+   * For its phenotypes. Panels and the sums of sample lists share what their sets of rows leave.
+   */
   long phenotypes() {
-    return memory * 3 / 8;
+    return machine / 3;
   }
 
   /** For the one panel that a reducer has fetched from a file. */
   long panel() {
-    return memory / 8;
+    return task / 8;
   }
 
   /** For the genotypes of the variants that wait to be tested. */
   long block() {
-    return memory / 8;
+    return task / 8;
   }
 
   /** For their sums against one panel. */
   long sums() {
-    return memory / 16;
+    return task / 16;
   }
 
   /** For null models that were fitted anew. */
   long fits() {
-    return memory / 64;
+    return task / 64;
   }
 }

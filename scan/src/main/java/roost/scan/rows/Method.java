@@ -9,8 +9,8 @@ enum Method {
   WEIGHTED_LINEAR,
   CASE_CONTROL;
 
-  /** Where more samples lack it, taking them out costs more. See journal/scan-kernel.md. */
-  private static final double MOST_LACKING = 0.1;
+  /** Where more samples lack it, taking them out costs more. See journal/many-phenotypes.md. */
+  private static final double MOST_LACKING = 0.2;
 
   static Method of(Phenotype phenotype, BitSet rowsWithSlots) {
     if (phenotype.kind() == Phenotype.Kind.CASE_CONTROL) {

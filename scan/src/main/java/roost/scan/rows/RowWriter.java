@@ -40,7 +40,7 @@ public final class RowWriter {
   public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
 
     this.context = context;
-    Budget budget = new Budget(context.memory());
+    Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
     calls = new CallsBuilder(study.lists());

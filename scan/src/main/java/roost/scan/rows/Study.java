@@ -10,91 +10,52 @@ import roost.api.BadInputException;
 import roost.api.TaskContext;
 import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
-import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;
 import roost.scan.sums.SampleLists;
-import roost.scan.sums.WeightedSums;
-import roost.scan.table.Covariates;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Table;
 
 /** The genotyped samples' covariates and null models, which a machine's reducers share. */
 public final class Study {
-  /** The most phenotypes in one scan. */
-  public static final int MAX_PHENOTYPES = 10_000;
-
   /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
   private static final int LEAST_IN_PANEL = 3;
 
-  /** Wider panels would share little more. See journal/scan-kernel.md. */
+  /** Wider panels would share little more. See journal/many-phenotypes.md. */
   private static final int MAX_WIDTH = 32;
 
   /** A panel is narrowed until the sums of so many variants fit. */
   private static final int LEAST_BLOCK = 8;
 
+  private final Budget budget;
   private final SampleLists lists;
   private final List<TraitGroup> groups = new ArrayList<>();
   private final PanelStore store;
   private final AtomicLong listSumsRoom;
   private long designRoom;
 
-  /** Refuses a table whose study might not fit in a task's heap of so many bytes. */
-  public static void check(Table table, long memory) throws BadInputException {
-    Budget budget = new Budget(memory);
-    int phenotypes = table.phenotypes().size();
-    long most = Math.min(MAX_PHENOTYPES, budget.phenotypes() / bytesPerPhenotype(table));
-    if (phenotypes > most) {
-      throw new BadInputException(
-          "A scan of %d rows takes at most %d phenotypes with %d MiB for each task, and this one has %d. Split them over several scans."
-              .formatted(table.rows(), most, memory >> 20, phenotypes));
-    }
-    Covariates covariates = table.covariates();
-    Covariates.Factor factor = Slots.absorbed(covariates);
-    int levels = factor == null ? 1 : factor.levels();
-    Layout layout = new Layout(covariates.columns() - (levels - 1), levels);
-    int rows = covariates.complete().cardinality();
-    long needed = bytes(layout, rows);
-    if (needed > budget.design()) {
-      throw new BadInputException(
-          "%d covariate columns for %d samples need %d MiB for each task, and there are %d. Use fewer covariates or levels, or give the workers a larger --task-memory."
-              .formatted(
-                  layout.slopes(),
-                  rows,
-                  Math.ceilDiv(needed * (memory / budget.design()), 1 << 20),
-                  memory >> 20));
-    }
-  }
-
-  /** Its set of usable rows and its buffers, which are on the heap wherever its values are. */
-  private static long bytesPerPhenotype(Table table) {
-    return table.rows() / Byte.SIZE + (4L << 10);
-  }
-
-  private static long bytes(Layout layout, int slots) {
-    return (long) Double.BYTES * slots * layout.columns() + WeightedSums.bytes(layout);
-  }
-
   /**
    * Fits the null models.
    *
    * @param sampleLists the table's row for each column, or {@link Table#NO_ROW}
    */
-  public static Study build(Table table, List<int[]> sampleLists, TaskContext context)
-      throws IOException {
-    return new Study(table, new Slots(table, sampleLists), context);
+  public static Study build(
+      Table table, List<int[]> sampleLists, Budget budget, TaskContext context) throws IOException {
+    return new Study(table, new Slots(table, sampleLists), budget, context);
   }
 
-  private Study(Table table, Slots slots, TaskContext context) throws IOException {
-    Budget budget = new Budget(context.memory());
+  private Study(Table table, Slots slots, Budget budget, TaskContext context) throws IOException {
+    this.budget = budget;
     lists = slots.lists();
-    long spare = budget.phenotypes() - table.phenotypes().size() * bytesPerPhenotype(table);
+    long spare = budget.phenotypes() - table.phenotypes().size() * Limits.bytesPerPhenotype(table);
     store = new PanelStore(context, spare / 2);
     listSumsRoom = new AtomicLong(spare / 2);
     Design shared = slots.design(IntStream.range(0, lists.slots()).toArray());
-    designRoom = budget.design() - bytes(shared.layout(), lists.slots());
-    int width = width(shared, budget);
+    designRoom = budget.design() - Limits.designBytes(shared.layout(), lists.slots());
     List<Phenotype> phenotypes = table.phenotypes();
+    boolean onHeap =
+        (long) Double.BYTES * lists.slots() * (phenotypes.size() + MAX_WIDTH) < spare / 2;
+    int width = width(shared, onHeap ? spare : budget.panel());
     for (Method method : Method.values()) {
       int[] ofKind =
           IntStream.range(0, phenotypes.size())
@@ -113,10 +74,10 @@ public final class Study {
     }
   }
 
-  private static int width(Design design, Budget budget) {
+  private int width(Design design, long panelBytes) {
     long fitting =
         Math.min(
-            budget.panel() / Double.BYTES / Math.max(1, design.slots()),
+            panelBytes / Double.BYTES / Math.max(1, design.slots()),
             MAX_WIDTH
                 * budget.sums()
                 / (LEAST_BLOCK * BlockSums.bytesPerVariant(design.layout(), MAX_WIDTH)));
@@ -141,7 +102,7 @@ public final class Study {
   }
 
   private void reserveDesign(NullModel model) throws BadInputException {
-    designRoom -= bytes(model.design().layout(), lists.slots());
+    designRoom -= Limits.designBytes(model.design().layout(), lists.slots());
     if (designRoom < 0) {
       throw new BadInputException(
           "A covariate varies thousands of times less among the samples that have %s than among all, and there is no memory left to treat it apart. Look for extreme values in the covariates, or scan this phenotype with a table of its own samples."
@@ -161,6 +122,10 @@ public final class Study {
             design,
             store.add(residuals),
             new ListSums(lists, design.layout(), width, listSumsRoom)));
+  }
+
+  Budget budget() {
+    return budget;
   }
 
   SampleLists lists() {

@@ -1,6 +1,7 @@
 package roost.scan.stats;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+import static roost.scan.stats.Score.FEW_SAMPLES;
 
 import roost.scan.stats.Result.Outcome;
 import roost.scan.sums.Calls;
@@ -20,8 +21,8 @@ public final class CaseControlTest {
   /** A model with less weight than this predicts every sample for certain. */
   private static final double SEPARATED = 1e-3;
 
-  /** So few samples are cheap to go through, and too few for the approximations. */
-  private static final int FEW_SAMPLES = 500;
+  /** Below this log10 P, with a margin for its printing, the effect must be close to Firth's. */
+  private static final double SIGNIFICANT = -1.999;
 
   private final Design design;
   private final Score score;
@@ -146,10 +147,17 @@ public final class CaseControlTest {
     double weight = score.adjusted.equations.weight();
     double drift = Math.abs(score.value() / score.variance() - result.beta) * score.confounding();
     double reweighted = Math.abs(firth.variance() / score.variance() - 1) * score.confounding();
-    return drift <= result.standardError / 6
+    if (drift <= result.standardError / 6
         && reweighted <= 0.06
         && result.beta * result.beta * firth.variance() <= 0.3 * weight
-        && score.adjusted.equations.rank() <= 0.25 * weight;
+        && score.adjusted.equations.rank() <= 0.25 * weight
+        && !(score.hasWeightlessCarrier() && firth.variance() < 10)) {
+      return true;
+    }
+    // Elsewhere the score's error may be given, and the effect need only be within it.
+    result.standardError = 1 / Math.sqrt(score.variance());
+    return result.log10P > SIGNIFICANT
+        && drift + score.adjusted.equations.rank() / weight <= result.standardError / 3;
   }
 
   private Outcome testInFull(Subject subject, Result result) {
@@ -168,11 +176,7 @@ public final class CaseControlTest {
     score.listAll(fitted, called, copies);
     result.log10P = log10PFromCarriers();
     if (called.length <= FEW_SAMPLES || !setEffect(result)) {
-      double[] outcomes = new double[called.length];
-      for (int i = 0; i < called.length; i++) {
-        outcomes[i] = fitted.residual(called[i]);
-      }
-      FullFirth.fit(design.with(called, score.terms.values), outcomes, result);
+      new FullFirth(design, called, copies).fit(fitted.panel().residuals(), result);
     }
     return Outcome.TESTED;
   }

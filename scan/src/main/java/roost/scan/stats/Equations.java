@@ -108,11 +108,6 @@ public final class Equations {
     return weight;
   }
 
-  /** The square root of the last slope's entry in H⁻¹. */
-  double lastStandardError() {
-    return inverses[slopes - 1];
-  }
-
   /**
    * Gives L⁻¹v, so that the dot product of two results is uᵀH⁻¹v.
    *

@@ -23,7 +23,6 @@ public final class LogisticFit {
 
   private final Design design;
   private final double[] coefficients;
-  private final double[] sums;
 
   /**
    * Fits the model.
@@ -38,21 +37,31 @@ public final class LogisticFit {
     this.design = design;
     Layout layout = design.layout();
     coefficients = levelLogOdds(design, slots, outcomes, 0);
-    sums = Layout.allocate(layout.sampleSums());
+    double[] sums = Layout.allocate(layout.sampleSums());
     Panel panel = new Panel(design, false, 1, outcomes);
     NarrowSums summer = new NarrowSums(design);
     Equations equations = new Equations(design);
     double[] whitened = equations.newVector();
     double[] step = equations.newVector();
     double likelihood = setResiduals(slots, outcomes);
+    double gain = Double.POSITIVE_INFINITY;
+    boolean settled = false;
     for (int steps = 0; ; steps++) {
       Arrays.fill(sums, 0);
-      summer.addSamples(panel, slots, sums);
-      equations.factor(sums);
+      if (settled) {
+        summer.addResiduals(slots, i -> outcomes[slots[i]], sums);
+      } else {
+        summer.addSamples(panel, slots, sums);
+        equations.factor(sums);
+      }
       equations.whiten(sums, layout::residuals, whitened);
-      if (steps == MAX_STEPS || Equations.dot(whitened, whitened) < CONVERGED) {
+      double before = gain;
+      gain = Equations.dot(whitened, whitened);
+      if (steps == MAX_STEPS || gain < CONVERGED) {
         return;
       }
+      // The weights' sums cost most, and hardly change once steps are small and shrink fast.
+      settled = gain < 0.01 * equations.weight() && gain < before / 20;
       equations.solve(whitened, step);
       likelihood = climb(slots, outcomes, step, likelihood);
     }
@@ -102,10 +111,5 @@ public final class LogisticFit {
   double residual(int slot, double outcome) {
     double sign = Math.copySign(1, outcome);
     return sign / (1 + 0x1p-52 + Exponential.of(sign * design.predict(slot, coefficients)));
-  }
-
-  /** The sums over the fitted slots. Not to be changed. */
-  double[] sums() {
-    return sums;
   }
 }

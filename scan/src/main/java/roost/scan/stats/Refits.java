@@ -17,11 +17,15 @@ import roost.scan.sums.SampleLists;
 final class Refits {
   private record Pattern(int phenotype, BitSet lists) {}
 
+  /** A null model, and its sums over the samples that it was fitted on. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Fit(LogisticFit model, double[] sums) {}
+
   private final Design design;
   private final SampleLists lists;
   private final NarrowSums summer;
   private final long mostPatterns;
-  private final LinkedHashMap<Pattern, LogisticFit> fits = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Pattern, Fit> fits = new LinkedHashMap<>(16, 0.75f, true);
   private @Nullable Panel panel;
 
   Refits(Design design, SampleLists lists, long cacheBytes) {
@@ -35,7 +39,7 @@ final class Refits {
   Subject onLists(int phenotype, Subject subject) {
     Calls calls = subject.calls();
     Pattern pattern = new Pattern(phenotype, calls.lists());
-    LogisticFit fit = fits.get(pattern);
+    Fit fit = fits.get(pattern);
     if (fit == null) {
       fit = fit(subject, usable(subject, lists.slotsOf(calls.lists())));
       fits.put(pattern, fit);
@@ -64,7 +68,7 @@ final class Refits {
 
   /** The subject under the fit on its {@link #called} samples, all of which get their residuals. */
   Subject onCalled(Subject subject, int[] called) {
-    LogisticFit fit = fit(subject, called);
+    Fit fit = fit(subject, called);
     setResiduals(fit, subject, subject.calls().carriers());
     return withCarriers(subject.calls(), fit.sums());
   }
@@ -73,19 +77,22 @@ final class Refits {
     return slots.stream().filter(slot -> subject.residual(slot) != 0).toArray();
   }
 
-  private LogisticFit fit(Subject subject, int[] slots) {
+  private Fit fit(Subject subject, int[] slots) {
     double[] residuals = panel().residuals();
     for (int slot : slots) {
       residuals[slot] = subject.residual(slot);
     }
-    return LogisticFit.fit(design, slots, residuals);
+    LogisticFit model = LogisticFit.fit(design, slots, residuals);
+    double[] sums = Layout.allocate(design.layout().sampleSums());
+    summer.addSamples(panel(), slots, sums);
+    return new Fit(model, sums);
   }
 
-  private void setResiduals(LogisticFit fit, Subject subject, int[] slots) {
+  private void setResiduals(Fit fit, Subject subject, int[] slots) {
     double[] residuals = panel().residuals();
     for (int slot : slots) {
       double outcome = subject.residual(slot);
-      residuals[slot] = outcome == 0 ? 0 : fit.residual(slot, outcome);
+      residuals[slot] = outcome == 0 ? 0 : fit.model().residual(slot, outcome);
     }
   }
 

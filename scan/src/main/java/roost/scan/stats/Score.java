@@ -13,11 +13,16 @@ import roost.scan.sums.Panel;
  * The limits are from journal/case-control.md. It is reused.
  */
 final class Score {
+  /** So few samples are cheap to go through, and too few for the approximations. */
+  static final int FEW_SAMPLES = 500;
+
   /** The root mean square of the step in the log odds, beyond which a second step matters. */
   private static final double MAX_STEP = 0.2;
 
   /** With this much weight among the carriers, they differ too little to be told apart. */
   private static final double POOLED_WEIGHT = 10;
+
+  private static final int PREFETCHED = 64;
 
   final Terms terms = new Terms();
   final FewCarriers few = new FewCarriers();
@@ -35,6 +40,11 @@ final class Score {
 
   private double meanSquaredStep;
   private double variance;
+  private boolean weightlessCarrier;
+
+  /** Keeps the compiler from dropping the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private double fetched;
 
   Score(Design design) {
     this.design = design;
@@ -52,7 +62,8 @@ final class Score {
     skew = 1 - 2 * Terms.pooledChance(samples, cases, weight);
     meanSquaredStep = adjusted.explainedSquares / weight;
     variance = adjusted.variance;
-    return meanSquaredStep <= MAX_STEP * MAX_STEP;
+    weightlessCarrier = false;
+    return Math.sqrt(meanSquaredStep) <= (samples > FEW_SAMPLES ? MAX_STEP : 1e-3);
   }
 
   double value() {
@@ -84,6 +95,15 @@ final class Score {
     return spread / adjusted.variance - 1;
   }
 
+  /** Whether a listed carrier is in a group that has no cases, or no controls. */
+  boolean hasWeightlessCarrier() {
+    return weightlessCarrier;
+  }
+
+  private boolean isWeightless(double residual) {
+    return Panel.weight(residual) * samples < 1e-3 * weight;
+  }
+
   /** Moves V by the carriers' mean step, which the sums give. Returns whether that will do. */
   boolean correctFromSums() {
     double shift = adjusted.explainedScore / adjusted.firstMoment;
@@ -92,6 +112,7 @@ final class Score {
     double reach = Math.min(2 * Math.sqrt(carrierWeight()), 0.15 * Math.sqrt(weight));
     return Math.abs(shift) <= MAX_STEP
         && Math.abs(shift) * z <= 0.015 + 0.005 * z
+        && Math.sqrt(meanSquaredStep) * z <= 0.04 + 0.02 * z
         && meanSquaredStep * reach <= 0.015;
   }
 
@@ -118,7 +139,7 @@ final class Score {
 
   /**
    * Moves each carrier's μ by its own step, and sets a term for each and one for everyone else.
-   * Returns whether what one step leaves out is within half of the tolerance on Z.
+   * Returns whether what one step leaves out is well within the tolerance on Z.
    */
   boolean correctFromCarriers(Subject subject) {
     adjusted.equations.solve(adjusted.residual, step);
@@ -135,6 +156,16 @@ final class Score {
     double varianceError = 0;
     variance = 0;
     for (int i = 0; i < calls.carriers().length; i++) {
+      if (i % PREFETCHED == 0) {
+        fetched =
+            subject
+                .panel()
+                .prefetch(
+                    calls.carriers(),
+                    i,
+                    Math.min(i + PREFETCHED, calls.carriers().length),
+                    subject.lane());
+      }
       int slot = calls.carriers()[i];
       double residual = subject.residual(slot);
       if (residual == 0) {
@@ -145,10 +176,12 @@ final class Score {
       double move = design.predict(slot, step);
       double before = Panel.chance(residual);
       double w = Panel.weight(residual);
-      double ifCase = before * Exponential.of(move);
+      // A second step would take back nothing of a slope's move, and twice this of a level's.
+      double ifCase = before * Exponential.of(move - (1 - 2 * before) * move * move / 4);
       double chance = ifCase / (1 - before + ifCase);
       terms.add(a, chance, 1);
       few.add(copies, chance, residual > 0);
+      weightlessCarrier |= isWeightless(residual);
       variance += chance * (1 - chance) * a * a;
       restWeight -= w;
       restFirst -= w * a;
@@ -156,7 +189,7 @@ final class Score {
       restStep -= w * move;
       restCases -= chance;
       scoreError += w * a * (1 - 2 * before) * (move * move - meanSquaredStep) / 2;
-      varianceError += w * a * a * move * move / 2;
+      varianceError += w * a * a * move * move / 4;
     }
     if (restWeight > 1e-9 * weight && restSecond > 0) {
       double growth = Exponential.of(skew * Math.clamp(restStep / restWeight, -1, 1));
@@ -165,10 +198,11 @@ final class Score {
       terms.addPool(mean, chance, growth * restWeight);
       terms.normalVariance = growth * Math.max(0, restSecond - mean * restFirst);
       variance += growth * restSecond;
+      varianceError += 0.3 * Math.sqrt(meanSquaredStep) * restSecond;
     }
     double z = Math.abs(z());
     return Math.abs(scoreError) / Math.sqrt(variance) + z * varianceError / variance / 2
-        <= 0.01 + 0.005 * z;
+        <= 0.014 + 0.007 * z;
   }
 
   /** Sets a term for each called sample, of a subject that was fitted on them. */
@@ -183,6 +217,7 @@ final class Score {
       double minor = turned ? 2 - copies[i] : copies[i];
       if (minor > 0) {
         few.add(minor, Panel.chance(residual), residual > 0);
+        weightlessCarrier |= isWeightless(residual);
       }
     }
   }

@@ -1,6 +1,5 @@
 package roost.scan.sums;
 
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -14,16 +13,11 @@ public final class Design {
   /** Row after row, each starting with a 1. */
   final double[] rows;
 
-  private Design(Layout layout, char[] levels) {
-    this.layout = layout;
-    this.levels = levels;
-    rows = Layout.allocate(Math.multiplyExact(levels.length, layout.columns()));
-  }
-
   /** No column's sum of squares may pass the number of slots. */
   public Design(List<double[]> columns, char[] levels) {
-    this(
-        new Layout(columns.size(), levels.length == 0 ? 1 : levels[levels.length - 1] + 1), levels);
+    this.levels = levels;
+    layout = new Layout(columns.size(), levels.length == 0 ? 1 : levels[levels.length - 1] + 1);
+    rows = Layout.allocate(Math.multiplyExact(levels.length, layout.columns()));
     double[][] values = columns.toArray(double[][]::new);
     for (int slot = 0, at = 0; slot < levels.length; slot++) {
       rows[at++] = 1;
@@ -33,30 +27,12 @@ public final class Design {
     }
   }
 
-  /** The design of some slots, numbered anew, with one more column. */
-  public Design with(int[] slots, double[] column) {
-    int columns = layout.columns();
-    Design result = new Design(new Layout(columns, layout.levels()), new char[slots.length]);
-    for (int i = 0; i < slots.length; i++) {
-      result.levels[i] = levels[slots[i]];
-      System.arraycopy(rows, slots[i] * columns, result.rows, i * (columns + 1), columns);
-      result.rows[i * (columns + 1) + columns] = column[i];
-    }
-    return result;
-  }
-
   public Layout layout() {
     return layout;
   }
 
   public int slots() {
     return levels.length;
-  }
-
-  public int[] allSlots() {
-    int[] slots = new int[slots()];
-    Arrays.setAll(slots, slot -> slot);
-    return slots;
   }
 
   public int level(int slot) {
@@ -71,11 +47,13 @@ public final class Design {
   public double predict(int slot, double[] coefficients) {
     int slopes = layout.slopes();
     int at = slot * (slopes + 1) + 1;
-    double sum = coefficients[slopes + level(slot)];
-    for (int j = 0; j < slopes; j++) {
-      sum += coefficients[j] * rows[at + j];
+    double even = coefficients[slopes + level(slot)];
+    double odd = slopes % 2 == 0 ? 0 : coefficients[slopes - 1] * rows[at + slopes - 1];
+    for (int j = 0; j + 1 < slopes; j += 2) {
+      even = Math.fma(coefficients[j], rows[at + j], even);
+      odd = Math.fma(coefficients[j + 1], rows[at + j + 1], odd);
     }
-    return sum;
+    return even + odd;
   }
 
   /** Where the run of one level ends that starts at {@code slots[from]}. */

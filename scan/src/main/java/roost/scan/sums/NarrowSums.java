@@ -1,5 +1,6 @@
 package roost.scan.sums;
 
+import java.util.function.IntToDoubleFunction;
 import roost.scan.sums.Products.Rows;
 
 /** Sums for one phenotype, with vectors across the covariates. */
@@ -37,6 +38,18 @@ public final class NarrowSums implements WeightedSums {
       System.arraycopy(weights, from, this.weights, 0, count);
       System.arraycopy(residuals, from, this.residuals, 0, count);
       addWeights(slots, from, count, sums);
+      addResiduals(slots, from, count, sums);
+    }
+  }
+
+  /** Only Σrx, with the residual for each place in the list. */
+  public void addResiduals(int[] slots, IntToDoubleFunction residual, double[] sums) {
+    for (int from = 0; from < slots.length; from += CHUNK) {
+      int count = Math.min(CHUNK, slots.length - from);
+      for (int i = 0; i < count; i++) {
+        residuals[i] = residual.applyAsDouble(from + i);
+      }
+      rows.pick(slots, from, count, layout.columns());
       addResiduals(slots, from, count, sums);
     }
   }

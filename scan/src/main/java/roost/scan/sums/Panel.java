@@ -62,6 +62,21 @@ public record Panel(Design design, boolean linear, int width, double[] residuals
     return residuals[slot * width + lane];
   }
 
+  /** Reads some slots' residuals and covariates. In so short a loop, many are fetched at once. */
+  public double prefetch(int[] slots, int from, int to, int lane) {
+    int columns = design.layout().columns();
+    double sum = 0;
+    for (int i = from; i < to; i++) {
+      int row = slots[i] * columns;
+      sum +=
+          residual(slots[i], lane)
+              + design.rows[row]
+              + design.rows[row + columns / 2]
+              + design.rows[row + columns - 1];
+    }
+    return sum;
+  }
+
   /** For case/control. */
   public static double weight(double residual) {
     return Math.abs(residual) * (1 - Math.abs(residual));

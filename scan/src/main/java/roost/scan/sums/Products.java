@@ -6,7 +6,7 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * The loops in which most of a scan's arithmetic is done. Each adds terms to sums that it holds in
  * registers, for i from {@code from} to {@code to}. Row i of an operand starts at {@code
- * starts[i]}. See journal/scan-kernel.md.
+ * starts[i]}. See journal/many-phenotypes.md.
  */
 final class Products {
   static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;

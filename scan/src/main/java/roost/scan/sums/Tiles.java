@@ -8,8 +8,8 @@ import java.util.function.Function;
  * memory once and then from the cache. Each variant still meets its slots in order.
  */
 final class Tiles {
-  /** Well within a core's second cache. See journal/scan-kernel.md. */
-  private static final int BYTES = 1 << 19;
+  /** Well within a core's second cache. See journal/many-phenotypes.md. */
+  private static final int BYTES = 1 << 18;
 
   /** Takes a stretch of one variant's list. */
   @FunctionalInterface

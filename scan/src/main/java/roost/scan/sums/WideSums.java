@@ -4,6 +4,7 @@ import static roost.scan.sums.Products.DOUBLES;
 import static roost.scan.sums.Products.LANES;
 import static roost.scan.sums.Products.load;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorOperators;
 import roost.scan.sums.Products.Rows;
@@ -22,6 +23,9 @@ final class WideSums implements WeightedSums {
   private final Rows residuals;
   private final double[] copies = new double[CHUNK];
 
+  /** For each vector of the triangle: its row, its first column, and its place. */
+  private final int[] parts;
+
   WideSums(Design design, int width) {
     this.design = design;
     this.width = width;
@@ -30,6 +34,13 @@ final class WideSums implements WeightedSums {
     triangles = Rows.packed(CHUNK, layout.triangleStride() + LANES);
     weights = Rows.packed(CHUNK, width);
     residuals = new Rows(new double[0], CHUNK);
+    IntStream.Builder vectors = IntStream.builder();
+    for (int a = 0; a < layout.slopes(); a++) {
+      for (int b = 0; b <= a; b += LANES) {
+        vectors.add(a).add(b).add(a * (a + 1) / 2 + b);
+      }
+    }
+    parts = vectors.build().toArray();
   }
 
   @Override
@@ -53,10 +64,8 @@ final class WideSums implements WeightedSums {
         Products.addOuter(
             rows, columns, residuals, width, i, end, sums, layout.residuals(level) * width);
       }
-      for (int a = 0; a < layout.slopes(); a++) {
-        for (int b = 0; b <= a; b += LANES) {
-          multiplyCovariates(a, b, count);
-        }
+      for (int i = 0; i < count; i++) {
+        multiplyCovariates(rows.starts[i] + 1, triangles.starts[i]);
       }
       Products.addOuter(
           triangles,
@@ -70,15 +79,14 @@ final class WideSums implements WeightedSums {
     }
   }
 
-  /** The vector may run past its row of the triangle, where the next row then overwrites it. */
-  private void multiplyCovariates(int a, int b, int count) {
+  /** A vector may run past its row of the triangle, where the next row then overwrites it. */
+  private void multiplyCovariates(int from, int to) {
     double[] x = rows.values;
-    int at = a * (a + 1) / 2 + b;
-    for (int i = 0; i < count; i++) {
-      int first = rows.starts[i] + 1;
-      load(x, first + b)
-          .mul(DoubleVector.broadcast(DOUBLES, x[first + a]))
-          .intoArray(triangles.values, triangles.starts[i] + at);
+    double[] products = triangles.values;
+    for (int part = 0; part < parts.length; part += 3) {
+      load(x, from + parts[part + 1])
+          .mul(DoubleVector.broadcast(DOUBLES, x[from + parts[part]]))
+          .intoArray(products, to + parts[part + 2]);
     }
   }
 

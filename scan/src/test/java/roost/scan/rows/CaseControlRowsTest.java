@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +44,8 @@ class CaseControlRowsTest {
 
   /** Of every frequency. Some follow ancestry, some have REF as the rare allele, some an effect. */
   private void variants(int count, double missing, boolean dosages, IntPredicate listed) {
-    for (int variant = 0; variant < count; variant++) {
+    for (int made = 0; made < count; made++) {
+      int variant = cohort.variants.size();
       double frequency = cohort.logUniform(0.5 / cohort.samples, 0.5);
       double gradient = variant % 3 == 0 ? 0.25 : 0;
       double enrichment = variant % 2 == 0 ? 1 : cohort.logUniform(0.3, 1 / Math.sqrt(frequency));
@@ -105,6 +107,23 @@ class CaseControlRowsTest {
     variants(50, 0.02, false, i -> i < 1000);
     variants(30, 0.02, false, i -> i >= 1000);
     variants(30, 0.02, false, i -> i < 4000);
+    assertRowsMatch();
+  }
+
+  /** Every variant then has its own null model, a short way from the phenotype's. */
+  @ParameterizedTest
+  @CsvSource({"-0.5", "-2.5"})
+  void eachVariantInOtherBatchesWithManyCovariates(double logOdds) throws IOException {
+    people(4000);
+    for (int j = 0; j < 6; j++) {
+      cohort.covariate("SKEWED" + j, _ -> cohort.random.nextExponential());
+    }
+    disease(_ -> logOdds);
+    cohort.batches(IntStream.rangeClosed(1, 20).map(batch -> 200 * batch).toArray());
+    for (int variant = 0; variant < 100; variant++) {
+      int listed = cohort.random.nextInt() | (variant % 2 == 0 ? 0 : cohort.random.nextInt());
+      variants(1, 0.02, false, i -> (listed >> (i / 200) & 1) == 1);
+    }
     assertRowsMatch();
   }
 

@@ -13,11 +13,9 @@ import roost.api.TaskContext;
 final class MemoryTask {
   private final Map<String, ByteArrayOutputStream> parts = new TreeMap<>();
   private final Path folder;
-  private final long memory;
 
-  MemoryTask(Path folder, long memory) {
+  MemoryTask(Path folder) {
     this.folder = folder;
-    this.memory = memory;
   }
 
   TaskContext context(int task) {
@@ -28,7 +26,7 @@ final class MemoryTask {
             (_, method, args) ->
                 switch (method.getName()) {
                   case "task" -> task;
-                  case "memory" -> memory;
+
                   case "workFolder" -> folder;
                   case "status" -> null;
                   case "output" ->

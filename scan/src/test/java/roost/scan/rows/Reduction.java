@@ -71,10 +71,11 @@ final class Reduction {
     Random random = new Random(seed);
     List<int[]> lists = new ArrayList<>(cohort.batches);
     Collections.shuffle(lists, random);
-    task = new MemoryTask(folder, memory);
+    task = new MemoryTask(folder);
     Table table = cohort.table(folder, phenotypes);
-    Study.check(table, memory);
-    Study study = Study.build(table, lists, task.context(0));
+    Budget budget = new Budget(memory, 2 * memory);
+    Limits.check(table, budget);
+    Study study = Study.build(table, lists, budget, task.context(0));
     tally = new RowTally(phenotypes.size());
     int count = cohort.variants.size();
     for (int reducer = 0; reducer < reducers; reducer++) {

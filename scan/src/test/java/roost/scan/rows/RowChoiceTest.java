@@ -120,14 +120,14 @@ class RowChoiceTest {
       wide.phenotype("Y" + i, _ -> wide.random.nextGaussian());
     }
     Reduction reduction = new Reduction(wide, folder);
-    reduction.memory = 1 << 18;
+    reduction.memory = 1 << 17;
     assertThatThrownBy(reduction::run)
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("this one has 30");
     reduction.phenotypes = List.of("Y0");
     assertThatThrownBy(reduction::run)
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("30 covariate columns for 3000 samples need 4 MiB");
+        .hasMessageContaining("30 covariate columns for 3000 samples need 5 MiB");
   }
 
   @Test

@@ -1,0 +1,54 @@
+package roost.scan.rows;
+
+import roost.api.BadInputException;
+import roost.scan.sums.Layout;
+import roost.scan.sums.WeightedSums;
+import roost.scan.table.Covariates;
+import roost.scan.table.Table;
+
+/** What a study needs of the heap at least, and the refusal of one that might not fit. */
+public final class Limits {
+  private static final int MAX_PHENOTYPES = 10_000;
+
+  /** What a reducer needs for a fit on all samples, which takes the most. */
+  private static final int TASK_BYTES_PER_SAMPLE = 128;
+
+  private Limits() {}
+
+  public static void check(Table table, Budget budget) throws BadInputException {
+    int phenotypes = table.phenotypes().size();
+    long most = Math.min(MAX_PHENOTYPES, budget.phenotypes() / bytesPerPhenotype(table));
+    if (phenotypes > most) {
+      throw new BadInputException(
+          "A table of %d rows can have %d phenotypes in a scan, where a worker's tasks have %d MiB, and this one has %d. Split them over several scans."
+              .formatted(table.rows(), most, budget.machine() >> 20, phenotypes));
+    }
+    Covariates covariates = table.covariates();
+    Covariates.Factor factor = Slots.absorbed(covariates);
+    int levels = factor == null ? 1 : factor.levels();
+    Layout layout = new Layout(covariates.columns() - (levels - 1), levels);
+    int rows = covariates.complete().cardinality();
+    long shared = designBytes(layout, rows) * (budget.machine() / budget.design());
+    long own = (long) TASK_BYTES_PER_SAMPLE * rows + 4 * WeightedSums.bytes(layout);
+    if (shared > budget.machine() || own > budget.task()) {
+      throw new BadInputException(
+          "%d covariate columns for %d samples need %d MiB for a worker's tasks together and %d for each, and there are %d and %d. Use fewer covariates or levels, or give the workers more --memory."
+              .formatted(
+                  layout.slopes(),
+                  rows,
+                  Math.ceilDiv(shared, 1 << 20),
+                  Math.ceilDiv(own, 1 << 20),
+                  budget.machine() >> 20,
+                  budget.task() >> 20));
+    }
+  }
+
+  /** Its set of usable rows and its buffers, which are on the heap wherever its values are. */
+  static long bytesPerPhenotype(Table table) {
+    return table.rows() / Byte.SIZE + (4L << 10);
+  }
+
+  static long designBytes(Layout layout, int slots) {
+    return (long) Double.BYTES * slots * layout.columns();
+  }
+}
