@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -28,6 +29,7 @@ import roost.wire.proto.ListRequest;
 import roost.wire.proto.Locations;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
+import roost.wire.proto.RoomReply;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
@@ -45,6 +47,10 @@ final class FakeMeta {
   final AtomicReference<Runnable> onListingBreak = new AtomicReference<>();
 
   final AtomicInteger commitsLeft = new AtomicInteger(Integer.MAX_VALUE);
+
+  /** Answers a writer that asks for the space of removed files. */
+  volatile BooleanSupplier makeRoom = () -> false;
+
   private final FakeCluster cluster;
 
   FakeMeta(FakeCluster cluster) throws IOException {
@@ -53,6 +59,9 @@ final class FakeMeta {
     server.handle(MetaMethods.MUTATE, command -> create(command.getCreateFiles()));
     server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
     server.stream(MetaMethods.LIST, this::list);
+    server.handle(
+        MetaMethods.MAKE_ROOM,
+        _ -> RoomReply.newBuilder().setComing(makeRoom.getAsBoolean()).build());
     server.handle(MetaMethods.PEERS, _ -> workers());
     server.handle(
         MetaMethods.LOCATE,

@@ -129,7 +129,7 @@ final class FakeWorker implements AutoCloseable {
       throws IOException, InterruptedException {
     writes.add(request);
     if (refusal != null) {
-      throw new RoostException(ErrorCode.UNAVAILABLE, refusal);
+      throw new RoostException(full ? ErrorCode.NO_SPACE : ErrorCode.UNAVAILABLE, refusal);
     }
     WriteGrant grant = lend();
     exchange.send(grant);

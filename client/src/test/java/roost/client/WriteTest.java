@@ -195,6 +195,21 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void aWriteWaitsForTheSpaceOfRemovedFiles() throws IOException {
+    for (FakeWorker worker : cluster.workers) {
+      worker.full = true;
+      worker.refusal = "Only 2 machines have space";
+    }
+    cluster.meta.makeRoom =
+        () -> {
+          cluster.workers.forEach(worker -> worker.refusal = null);
+          return true;
+        };
+    write(client, "/f", bytes(1000));
+    assertThat(read(client, "/f")).isEqualTo(bytes(1000));
+  }
+
+  @Test
   void aSourceThatFailsSavesNothing() throws IOException {
     InputStream broken = InputStream.nullInputStream();
     broken.close();

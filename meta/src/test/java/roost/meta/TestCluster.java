@@ -43,6 +43,7 @@ final class TestCluster {
     final Set<Long> open = new TreeSet<>();
     final Set<String> lost = new TreeSet<>();
     boolean up = true;
+    boolean hung;
     long freeBytes = 1L << 40;
 
     /** Without one it has no share, so nothing is rebalanced. */
@@ -166,6 +167,7 @@ final class TestCluster {
             .setWorker(worker.name)
             .setIncarnation(log.incarnation(worker.name))
             .setFreeBytes(worker.freeBytes)
+            .setHung(worker.hung)
             .setCapacityBytes(worker.capacityBytes)
             .addAllOpenBlocks(worker.open)
             .addAllOutOfReach(worker.lost)

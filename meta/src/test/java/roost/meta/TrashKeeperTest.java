@@ -97,6 +97,25 @@ class TrashKeeperTest {
     assertThat(forSpace(30_000, true, 2)).isEmpty();
   }
 
+  @Test
+  void spaceIsShortOnlyIfMostWorkersAreLowOrWritesAreRefused() throws IOException {
+    assertThat(lackingWithFull(false, "r1w1", "r1w2", "r2w1")).isZero();
+    assertThat(lackingWithFull(false, "r1w1", "r1w2", "r2w1", "r2w2")).isPositive();
+    assertThat(lackingWithFull(false, "r2w1", "r2w2", "r2w3")).isPositive();
+    assertThat(lackingWithFull(true, "r1w1", "r1w2", "r2w1", "r2w2")).isZero();
+  }
+
+  private static long lackingWithFull(boolean hung, String... names) throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    for (String name : names) {
+      TestCluster.Worker worker = cluster.workers.get(name);
+      worker.freeBytes = 0;
+      worker.hung = hung;
+    }
+    cluster.run(2);
+    return cluster.leader.shortage().bytes();
+  }
+
   private void discard(String... paths) throws RoostException {
     for (String path : paths) {
       log.run(by("ann", toTrash(path)));

@@ -2,7 +2,6 @@ package roost.cli.files;
 
 import com.google.gson.stream.JsonWriter;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +25,7 @@ public final class DfCommand implements Callable<Integer> {
 
   @Mixin Connection connection = new Connection();
 
-  @Option(names = "--json", description = "One object: stored, trash, free_bytes and disks.")
+  @Option(names = "--json", description = "One object: stored, trash and free_bytes.")
   boolean json;
 
   @Override
@@ -39,39 +38,25 @@ public final class DfCommand implements Callable<Integer> {
   }
 
   private void print(Totals stored, WorkerList workers, Stdout.Lines out) throws IOException {
-    long disksUsed = 0;
-    long disksFree = 0;
-    for (WorkerState state : workers.getWorkersList()) {
-      if (!state.getWorker().getSilent()) {
-        disksUsed += state.getUsedBytes();
-        disksFree += state.getWorker().getDraining() ? 0 : state.getFreeBytes();
-      }
-    }
+    long onDisks =
+        workers.getWorkersList().stream()
+            .filter(state -> !state.getWorker().getSilent() && !state.getWorker().getDraining())
+            .mapToLong(WorkerState::getFreeBytes)
+            .sum();
     Totals trash = workers.getRemoved();
-    long free = disksFree / COPIES + trash.getBytes();
+    long free = onDisks / COPIES + trash.getBytes();
     if (json) {
       JsonWriter line = out.jsonLine().beginObject();
       DuCommand.addTo(line.name("stored").beginObject(), stored).endObject();
       DuCommand.addTo(line.name("trash").beginObject(), trash).endObject();
-      line.name("free_bytes").value(free).name("disks").beginObject();
-      line.name("used_bytes")
-          .value(disksUsed)
-          .name("free_bytes")
-          .value(disksFree)
-          .endObject()
-          .endObject();
+      line.name("free_bytes").value(free).endObject();
+    } else {
+      out.text("Stored " + DuCommand.describe(stored));
       out.endLine();
-      return;
-    }
-    for (String line :
-        List.of(
-            "Stored " + DuCommand.describe(stored),
-            "Trash  " + DuCommand.describe(trash),
-            "Free   %10s  for new files, with the trash".formatted(ProgressLine.size(free)),
-            "Disks  %10s  used by all copies, and %s free"
-                .formatted(ProgressLine.size(disksUsed), ProgressLine.size(disksFree)))) {
-      out.text(line);
+      out.text("Trash  " + DuCommand.describe(trash));
       out.endLine();
+      out.text("Free   %10s  for new files, with the trash".formatted(ProgressLine.size(free)));
     }
+    out.endLine();
   }
 }

@@ -2,9 +2,11 @@ package roost.meta.namespace;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
@@ -15,13 +17,11 @@ import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.FileData;
 import roost.wire.proto.Totals;
 
 /**
  * Keeps what lies below each folder, and whose it is, so that neither {@code du} nor the check
- * before a removal walks a tree. A change is added to every folder above it, in memory until {@link
- * #save}.
+ * before a removal walks a tree. {@link #save} adds the changes to every folder above them.
  *
  * <p>Earlier formats kept no totals. {@link #count} goes through all links once, in the order of
  * their keys, and a change counts only if that pass has left its key behind.
@@ -29,34 +29,51 @@ import roost.wire.proto.Totals;
 public final class FolderTotals {
   private static final byte[] PAST_ALL_LINKS = {(byte) (Table.LINKS.key()[0] + 1)};
 
+  /** What lies below a folder, or a change to that. */
+  private static final class Tally {
+    long files;
+    long folders;
+    long bytes;
+    final Map<String, Long> owned = new TreeMap<>();
+
+    void add(Tally other, int sign) {
+      files += sign * other.files;
+      folders += sign * other.folders;
+      bytes += sign * other.bytes;
+      other.owned.forEach((owner, entries) -> owned.merge(owner, sign * entries, Long::sum));
+    }
+  }
+
   private static final class Folder {
-    final Map<String, Long> owned;
-    final Totals.Builder totals;
+    final Tally below = new Tally();
     @Nullable Long parent;
 
     Folder(FolderRecord stored) {
-      owned = new TreeMap<>(stored.getOwnedMap());
-      totals = stored.getTotals().toBuilder();
+      below.files = stored.getTotals().getFiles();
+      below.folders = stored.getTotals().getFolders();
+      below.bytes = stored.getTotals().getBytes();
+      below.owned.putAll(stored.getOwnedMap());
       parent = stored.hasParent() ? stored.getParent() : null;
     }
 
-    void add(Totals change, Map<String, Long> owners, int sign) {
-      totals
-          .setFiles(totals.getFiles() + sign * change.getFiles())
-          .setFolders(totals.getFolders() + sign * change.getFolders())
-          .setBytes(totals.getBytes() + sign * change.getBytes());
-      owners.forEach((owner, entries) -> owned.merge(owner, sign * entries, Long::sum));
-    }
-
     FolderRecord stored() {
-      owned.values().removeIf(entries -> entries == 0);
-      FolderRecord.Builder stored = FolderRecord.newBuilder().setTotals(totals).putAllOwned(owned);
+      below.owned.values().removeIf(entries -> entries == 0);
+      FolderRecord.Builder stored = FolderRecord.newBuilder().putAllOwned(below.owned);
+      stored
+          .getTotalsBuilder()
+          .setFiles(below.files)
+          .setFolders(below.folders)
+          .setBytes(below.bytes);
       return (parent == null ? stored : stored.setParent(parent)).build();
     }
   }
 
   private final Transaction store;
   private final Map<Long, Folder> changed = new HashMap<>();
+
+  /** Changes that have reached neither the folder nor those above it. */
+  private final SequencedMap<Long, Tally> pending = new LinkedHashMap<>();
+
   private byte @Nullable [] countedUntil;
 
   public FolderTotals(Transaction store) {
@@ -70,7 +87,8 @@ public final class FolderTotals {
   /** Empty for a folder until the totals are complete. */
   public static Optional<Totals> of(View view, Link link) {
     if (link.hasFile()) {
-      return Optional.of(totalsOf(link.getFile()));
+      return Optional.of(
+          Totals.newBuilder().setFiles(1).setBytes(link.getFile().getSize()).build());
     }
     return areComplete(view)
         ? Optional.of(read(view, link.getFolder()).getTotals())
@@ -125,12 +143,20 @@ public final class FolderTotals {
 
   /** All below the folder has this owner now. Folders above it are the caller's to correct. */
   void grant(long id, String owner) {
-    Folder folder = edit(id);
-    folder.owned.clear();
-    folder.owned.put(owner, folder.totals.getFiles() + folder.totals.getFolders());
+    Tally below = edit(id).below;
+    below.owned.clear();
+    below.owned.put(owner, below.files + below.folders);
   }
 
   void save() {
+    // The latest first, so that a chain of new folders is climbed once.
+    for (var next = pending.pollLastEntry(); next != null; next = pending.pollLastEntry()) {
+      Folder folder = edit(next.getKey());
+      folder.below.add(next.getValue(), 1);
+      if (folder.parent != null) {
+        pendingAt(folder.parent).add(next.getValue(), 1);
+      }
+    }
     changed.forEach(
         (id, folder) -> store.put(Table.FOLDERS.key(id), folder.stored().toByteArray()));
     changed.clear();
@@ -146,29 +172,27 @@ public final class FolderTotals {
   }
 
   private void change(long parent, Link link, int sign) {
-    Totals change = totalsOf(link.getFile());
-    Map<String, Long> owners = link.getOwner().isEmpty() ? Map.of() : Map.of(link.getOwner(), 1L);
+    Tally change = pendingAt(parent);
     if (link.hasFolder()) {
       Folder folder = edit(link.getFolder());
       folder.parent = sign > 0 ? parent : null;
-      Folder withItself = new Folder(folder.stored());
-      withItself.add(Totals.newBuilder().setFolders(1).build(), owners, 1);
-      change = withItself.totals.build();
-      owners = withItself.owned;
+      change.add(folder.below, sign);
+      change.folders += sign;
+    } else {
+      change.files += sign;
+      change.bytes += sign * link.getFile().getSize();
     }
-    for (Long id = parent; id != null; ) {
-      Folder above = edit(id);
-      above.add(change, owners, sign);
-      id = above.parent;
+    if (!link.getOwner().isEmpty()) {
+      change.owned.merge(link.getOwner(), (long) sign, Long::sum);
     }
   }
 
-  private Folder edit(Long id) {
+  private Tally pendingAt(long folder) {
+    return pending.computeIfAbsent(folder, _ -> new Tally());
+  }
+
+  private Folder edit(long id) {
     return changed.computeIfAbsent(id, _ -> new Folder(read(store, id)));
-  }
-
-  private static Totals totalsOf(FileData file) {
-    return Totals.newBuilder().setFiles(1).setBytes(file.getSize()).build();
   }
 
   private static FolderRecord read(View view, long folder) {
