@@ -18,6 +18,8 @@ import roost.meta.namespace.Tree;
 import roost.meta.stored.Link;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
+import roost.scheduler.plan.FileSink;
+import roost.wire.FileRuns;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.BlockState;
@@ -239,9 +241,28 @@ final class TestLog {
 
   List<NamedFile> input(JobRecord job) throws IOException {
     List<NamedFile> files = new ArrayList<>();
-    new JobRecords(store)
-        .walkInput(job, ForkJoinPool.commonPool(), stretch -> () -> files.addAll(stretch));
+    new JobRecords(store).walkInput(job, ForkJoinPool.commonPool(), () -> collectorInto(files));
     return files;
+  }
+
+  private static FileSink.Collector collectorInto(List<NamedFile> all) {
+    List<NamedFile> stretch = new ArrayList<>();
+    return new FileSink.Collector() {
+      @Override
+      public void add(NamedFile file) {
+        stretch.add(file);
+      }
+
+      @Override
+      public void add(byte[] path, long block, long offset, long length) {
+        add(FileRuns.file(path, block, offset, length));
+      }
+
+      @Override
+      public Runnable finish() {
+        return () -> all.addAll(stretch);
+      }
+    };
   }
 
   Manifest manifest(int group) throws RoostException {

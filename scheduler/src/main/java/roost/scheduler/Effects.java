@@ -158,11 +158,11 @@ final class Effects implements AutoCloseable {
     long id = job.getId();
     ledger.walkInput(
         job,
-        stretch -> {
+        () -> {
           if (!wantedPlans.contains(id)) {
             throw new CancellationException();
           }
-          return files.prepare(stretch);
+          return files.beginStretch();
         });
   }
 

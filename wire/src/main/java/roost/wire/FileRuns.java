@@ -2,7 +2,6 @@ package roost.wire;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,35 +20,68 @@ import roost.wire.proto.NamedFile;
 public final class FileRuns {
   private FileRuns() {}
 
-  public static boolean adjacent(NamedFile file, NamedFile next) {
-    if (file.getData().getExtentsCount() != 1 || next.getData().getExtentsCount() != 1) {
-      return false;
+  /** Makes a run, with no message for any of its files. */
+  public static final class Packer {
+    private static final int MOST_NUMBER_BYTES = 20;
+
+    private final long block;
+    private final long start;
+    private long end;
+    private byte[] packed = new byte[256];
+    private int size;
+    private byte[] lastPath = {};
+    private long lastLength;
+
+    public Packer(long block, long offset) {
+      this.block = block;
+      start = offset;
+      end = offset;
     }
-    Extent first = file.getData().getExtents(0);
-    Extent second = next.getData().getExtents(0);
-    return first.getBlock() == second.getBlock() && Frames.storedEnd(first) == second.getOffset();
+
+    /** Whether a file that starts here can be the next. */
+    public boolean endsAt(long nextBlock, long nextOffset) {
+      return block == nextBlock && end == nextOffset;
+    }
+
+    /** The path is UTF-8, and must not change afterwards. */
+    public void add(byte[] path, long length) {
+      if (size + path.length + MOST_NUMBER_BYTES > packed.length) {
+        packed = Arrays.copyOf(packed, 2 * (size + path.length + MOST_NUMBER_BYTES));
+      }
+      int shared = Math.max(0, Arrays.mismatch(lastPath, path));
+      putVarint(shared);
+      putVarint(path.length - shared);
+      System.arraycopy(path, shared, packed, size, path.length - shared);
+      size += path.length - shared;
+      putVarint(length);
+      end += Frames.storedLength(length);
+      lastPath = path;
+      lastLength = length;
+    }
+
+    private void putVarint(long number) {
+      for (; number >= 0x80; number >>>= 7) {
+        packed[size++] = (byte) (number | 0x80);
+      }
+      packed[size++] = (byte) number;
+    }
+
+    public NamedFile lastFile() {
+      return file(lastPath, block, end - Frames.storedLength(lastLength), lastLength);
+    }
+
+    public FileRun build() {
+      ByteString files = ByteString.copyFrom(packed, 0, size);
+      return FileRun.newBuilder().setBlock(block).setOffset(start).setFiles(files).build();
+    }
   }
 
-  /** Each file must be {@link #adjacent} to the next. */
-  public static FileRun pack(List<NamedFile> files) throws IOException {
-    ByteString.Output packed = ByteString.newOutput(16 * files.size());
-    CodedOutputStream out = CodedOutputStream.newInstance(packed, 256);
-    byte[] previous = {};
-    for (NamedFile file : files) {
-      byte[] path = file.getPathBytes().toByteArray();
-      int shared = Math.max(0, Arrays.mismatch(previous, path));
-      out.writeInt32NoTag(shared);
-      out.writeInt32NoTag(path.length - shared);
-      out.writeRawBytes(path, shared, path.length - shared);
-      out.writeInt64NoTag(file.getData().getExtents(0).getLength());
-      previous = path;
-    }
-    out.flush();
-    Extent first = files.getFirst().getData().getExtents(0);
-    return FileRun.newBuilder()
-        .setBlock(first.getBlock())
-        .setOffset(first.getOffset())
-        .setFiles(packed.toByteString())
+  /** A file of one extent. */
+  public static NamedFile file(byte[] path, long block, long offset, long length) {
+    Extent.Builder extent = Extent.newBuilder().setBlock(block).setOffset(offset).setLength(length);
+    return NamedFile.newBuilder()
+        .setPathBytes(ByteString.copyFrom(path))
+        .setData(FileData.newBuilder().setSize(length).addExtents(extent))
         .build();
   }
 
@@ -73,12 +105,15 @@ public final class FileRuns {
   /** Steps through a run, and makes no message of a file unless it is asked for. */
   public static final class Cursor {
     private final CodedInputStream in;
-    private final Extent.Builder extent;
+    private final long block;
+    private long offset;
+    private long length;
     private byte[] path = {};
 
     public Cursor(FileRun run) {
       in = run.getFiles().newCodedInput();
-      extent = Extent.newBuilder().setBlock(run.getBlock()).setOffset(run.getOffset());
+      block = run.getBlock();
+      offset = run.getOffset();
     }
 
     /** Moves to the next file, or returns false after the last. */
@@ -90,19 +125,25 @@ public final class FileRuns {
       byte[] rest = in.readByteArray();
       path = Arrays.copyOf(path, shared + rest.length);
       System.arraycopy(rest, 0, path, shared, rest.length);
-      extent.setOffset(Frames.storedEnd(extent.build())).setLength(in.readInt64());
+      offset += Frames.storedLength(length);
+      length = in.readInt64();
       return true;
     }
 
+    public byte[] path() {
+      return path;
+    }
+
+    public long offset() {
+      return offset;
+    }
+
     public long length() {
-      return extent.getLength();
+      return length;
     }
 
     public NamedFile file() {
-      return NamedFile.newBuilder()
-          .setPathBytes(ByteString.copyFrom(path))
-          .setData(FileData.newBuilder().setSize(length()).addExtents(extent))
-          .build();
+      return FileRuns.file(path, block, offset, length);
     }
   }
 }

@@ -90,7 +90,7 @@ public final class JobRecords {
   public void walkInput(JobRecord job, Executor readers, FileSink files) throws IOException {
     requireRunning(job.getId());
     for (String input : JobInputs.of(job.getSpec())) {
-      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, files::prepare);
+      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, files);
     }
   }
 

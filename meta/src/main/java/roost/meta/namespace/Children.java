@@ -4,9 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
-import roost.meta.stored.Link;
 import roost.meta.tables.Table;
-import roost.meta.tables.Values;
 
 /** The links that one folder had at a log index, in name order: live ones merged with history. */
 final class Children implements AutoCloseable {
@@ -15,9 +13,9 @@ final class Children implements AutoCloseable {
   /** A link and its name. */
   static final class Child {
     final byte[] name;
-    final Link link;
+    final StoredLink link;
 
-    private Child(byte[] name, Link link) {
+    private Child(byte[] name, StoredLink link) {
       this.name = name;
       this.link = link;
     }
@@ -65,8 +63,8 @@ final class Children implements AutoCloseable {
 
   private @Nullable Child readLive() {
     while (live.next()) {
-      Link link = Values.parse(Link.parser(), live.value());
-      if (link.getBorn() <= index) {
+      StoredLink link = new StoredLink(live.value());
+      if (link.born <= index) {
         byte[] key = live.key();
         return new Child(Arrays.copyOfRange(key, Table.SUFFIX_AT, key.length), link);
       }
@@ -78,8 +76,8 @@ final class Children implements AutoCloseable {
     while (history != null && history.next()) {
       byte[] key = history.key();
       long gone = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
-      Link link = Values.parse(Link.parser(), history.value());
-      if (link.getBorn() <= index && index < gone) {
+      StoredLink link = new StoredLink(history.value());
+      if (link.born <= index && index < gone) {
         int nameEnd = key.length - HISTORY_SUFFIX_BYTES;
         return new Child(Arrays.copyOfRange(key, Table.SUFFIX_AT, nameEnd), link);
       }

@@ -1,5 +1,7 @@
 package roost.meta.namespace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -9,9 +11,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import roost.meta.stored.Link;
+import roost.scheduler.plan.FileSink;
 import roost.wire.proto.NamedFile;
 
 /**
@@ -37,27 +39,23 @@ public final class FileScan {
 
   private final Tree tree;
   private final Executor readers;
-  private final Function<List<NamedFile>, Runnable> prepare;
+  private final FileSink files;
   private final Deque<Step> queue = new ArrayDeque<>();
 
-  private FileScan(Tree tree, Executor readers, Function<List<NamedFile>, Runnable> prepare) {
+  private FileScan(Tree tree, Executor readers, FileSink files) {
     this.tree = tree;
     this.readers = readers;
-    this.prepare = prepare;
+    this.files = files;
   }
 
-  /**
-   * Hands each stretch of files to {@code prepare} on a reader's thread, and runs what that returns
-   * on the caller's, in walk order.
-   */
-  public static void run(
-      Tree tree, FilePath start, Executor readers, Function<List<NamedFile>, Runnable> prepare)
+  /** Collects each stretch of files on a reader's thread, and finishes it on the caller's. */
+  public static void run(Tree tree, FilePath start, Executor readers, FileSink files)
       throws IOException {
     Link top = tree.get(start);
     if (top.hasFile()) {
-      prepare.apply(List.of(named(start.toString(), top))).run();
+      files.accept(named(start.toString(), top));
     } else {
-      new FileScan(tree, readers, prepare).scan(Span.all(top.getFolder(), start.toString()));
+      new FileScan(tree, readers, files).scan(Span.all(top.getFolder(), start.toString()));
     }
   }
 
@@ -107,16 +105,18 @@ public final class FileScan {
   }
 
   private Read read(Span span) {
-    List<NamedFile> files = new ArrayList<>();
-    Tree.Visitor collect =
+    FileSink.Collector stretch = files.beginStretch();
+    Walk.Visitor collect =
         (path, link) -> {
-          if (link.hasFile()) {
-            files.add(named(path, link));
+          if (link.extents == 1) {
+            stretch.add(path, link.block, link.offset, link.length);
+          } else if (!link.isFolder) {
+            stretch.add(named(new String(path, UTF_8), link.parse()));
           }
         };
     try {
       List<Span> rest = new Walk(tree, true, collect, STRETCH_LINKS).run(span);
-      return new Read(prepare.apply(files), rest);
+      return new Read(stretch.finish(), rest);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

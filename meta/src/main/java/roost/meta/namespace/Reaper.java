@@ -86,7 +86,7 @@ public final class Reaper {
         Tree.current(store).children(orphan.getFolder(), orphan.getResume().toByteArray())) {
       for (rest = children.next(); rest != null && budget > 0; rest = children.next()) {
         store.delete(Table.LINKS.key(orphan.getFolder(), rest.name));
-        release(rest.link);
+        release(rest.link.parse());
       }
     }
     if (rest == null) {

@@ -1,5 +1,7 @@
 package roost.meta.namespace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,18 +17,28 @@ final class Span {
   /** The folder's path, with no slash at its end. */
   final String path;
 
+  private final byte[] prefix;
+
   final byte[] from;
   private final byte @Nullable [] until;
 
   Span(long folder, String path, byte[] from, byte @Nullable [] until) {
     this.folder = folder;
     this.path = path;
+    this.prefix = (path + "/").getBytes(UTF_8);
     this.from = from;
     this.until = until;
   }
 
   static Span all(long folder, String path) {
     return new Span(folder, path.equals("/") ? "" : path, Tree.FIRST_NAME, null);
+  }
+
+  /** In UTF-8. */
+  byte[] pathOf(Child child) {
+    byte[] whole = Arrays.copyOf(prefix, prefix.length + child.name.length);
+    System.arraycopy(child.name, 0, whole, prefix.length, child.name.length);
+    return whole;
   }
 
   boolean endsBefore(byte[] name) {

@@ -45,9 +45,9 @@ public final class TrashListing {
         if (lookedAt++ == mostLookedAt || bytes > PAGE_BYTES) {
           return page.setNextId(id).build();
         }
-        Removal removal = child.link.getRemoval();
+        Removal removal = child.link.parse().getRemoval();
         FilePath path = FilePath.parse(removal.getPath());
-        Link link = path.isAtOrBelow(wanted) ? child.link : null;
+        Link link = path.isAtOrBelow(wanted) ? child.link.parse() : null;
         if (wanted.isBelow(path)) {
           link = tree.find(Trash.place(id, path, wanted));
           path = wanted;

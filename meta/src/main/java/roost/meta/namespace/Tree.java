@@ -72,7 +72,7 @@ public final class Tree {
     if (top.hasFile()) {
       visitor.visit(start.toString(), top);
     } else {
-      new Walk(this, recursive, Grants.below(top, visitor), Long.MAX_VALUE)
+      new Walk(this, recursive, Walk.telling(Grants.below(top, visitor)), Long.MAX_VALUE)
           .run(Span.all(top.getFolder(), start.toString()));
     }
   }
@@ -83,7 +83,7 @@ public final class Tree {
     if (top.hasFile()) {
       throw new RoostException(ErrorCode.INVALID, folder + " is a file, not a folder");
     }
-    new Walk(this, false, Grants.below(top, visitor), most)
+    new Walk(this, false, Walk.telling(Grants.below(top, visitor)), most)
         .run(Span.all(top.getFolder(), folder.toString()).resumed(from.getBytes(UTF_8)));
   }
 
@@ -112,7 +112,7 @@ public final class Tree {
     }
     try (Children children = children(folder, bytes)) {
       Child first = children.next();
-      return first != null && Arrays.equals(first.name, bytes) ? first.link : null;
+      return first != null && Arrays.equals(first.name, bytes) ? first.link.parse() : null;
     }
   }
 

@@ -16,18 +16,27 @@ final class Walk {
   /** Deeper levels give up their cursors while the walk is below them. */
   private static final int MOST_OPEN_LEVELS = 16;
 
+  /** Takes links as they are stored, with their paths in UTF-8. */
+  interface Visitor {
+    void visit(byte[] path, StoredLink link) throws IOException;
+  }
+
   private final Tree tree;
   private final boolean recursive;
-  private final Tree.Visitor visitor;
+  private final Visitor visitor;
   private final Deque<Level> levels = new ArrayDeque<>();
   private final long mostLinks;
   private long links;
 
-  Walk(Tree tree, boolean recursive, Tree.Visitor visitor, long mostLinks) {
+  Walk(Tree tree, boolean recursive, Visitor visitor, long mostLinks) {
     this.tree = tree;
     this.recursive = recursive;
     this.visitor = visitor;
     this.mostLinks = mostLinks;
+  }
+
+  static Visitor telling(Tree.Visitor visitor) {
+    return (path, link) -> visitor.visit(new String(path, UTF_8), link.parse());
   }
 
   /** Returns what is left, in walk order, cut into spans that are likely shorter than this walk. */
@@ -52,14 +61,14 @@ final class Walk {
   }
 
   private void visit(Level level, Child child) throws IOException {
-    String path = level.span.path + "/" + new String(child.name, UTF_8);
+    byte[] path = level.span.pathOf(child);
     visitor.visit(path, child.link);
     links++;
-    if (recursive && child.link.hasFolder()) {
+    if (recursive && child.link.isFolder) {
       if (levels.size() > MOST_OPEN_LEVELS) {
         level.close();
       }
-      levels.push(new Level(Span.all(child.link.getFolder(), path)));
+      levels.push(new Level(Span.all(child.link.parse().getFolder(), new String(path, UTF_8))));
     }
   }
 

@@ -2,6 +2,7 @@ package roost.meta.tables;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 
@@ -15,8 +16,12 @@ public final class Values {
     try {
       return parser.parseFrom(value);
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("The metadata holds a malformed record", e);
+      throw malformed(e);
     }
+  }
+
+  public static IllegalStateException malformed(IOException cause) {
+    return new IllegalStateException("The metadata holds a malformed record", cause);
   }
 
   public static <M> @Nullable M find(View view, byte[] key, Parser<M> parser) {

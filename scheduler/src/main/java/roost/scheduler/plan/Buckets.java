@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
-import roost.wire.proto.NamedFile;
 
 /** Planning's first pass: deals the input's files out by group, in bounded memory. */
 final class Buckets implements FileSink {
@@ -28,13 +27,8 @@ final class Buckets implements FileSink {
   }
 
   @Override
-  public Runnable prepare(List<NamedFile> files) {
-    try {
-      Stretch stretch = new Stretch(files, splittable);
-      return () -> deal(stretch);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public Collector beginStretch() {
+    return new Stretch(splittable, this::deal);
   }
 
   private void deal(Stretch stretch) {

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.wire.FileRuns;
-import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileRun;
 import roost.wire.proto.InputSplit;
@@ -40,7 +39,8 @@ record Piece(
   static final long FILE_COST = 32 << 10;
 
   private static final int MOST_HEADER_BYTES = 64;
-  private static final int SPLIT_WEIGHT = 20;
+  private static final int SPLIT_WEIGHT = 30;
+  private static final int EXTENT_WEIGHT = 22;
 
   /** A whole file, as if it lay at this place. */
   static Piece of(NamedFile file, long fileIndex, Extent place) {
@@ -52,25 +52,12 @@ record Piece(
         0,
         size,
         1,
-        weightOf(file),
+        weightOf(file.getPathBytes().size(), file.getData().getExtentsCount()),
         file.toByteString());
   }
 
-  /** Two or more files, each adjacent to the next. */
-  static Piece ofRun(List<NamedFile> files, long fileIndex) throws IOException {
-    FileRun run = FileRuns.pack(files);
-    long bytes = 0;
-    int weight = 0;
-    for (NamedFile file : files) {
-      bytes += file.getData().getSize();
-      weight += weightOf(file);
-    }
-    return new Piece(
-        run.getBlock(), run.getOffset(), fileIndex, 0, bytes, files.size(), weight, run.getFiles());
-  }
-
-  private static int weightOf(NamedFile file) {
-    return SPLIT_WEIGHT + file.getSerializedSize();
+  static int weightOf(int pathBytes, int extents) {
+    return SPLIT_WEIGHT + pathBytes + extents * EXTENT_WEIGHT;
   }
 
   long bytes() {
@@ -104,12 +91,10 @@ record Piece(
           : null;
     }
     FileRuns.Cursor run = cursor();
-    long at = offset;
-    for (int place = 0; block == firstBlock && at <= firstOffset && run.next(); place++) {
-      if (at == firstOffset) {
+    for (int place = 0; block == firstBlock && run.next() && run.offset() <= firstOffset; place++) {
+      if (run.offset() == firstOffset) {
         return single(run, place);
       }
-      at += Frames.storedLength(run.length());
     }
     return null;
   }

@@ -1,12 +1,11 @@
 package roost.scheduler.plan;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import roost.wire.FileRuns;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.NamedFile;
@@ -14,27 +13,53 @@ import roost.wire.proto.NamedFile;
 /**
  * Consecutive files of the walk as pieces, numbered from 0. It needs nothing of other stretches.
  */
-final class Stretch {
+final class Stretch implements FileSink.Collector {
   private static final Extent NOWHERE = Extent.getDefaultInstance();
 
   private final List<Piece> pieces = new ArrayList<>();
   private final boolean splittable;
-  private final int files;
+  private final Consumer<Stretch> taker;
+  private int files;
+  private @Nullable RunBuilder run;
   private @Nullable Extent lastPlace;
 
-  Stretch(List<NamedFile> walked, boolean splittable) throws IOException {
+  Stretch(boolean splittable, Consumer<Stretch> taker) {
     this.splittable = splittable;
-    files = walked.size();
-    for (int first = 0, end = 1; first < files; first = end++) {
-      while (end < files && FileRuns.adjacent(walked.get(end - 1), walked.get(end))) {
-        end++;
-      }
-      if (end - first == 1) {
-        addFile(walked.get(first), first);
-      } else {
-        pieces.add(Piece.ofRun(walked.subList(first, end), first));
-        lastPlace = walked.get(end - 1).getData().getExtents(0);
-      }
+    this.taker = taker;
+  }
+
+  @Override
+  public void add(NamedFile file) {
+    if (file.getData().getExtentsCount() == 1) {
+      Extent only = file.getData().getExtents(0);
+      add(file.getPathBytes().toByteArray(), only.getBlock(), only.getOffset(), only.getLength());
+    } else {
+      endRun();
+      addFile(file, files++);
+    }
+  }
+
+  @Override
+  public void add(byte[] path, long block, long offset, long length) {
+    if (run == null || !run.endsAt(block, offset)) {
+      endRun();
+      run = new RunBuilder(files, block, offset);
+    }
+    run.add(path, length);
+    files++;
+  }
+
+  @Override
+  public Runnable finish() {
+    endRun();
+    return () -> taker.accept(this);
+  }
+
+  private void endRun() {
+    if (run != null) {
+      pieces.add(run.build());
+      lastPlace = run.lastPlace();
+      run = null;
     }
   }
 
@@ -60,10 +85,10 @@ final class Stretch {
     Piece whole = Piece.of(file, index, lastPlaceOr(NOWHERE));
     if (extents.isEmpty()) {
       pieces.add(whole);
-    } else if (splittable || extents.size() == 1) {
+    } else if (splittable) {
       addByGroup(whole, extents);
     } else {
-      add(whole, firstOfMainGroup(extents));
+      place(whole, firstOfMainGroup(extents));
     }
   }
 
@@ -74,16 +99,16 @@ final class Stretch {
     long end = 0;
     for (Extent extent : extents) {
       if (groupOf(extent) != groupOf(first)) {
-        add(whole.range(start, end), first);
+        place(whole.range(start, end), first);
         first = extent;
         start = end;
       }
       end += extent.getLength();
     }
-    add(whole.range(start, end), first);
+    place(whole.range(start, end), first);
   }
 
-  private void add(Piece piece, Extent place) {
+  private void place(Piece piece, Extent place) {
     pieces.add(piece.at(place));
     lastPlace = place;
   }

@@ -3,6 +3,8 @@ package roost.scheduler.plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.wire.FileRuns;
 import roost.wire.proto.Extent;
 
 /** Packs a run of one group's pieces into tasks, each small enough for one launch message. */
@@ -41,21 +43,49 @@ final class TaskCutter {
     for (Piece piece : pieces) {
       if (piece.files() == 1) {
         addOrCut(piece, count);
-      } else if (takesWhole(piece, count)) {
+      } else if (takes(piece.files(), piece.weight(), piece.cost(), count)) {
         add(piece);
       } else {
-        for (Piece single : piece.singles()) {
-          addOrCut(single, count);
-        }
+        addInParts(piece, count);
       }
     }
     return finish();
   }
 
-  private boolean takesWhole(Piece run, int count) {
-    return files + run.files() <= MOST_FILES
-        && weight + run.weight() <= MOST_WEIGHT
-        && (tasks.size() >= count - 1 || cost + run.cost() <= share(count));
+  /** Whether the open task would take all these files, if it got them one by one. */
+  private boolean takes(int moreFiles, long moreWeight, long moreCost, int count) {
+    return files + moreFiles <= MOST_FILES
+        && weight + moreWeight <= MOST_WEIGHT
+        && (tasks.size() >= count - 1 || cost + moreCost <= share(count));
+  }
+
+  /** Takes only the files out of a run at which a task may end. */
+  private void addInParts(Piece whole, int count) throws IOException {
+    RunBuilder part = null;
+    FileRuns.Cursor file = whole.cursor();
+    for (int place = 0; file.next(); place++) {
+      if (part == null) {
+        part = new RunBuilder(whole.fileIndex() + place, whole.block(), file.offset());
+      }
+      if (takes(
+          part.files() + 1,
+          part.weight() + Piece.weightOf(file.path().length, 1),
+          part.cost() + file.length() + Piece.FILE_COST,
+          count)) {
+        part.add(file.path(), file.length());
+      } else {
+        addUnlessEmpty(part);
+        part = null;
+        addOrCut(whole.single(file, place), count);
+      }
+    }
+    addUnlessEmpty(part);
+  }
+
+  private void addUnlessEmpty(@Nullable RunBuilder part) throws IOException {
+    if (part != null && part.files() > 0) {
+      add(part.build());
+    }
   }
 
   private long share(int count) {

@@ -225,7 +225,9 @@ class PlannerTest {
         sink -> {
           for (int from = 0, to; from < count; from = to) {
             to = Math.min(count, from + random.nextInt(400));
-            sink.prepare(files.subList(from, to)).run();
+            FileSink.Collector stretch = sink.beginStretch();
+            files.subList(from, to).forEach(stretch::add);
+            stretch.finish().run();
           }
         };
 
