@@ -35,6 +35,7 @@ final class Job {
   final Tally tally;
   final Chronicle chronicle;
   final Space space;
+  final FailedStarts failedStarts = new FailedStarts();
   final Forecast forecast = new Forecast();
   private final Context context;
   private final Roster roster;

@@ -16,20 +16,21 @@ final class Outcomes {
 
   private Outcomes() {}
 
-  static void ended(Job job, Worker worker, AttemptEnded ended) {
+  static void ended(Job job, Worker worker, AttemptEnded ended, long now) {
     job.tally.ended(ended);
     // One that was killed or written off is no longer known, and its result can never count.
     Attempt attempt = worker.find(ended.getAttempt());
     if (attempt != null) {
       job.tally.log(ended, worker);
       if (ended.hasResult()) {
+        job.failedStarts.clear();
         TaskResult.Builder result = ended.getResult().toBuilder().setAttempt(attempt.id);
         boolean noteIsRead =
             attempt.stage.equals(job.tasks.parts()) && !job.tasks.finisher.tasks.isEmpty();
         succeeded(
             job, attempt, (noteIsRead ? result : result.clearNote()).build(), ended.getUsage());
       } else {
-        failed(job, attempt, ended);
+        failed(job, attempt, ended, now);
       }
     }
   }
@@ -64,7 +65,7 @@ final class Outcomes {
     }
   }
 
-  private static void failed(Job job, Attempt attempt, AttemptEnded ended) {
+  private static void failed(Job job, Attempt attempt, AttemptEnded ended, long now) {
     Task task = attempt.task;
     job.chronicle.failed(attempt, ended.getFailure().getMessage());
     task.avoided.add(attempt.worker.name());
@@ -73,6 +74,13 @@ final class Outcomes {
       case CLUSTER -> {
         job.crew.noteHeldUp();
         attempt.stage.backOff(attempt, Reports.messageOf(ended));
+      }
+      case RUNNER -> {
+        if (job.failedStarts.addIsHopeless(now)) {
+          job.fail(ErrorCode.INTERNAL, Reports.noRunner(attempt, ended));
+        } else {
+          attempt.stage.backOff(attempt, Reports.messageOf(ended));
+        }
       }
       case SPACE -> {
         job.space.attemptFailed(

@@ -114,6 +114,11 @@ final class Reports {
         + (messageOf(last).contains(log) ? "" : "\nThe end of its log:\n" + log);
   }
 
+  static String noRunner(Attempt attempt, AttemptEnded last) {
+    return "The workers can't start runners for the job's tasks. Check their installation. Last on %s: %s"
+        .formatted(attempt.worker.name(), messageOf(last));
+  }
+
   static String outOfSpace(Space space) {
     return """
         The disks ran out of space, and this job's own bytes had taken much of it. It wrote no \

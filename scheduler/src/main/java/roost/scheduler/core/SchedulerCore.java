@@ -101,11 +101,12 @@ public final class SchedulerCore {
           jobs.updateOncePlanned(
               event.getEnded().getAttempt().getJob(),
               worker,
-              job -> Outcomes.ended(job, worker, event.getEnded()));
+              job -> Outcomes.ended(job, worker, event.getEnded(), context.now()));
       case PROGRESS -> {
         Attempt attempt = worker.find(event.getProgress().getAttempt());
         if (attempt != null) {
           attempt.progress(event.getProgress(), context.now());
+          jobs.of(attempt).failedStarts.clear();
         }
       }
       case USAGE ->

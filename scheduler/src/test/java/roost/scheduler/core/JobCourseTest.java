@@ -247,6 +247,26 @@ class JobCourseTest {
   }
 
   @Test
+  void runnersThatDoNotStartFailTheJobOnlyOnceNothingOfItRuns() {
+    script.submit(spec().setMaps(3));
+    Run sound = script.runs.getFirst();
+    for (int second = 0; second < 90; second++) {
+      assertThat(script.proposed.isEmpty() || second > 60).isTrue();
+      for (Run run : script.running(MAP)) {
+        if (run.equals(sound) && second < 60) {
+          script.progress(run, second / 100f);
+        } else {
+          script.fail(run, Blame.RUNNER, "Error occurred during initialization of VM");
+        }
+      }
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.proposed.remove().getEndJob().getReport().getError())
+        .contains("can't start runners", "initialization of VM");
+  }
+
+  @Test
   void aJobThatCannotBePlannedFailsAlone() {
     script.submit(spec().setMaps(1));
     script.on(new Event.JobChanged(Inputs.job(2, spec())));

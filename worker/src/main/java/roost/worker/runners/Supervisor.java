@@ -157,7 +157,7 @@ public final class Supervisor {
     List<Attempt> victims = select(attempt -> runner.equals(attempt.runner));
     if (!runner.attached()) {
       String message = "The runner " + cause + " before it was ready. " + output.strip();
-      victims.forEach(victim -> end(victim, failure(Blame.CLUSTER, message), output));
+      victims.forEach(victim -> end(victim, failure(Blame.RUNNER, message), output));
     } else if (victims.size() == 1 && victims.getFirst().verdict == null) {
       String message = "The task's JVM " + cause + ". " + lastLine(output);
       end(victims.getFirst(), failure(Blame.TASK, message.strip()), output);

@@ -119,7 +119,7 @@ class SupervisorTest {
 
     supervisor.exited(runner(0), "exited with code 1", "no memory");
 
-    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.CLUSTER);
+    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.RUNNER);
   }
 
   @Test
