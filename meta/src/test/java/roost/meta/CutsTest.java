@@ -22,6 +22,10 @@ class CutsTest {
       for (int i = 0; i < 30; i++) {
         assertThat(cluster.write("r1w1").getHoldersList()).noneMatch(name -> name.startsWith("r3"));
       }
+      List<String> blamed =
+          cluster.workers.keySet().stream().filter(name -> !name.startsWith("r3")).toList();
+      assertThat(cluster.write(cluster.request("r1w1").addAllAvoid(blamed)).getHoldersList())
+          .noneMatch(name -> name.startsWith("r3"));
 
       cluster.cut = (_, _) -> false;
       cluster.run(2);

@@ -128,11 +128,13 @@ final class Pipelines {
     }
     List<WorkerInfo> untried = new ArrayList<>(workers.heads());
     untried.removeIf(worker -> tried.contains(worker.getName()));
-    List<WorkerInfo> trusted = new ArrayList<>(untried);
-    trusted.removeIf(worker -> worker.getCutOff() || avoid.contains(worker.getName()));
+    List<WorkerInfo> linked = new ArrayList<>(untried);
+    linked.removeIf(WorkerInfo::getCutOff);
+    List<WorkerInfo> trusted = new ArrayList<>(linked);
+    trusted.removeIf(worker -> avoid.contains(worker.getName()));
     List<WorkerInfo> near = new ArrayList<>(trusted);
     near.removeIf(worker -> first == null || !worker.getRack().equals(first.getRack()));
-    for (List<WorkerInfo> choice : List.of(near, trusted, untried)) {
+    for (List<WorkerInfo> choice : List.of(near, trusted, linked, untried)) {
       if (!choice.isEmpty()) {
         return choice.get(Math.floorMod(turn.getAndIncrement(), choice.size()));
       }

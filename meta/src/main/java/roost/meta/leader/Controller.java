@@ -1,6 +1,7 @@
 package roost.meta.leader;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,7 @@ import roost.meta.liveness.StopCheck;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Moves;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.GroupLocation;
@@ -89,7 +91,7 @@ public final class Controller {
               .setUrgent(moves.isUrgent(group)));
     }
     beat.getOpenBlocksList().stream()
-        .filter(block -> !topology.isOpen(block))
+        .filter(block -> !topology.isOpen(block) || leadsAcrossACut(block))
         .forEach(reply::addSealedBlocks);
     if (!roster.cutOff().isEmpty()) {
       List<WorkerInfo> all = List.copyOf(topology.workers());
@@ -100,6 +102,12 @@ public final class Controller {
           .forEach(other -> reply.addToCheck(other.getAddress()));
     }
     return reply.build();
+  }
+
+  /** Its head should lend it no more, as if it were sealed. */
+  private boolean leadsAcrossACut(long block) {
+    GroupRecord group = topology.findGroup(Frames.group(block));
+    return group != null && !Collections.disjoint(roster.cutOff(), group.getHoldersList());
   }
 
   /** Call it every {@link #TICK}, whatever the log is doing. See {@link Roster#pingOverdue}. */

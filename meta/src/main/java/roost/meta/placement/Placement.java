@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
@@ -78,13 +79,16 @@ public final class Placement {
     }
     List<String> avoid =
         request.getAvoidList().stream().filter(name -> !name.equals(request.getHead())).toList();
-    List<String> doubted = new ArrayList<>(roster.cutOff());
-    doubted.remove(request.getHead());
-    doubted.addAll(avoid);
+    List<String> cutOff =
+        roster.cutOff().stream().filter(name -> !name.equals(request.getHead())).toList();
+    List<String> doubted = Stream.concat(cutOff.stream(), avoid.stream()).toList();
     Trio trio =
         preferred(request, doubted, pool)
             .or(() -> takeTurn(request.getHead(), doubted, pool))
-            .or(() -> takeTurn(request.getHead(), avoid, pool))
+            // A writer whose earlier head was cut off blames the healthy workers.
+            .or(
+                () ->
+                    cutOff.isEmpty() ? Optional.empty() : takeTurn(request.getHead(), cutOff, pool))
             // A worker that failed one writer but still reports is better than no write.
             .or(() -> takeTurn(request.getHead(), List.of(), pool))
             .orElseThrow(() -> refusal(request.getHead(), pool));

@@ -3,6 +3,7 @@ package roost.wire.rpc;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,9 @@ import roost.wire.proto.ErrorCode;
 public final class Rpc implements AutoCloseable {
   /** A node that shows no life for this long is dead, frozen or cut off. */
   public static final Duration SILENCE = Duration.ofSeconds(3);
+
+  /** A node that is out of reach must show life on a new connection, and soon. */
+  private static final Duration SECOND_CHANCE = Duration.ofSeconds(1);
 
   private final Credential credential;
   private final Tls tls;
@@ -73,7 +77,7 @@ public final class Rpc implements AutoCloseable {
   /** Starts a stream. Call {@link Exchange#finish} after its last message, and always close it. */
   public <Q extends Message> Exchange open(
       String address, Method<Q, ?> method, Q request, Duration timeout) throws RoostException {
-    Duration greeting = timeout.compareTo(SILENCE) < 0 ? timeout : SILENCE;
+    Duration greeting = Collections.min(List.of(timeout, SILENCE));
     return start(link(peer(address), greeting), method, request, timeout);
   }
 
@@ -165,11 +169,12 @@ public final class Rpc implements AutoCloseable {
   }
 
   private Link direct(Peer peer, Duration timeout) throws IOException {
-    Link link = idle.wake(peer.address());
+    boolean lost = peer.isOutOfReach();
+    Link link = lost ? null : idle.wake(peer.address());
     if (link != null) {
       return link;
     }
-    link = Link.connect(peer, timeout);
+    link = Link.connect(peer, lost ? Collections.min(List.of(timeout, SECOND_CHANCE)) : timeout);
     try {
       Handshake.asClient(link, credential, tls);
       return link;
