@@ -23,6 +23,7 @@ class Cluster(ABC):
     """Every machine makes the same calls in the same order. Only the driver's results count."""
 
     workers: int
+    disks: int
     racks: int
     part: str | None
     """This machine's share of a cohort, if it has one."""
@@ -31,8 +32,9 @@ class Cluster(ABC):
         self.options, self.team, self.is_driver = options, team, team.is_driver
         self.folder: Path = options.dir / "roost"
         self.env = dict(os.environ, ROOST_CONF=str(conf))
-        # Earlier versions have no trash, and so no flag for passing it by.
-        self.purge = ["rm", "-r", *["--purge"] * ("--purge" in self.roost("rm", "--help"))]
+        # Earlier versions have neither a trash to pass by, nor `du`.
+        self.has_trash = "--purge" in self.roost("rm", "--help")
+        self.purge = ["rm", "-r", *["--purge"] * self.has_trash]
 
     @abstractmethod
     def start(self, *meta_flags: str) -> None:
@@ -46,8 +48,8 @@ class Cluster(ABC):
         """Those on this machine."""
 
     @abstractmethod
-    def silence(self, workers: int) -> None:
-        """The last workers die without a word."""
+    def silence(self, machines: int) -> None:
+        """The last workers' machines die without a word."""
 
     @contextmanager
     def watching(self) -> Iterator[list[list[Counts]]]:

@@ -14,7 +14,7 @@ from harness.devices import STEP_SECONDS, Counts
 
 @dataclass
 class Death:
-    workers: int
+    machines: int
     maps_done: float
     """The share of the job's maps that are done by then."""
 
@@ -26,7 +26,7 @@ def time_job(cluster: Cluster, command: list[object], death: Death | None = None
             result = follow(cluster, command, death)
         elif death:
             cluster.team.announce()
-            cluster.silence(death.workers)
+            cluster.silence(death.machines)
     return result | summary(counts)
 
 
@@ -42,7 +42,7 @@ def follow(cluster: Cluster, command: list[object], death: Death | None) -> Resu
             maps_done = running.get("maps_done", 0) / max(1, running.get("maps", 1))
             if death and (ended.done() or maps_done >= death.maps_done):
                 cluster.team.announce()
-                cluster.silence(death.workers)
+                cluster.silence(death.machines)
                 result["death_at"], death = round(time.monotonic() - start, 1), None
             time.sleep(0.5)
             running = running_job(cluster)
@@ -89,4 +89,4 @@ def summary(workers: list[list[Counts]]) -> Result:
 def disk_seconds(cluster: Cluster, size: float) -> float | None:
     """How long all capped disks together need to read this much."""
     rate = cluster.options.disk_mib_s
-    return rate and round(size / cluster.workers / rate / 2**20, 1)
+    return rate and round(size / cluster.disks / rate / 2**20, 1)

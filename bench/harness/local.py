@@ -14,6 +14,7 @@ class Local(Cluster):
     def __init__(self, options: argparse.Namespace):
         super().__init__(options, Team(["here"], "here", 0), options.dir / "roost/client.conf")
         self.racks, self.workers, self.part = options.racks, options.racks * options.workers_per_rack, "1/1"
+        self.disks = self.workers
         self.silent: list[int] = []
 
     def start(self, *meta_flags: str) -> None:
@@ -33,8 +34,8 @@ class Local(Cluster):
     def worker_folders(self) -> list[Path]:
         return sorted(self.folder.glob("r*w*"))
 
-    def silence(self, workers: int) -> None:
-        self.freeze(self.nodes("worker")[-workers:])
+    def silence(self, machines: int) -> None:
+        self.freeze(self.nodes("worker")[-machines:])
 
     def freeze(self, nodes: list[Result]) -> None:
         for node in nodes:

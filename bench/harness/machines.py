@@ -1,4 +1,4 @@
-"""A cluster on separate machines: the driver runs the clients and the five metadata nodes, and each other machine a worker."""
+"""A cluster on separate machines: the driver runs the clients and the five metadata nodes, and the other machines the workers."""
 
 import argparse
 import base64
@@ -6,16 +6,17 @@ import signal
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.devices import Counts, Watch, drop_page_cache
 from harness.firewall import Firewall
+from harness.links import capped
 from harness.shell import signal_family, wait_until
 from harness.team import Team
 
-FIRST_META_PORT, WORKER_PORT, TEAM_PORT = 7001, 7100, 7200
+FIRST_META_PORT, FIRST_WORKER_PORT, TEAM_PORT = 7001, 7100, 7200
 
 
 class Machines(Cluster):
@@ -25,11 +26,12 @@ class Machines(Cluster):
         self.hosts = list(self.rack_of)
         self.keys = options.dir / "keys"
         super().__init__(options, Team([options.driver, *self.hosts], self.host, TEAM_PORT), self.keys / "admin.conf")
-        self.workers, self.racks = len(self.hosts), len(options.rack)
-        self.part = None if self.is_driver else f"{self.hosts.index(self.host) + 1}/{self.workers}"
+        self.disks, self.workers, self.racks = len(self.hosts), len(self.hosts) * options.workers_per_machine, len(options.rack)
+        self.part = None if self.is_driver else f"{self.hosts.index(self.host) + 1}/{len(self.hosts)}"
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         near = [host for host in self.hosts if host != self.host and self.rack_of[host] == self.rack_of.get(self.host)]
-        self.firewall = Firewall(near, [host for host in self.hosts if host not in (self.host, *near)])
+        self.far = [host for host in self.hosts if host not in (self.host, *near)]
+        self.firewall = Firewall(near, self.far)
         self.share_keys()
 
     def share_keys(self) -> None:
@@ -49,8 +51,9 @@ class Machines(Cluster):
                 self.launch(name, "meta", f"--name={name}", *meta_flags)
             wait_until(self.serves, "the nodes to start")
         else:
-            self.launch("worker", "worker", f"--rack={self.rack_of[self.host]}", f"--address={self.host}:{WORKER_PORT}",
-                        *self.options.worker_flags)
+            for number, folder in enumerate(self.worker_folders()):
+                self.launch(folder.name, "worker", f"--name={self.host}{folder.name.removeprefix('worker')}", f"--rack={self.rack_of[self.host]}",
+                            f"--address={self.host}:{FIRST_WORKER_PORT + number}", *self.options.worker_flags)
         self.team.gather()
 
     def launch(self, name: str, *args: str) -> None:
@@ -63,8 +66,8 @@ class Machines(Cluster):
 
     def serves(self) -> bool:
         status = self.attempt("status")
-        ready = {line.split()[0] for line in status.stdout.splitlines() if "ready" in line.split()}
-        return status.returncode == 0 and ready >= set(self.hosts)
+        ready = [line for line in status.stdout.splitlines() if "ready" in line.split() and not line.startswith("meta")]
+        return status.returncode == 0 and len(ready) == self.workers
 
     def stop(self) -> None:
         while self.nodes:
@@ -77,11 +80,11 @@ class Machines(Cluster):
         self.firewall.close()
 
     def worker_folders(self) -> list[Path]:
-        return [] if self.is_driver else [self.folder / "worker"]
+        return [] if self.is_driver else [self.folder / f"worker{-number or ''}" for number in range(self.options.workers_per_machine)]
 
-    def silence(self, workers: int) -> None:
-        if self.host in self.hosts[-workers:]:
-            self.firewall.cut(f"{FIRST_META_PORT}-{WORKER_PORT}")
+    def silence(self, machines: int) -> None:
+        if self.host in self.hosts[-machines:]:
+            self.firewall.cut(f"{FIRST_META_PORT}-{TEAM_PORT - 1}")
             self.stop()
 
     @contextmanager
@@ -89,10 +92,12 @@ class Machines(Cluster):
         counts: list[list[Counts]] = []
         if not self.is_driver:
             drop_page_cache()
-        self.team.gather()
-        watch = None if self.is_driver else Watch(self.options.dir, self.firewall)
-        yield counts
-        self.team.announce()
+        rate = None if self.is_driver else self.options.link_mib_s
+        with capped([*self.far, self.options.driver], rate) if rate else nullcontext():
+            self.team.gather()
+            watch = None if self.is_driver else Watch(self.options.dir, self.firewall)
+            yield counts
+            self.team.announce()
         counts += self.team.gather(watch and watch.stop())[1:]
         exited = self.team.gather([f"{name} on {self.host}" for name, node in self.nodes.items() if node.poll() is not None])
         if any(exited):

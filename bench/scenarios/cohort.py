@@ -25,7 +25,7 @@ class Cohort:
         """Returns the options to scan it with."""
         shutil.rmtree(folder, ignore_errors=True)
         shape = "--shape", self.options.shape, "--seed", self.options.seed
-        return run(self.options.generator, "generate", folder, *shape, *self.options.cohort_flags, *flags).split()
+        return run(self.options.generator, "generate", folder, *shape, *self.options.cohort_flags, *flags, env=self.cluster.env).split()
 
     def generate_part(self) -> None:
         if self.cluster.part and not (self.files / "complete").exists():
@@ -38,11 +38,14 @@ class Cohort:
     def load(self) -> Result:
         """Onto an empty cluster, with each machine putting its own part."""
         cluster = self.cluster
-        self.generate_part()
+        if not self.options.direct:
+            self.generate_part()
         cluster.erase()
         cluster.start()
         start = time.monotonic()
-        if cluster.part:
+        if cluster.part and self.options.direct:
+            self.generate(self.files, "--part", cluster.part, "--put", Path(INPUT).parent)
+        elif cluster.part:
             cluster.roost("put", self.files / "vcf", INPUT)
         cluster.team.gather()
         seconds = round(time.monotonic() - start, 2)
@@ -102,6 +105,9 @@ class Cohort:
         return {"new_bytes": new_bytes}
 
     def size(self, path: str) -> Result:
+        if self.cluster.has_trash:
+            total = json.loads(self.cluster.roost("du", path, "--json").splitlines()[-1])
+            return {"input_bytes": total["bytes"], "files": total["files"]}
         entries = map(json.loads, self.cluster.roost("ls", "-R", path, "--json").splitlines())
         sizes = [entry["size"] for entry in entries if entry["type"] == "file"]
         return {"input_bytes": sum(sizes), "files": len(sizes)}

@@ -94,11 +94,13 @@ final class FilePlan {
   private final Kind kind;
   private final List<Shelf> shelves;
   private final int variants;
+  private final boolean scattered;
 
   /** Plans the files that the recipe's night adds. */
   FilePlan(Recipe recipe) {
     Shape shape = recipe.shape();
     kind = shape.kind();
+    scattered = shape.scattered();
     variants = recipe.variants();
     shelves = recipe.batches().added().stream().map(batch -> new Shelf(shape, batch)).toList();
     double samples = shelves.stream().mapToInt(shelf -> shelf.batch.samples()).sum();
@@ -123,9 +125,7 @@ final class FilePlan {
   /** Batch by batch, in the order of their numbers. */
   Stream<Piece> pieces() {
     return shelves.stream()
-        .flatMap(
-            shelf ->
-                IntStream.range(0, shelf.files).mapToObj(n -> shelf.piece(n, kind.scattered())));
+        .flatMap(shelf -> IntStream.range(0, shelf.files).mapToObj(n -> shelf.piece(n, scattered)));
   }
 
   static double callsPerVariant(Shape shape, Batch batch) {

@@ -87,12 +87,4 @@ enum Kind {
   boolean sequenced() {
     return this == GENOMES || this == REGIONS;
   }
-
-  /**
-   * Whether neighbouring files hold variants that lie far apart. A run of tiny files then feeds as
-   * many reducers as a task of large files would.
-   */
-  boolean scattered() {
-    return this == FULL;
-  }
 }

@@ -47,6 +47,14 @@ public record Shape(String name, long bytes, int files, int samples, Traits trai
     return Kind.named(name);
   }
 
+  /**
+   * Whether neighbouring files hold variants that lie far apart. A run of files that were scaled
+   * down then feeds as many reducers as a task of large files would.
+   */
+  boolean scattered() {
+    return kind() == Kind.FULL || (kind().realSizes() && bytes / files < 1 << 20);
+  }
+
   List<String> covariateNames() {
     return IntStream.rangeClosed(1, kind().covariates).mapToObj(i -> "COV" + i).toList();
   }
