@@ -25,6 +25,21 @@ its parent. A change counts only behind the cursor, and the pass finds the rest.
 A member may replay entries that the others applied with the last release. So an entry without a sender stores no owner and no time, a removal
 purges unless the entry says otherwise, and the cursor moves only in entries that the last release could not write.
 
+## What it costs
+
+A throwaway driver applied entries to RocksDB on one thread, with empty files, on a shared 32-core machine at a load average of about 75. One run of each
+version, so these only indicate.
+
+| | Every file climbs to the root | Each folder climbs once an entry |
+|---|---|---|
+| Saving files, folders of 1,500, a second of CPU. Without owners or totals: 330,000 to 540,000 | 204,000 | 240,000 |
+| The same, folders of 10, five deep. Without: 267,000 to 327,000 | 150,000 to 164,000 | 219,000 to 255,000 |
+| One path of 8,000 new folders | 2,181 ms | 76 ms |
+| Counting 32.5 million stored links, without Raft | 27 s | 21 s; p99 of an entry 10 ms |
+
+The first version rested on the guess that climbing in memory costs nothing. On a tree of 30 million files, `chown`, `rm -r`, `restore` and `mv`
+each applied in under 10 ms the first time and under 1 ms after that, and `du` read its answer in under 1 ms.
+
 ## The trash
 
 It is a hidden folder, so a removal is a move and its totals come free. The leader chooses what expires and logs an ordinary purge.
@@ -38,3 +53,6 @@ It is a hidden folder, so a removal is a move and its totals come free. The lead
 Low is 16 GiB, which is 80 s of writing at 200 MB/s: about the delete delay. Each round aims at a tenth of the disks, so that a large write does not
 need a round for every few blocks. Neither figure was tuned. A hung disk reports no free bytes, which would have passed for a full one, so a
 heartbeat now says which it is.
+
+Three workers with ext4 disks of 500 MB and a delete delay of 5 s had 300 MiB in the trash. A `put` of as much again succeeded in 19 s. After a second `rm`,
+a third `put` took 53 s, since it had to wait out the first round. A fourth, with nothing left to take, was refused after 56 s.
