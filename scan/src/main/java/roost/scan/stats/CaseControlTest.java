@@ -58,11 +58,8 @@ public final class CaseControlTest {
     if (subject.carriers()[Layout.COPIES] == 0) {
       return Outcome.MONOMORPHIC;
     }
-    if (score.adjusted.equations.weight() < SEPARATED) {
-      return Outcome.PERFECT_FIT;
-    }
-    if (score.adjusted.isMonomorphic()) {
-      return Outcome.MONOMORPHIC;
+    if (untestable() != Outcome.TESTED) {
+      return untestable();
     }
     if (near && approximate(subject, result)) {
       return Outcome.TESTED;
@@ -70,15 +67,21 @@ public final class CaseControlTest {
     boolean lacksLists = samples + subject.calls().missing().length < usable;
     if (!near && lacksLists) {
       Subject nearer = refits.onLists(phenotype, subject);
-      if (score.set(nearer) && isTestable() && approximate(nearer, result)) {
+      if (score.set(nearer) && untestable() == Outcome.TESTED && approximate(nearer, result)) {
         return Outcome.TESTED;
       }
     }
     return testInFull(subject, result);
   }
 
-  private boolean isTestable() {
-    return score.adjusted.equations.weight() >= SEPARATED && !score.adjusted.isMonomorphic();
+  /**
+   * Why the score has no test, or TESTED. A poor model can have little weight too, but has a step.
+   */
+  private Outcome untestable() {
+    if (score.adjusted.equations.weight() + score.adjusted.explainedSquares < SEPARATED) {
+      return Outcome.PERFECT_FIT;
+    }
+    return score.adjusted.isMonomorphic() ? Outcome.MONOMORPHIC : Outcome.TESTED;
   }
 
   /** Returns whether it set the result, which takes no pass over all samples. */
@@ -164,9 +167,9 @@ public final class CaseControlTest {
     int[] called = refits.called(subject);
     Subject fitted = refits.onCalled(subject, called);
     score.set(fitted);
-    if (!isTestable()) {
-      boolean separated = score.adjusted.equations.weight() < SEPARATED;
-      return separated ? Outcome.PERFECT_FIT : Outcome.MONOMORPHIC;
+    result.rank = score.adjusted.equations.rank();
+    if (untestable() != Outcome.TESTED) {
+      return untestable();
     }
     setCentral(result);
     if (isCentral() && called.length > FEW_SAMPLES) {

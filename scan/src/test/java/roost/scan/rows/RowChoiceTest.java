@@ -90,6 +90,14 @@ class RowChoiceTest {
   }
 
   @Test
+  void aFewCalledSamplesOfAVeryRareDiseaseAreTested() throws IOException {
+    Reduction reduction = reduction("2" + "1".repeat(9999), "1000" + ".".repeat(9996));
+    Row row = reduction.run().rows("Y").getFirst();
+    // One case in four, who is the only carrier: U = 3/4 and V = 9/64.
+    assertThat(row.statistic()).isEqualTo(2);
+  }
+
+  @Test
   void plotsGetEveryPThatMaxPLeavesOut() throws IOException {
     Reduction reduction = reduction("13245987", "00100100", "00000000", "00001222");
     List<String> all =
