@@ -39,7 +39,9 @@ final class FakeWorker implements AutoCloseable {
   enum Fault {
     MATE_FAILS,
     HANGS_UP,
-    STALLS
+    STALLS,
+    /** Says nothing for longer than a death takes to tell, as over a lossy link, and goes on. */
+    LAGS
   }
 
   final WorkerInfo info;
@@ -202,6 +204,10 @@ final class FakeWorker implements AutoCloseable {
 
   private void strike(Exchange exchange) throws IOException, InterruptedException {
     bytesToFault.set(Long.MAX_VALUE);
+    if (fault == Fault.LAGS) {
+      Thread.sleep(4500);
+      return;
+    }
     if (fault == Fault.MATE_FAILS) {
       String mate = cluster.members(group).get(1).info.getName();
       exchange.send(WriteAck.newBuilder().setFailedWorker(mate).setReason("disk error").build());

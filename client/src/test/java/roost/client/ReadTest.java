@@ -190,6 +190,16 @@ class ReadTest extends ClusterTestBase {
   }
 
   @Test
+  void asksNoSecondHolderWhileASlowOneAnswersPings() throws IOException {
+    write(client, "/f", CONTENT);
+    worker(5).close();
+    worker(3).failAfter(500_000, Fault.LAGS);
+    assertThat(read(cluster.client("w5"), "/f")).isEqualTo(CONTENT);
+    assertThat(worker(0).reads).isEmpty();
+    assertThat(worker(1).reads).isEmpty();
+  }
+
+  @Test
   void noGoodCopyIsAnErrorAndNeverAShortRead() throws IOException {
     write(client, "/f", CONTENT);
     worker(0).close();

@@ -78,6 +78,15 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void staysWithASlowHeadThatAnswersPings() throws IOException {
+    worker(0).failAfter(5_000_000, Fault.LAGS);
+    write(client, "/f", bytes(20_000_000));
+    assertThat(read(client, "/f")).isEqualTo(bytes(20_000_000));
+    assertThat(cluster.meta.data("/f").getExtentsList())
+        .allMatch(extent -> Frames.group(extent.getBlock()) == 1);
+  }
+
+  @Test
   void aSmallFileIsWrittenAgainBeforeAStalledPipelineIsBlamed() throws IOException {
     worker(0).failAfter(0, Fault.STALLS);
     write(client, "/f", bytes(100));

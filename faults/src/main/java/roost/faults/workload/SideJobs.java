@@ -11,6 +11,7 @@ import java.util.Set;
 import roost.client.RoostOutputStream;
 import roost.client.jobs.JobClient;
 import roost.faults.history.History;
+import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
@@ -74,15 +75,24 @@ public final class SideJobs {
     List<String> command = new ArrayList<>(List.of("stream", "--per-file", "--input=" + input));
     command.add("--output=" + folder + "/output");
     command.addAll(List.of(options));
-    return session.cli().runWithin(limit, command);
+    Result ended = session.cli().runWithin(limit, command);
+    return ended.outcome() == Outcome.HUNG
+        ? Result.of(
+            Outcome.HUNG, ended.detail() + ": " + running().toString().replaceAll("\\s+", " "))
+        : ended;
+  }
+
+  private List<JobRecord> running() throws IOException {
+    return new JobClient(session.client())
+        .list().stream()
+            .filter(job -> job.getState() == JobState.RUNNING)
+            .filter(job -> job.getSpec().getOutput().startsWith(folder))
+            .toList();
   }
 
   private void clear() throws IOException {
-    JobClient jobs = new JobClient(session.client());
-    for (JobRecord job : jobs.list()) {
-      if (job.getState() == JobState.RUNNING && job.getSpec().getOutput().startsWith(folder)) {
-        jobs.cancel(job.getId());
-      }
+    for (JobRecord job : running()) {
+      new JobClient(session.client()).cancel(job.getId());
     }
     var _ = History.attempt(() -> session.discard(folder));
   }

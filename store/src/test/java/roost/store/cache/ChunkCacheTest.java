@@ -8,7 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,29 @@ class ChunkCacheTest {
     release.countDown();
     first.loaded().join();
     assertThat(loads).hasValue(1);
+  }
+
+  @Test
+  void aBusyCacheRefusesNoChunkWhileItsLoadsReceiveBytes() throws Exception {
+    CountDownLatch release = new CountDownLatch(1);
+    List<CachedChunk> entries = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      int index = i;
+      ChunkCache.Loader slow =
+          into -> {
+            while (!release.await(100, TimeUnit.MILLISECONDS)) {
+              cache.noteProgress();
+            }
+            return load(index, into);
+          };
+      entries.add(cache.get(chunk(index), true, slow));
+    }
+    Thread.sleep(Duration.ofSeconds(6));
+    release.countDown();
+    for (CachedChunk entry : entries) {
+      cache.awaitLoad(entry);
+    }
+    assertThat(loads).hasValue(20);
   }
 
   @Test
