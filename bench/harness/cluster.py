@@ -62,6 +62,7 @@ class Cluster(ABC):
     def erase(self) -> None:
         self.stop()
         shutil.rmtree(self.folder, ignore_errors=True)
+        self.folder.mkdir()
         self.team.gather()
 
     def forget_kept_input(self) -> None:

@@ -28,7 +28,7 @@ class Firewall:
 
     def cut(self, ports: str) -> None:
         """Drops every packet to or from these ports, so that no connection is reset."""
-        nft("\n".join(f"add rule {TABLE} {chain} tcp {end} {ports} drop" for chain in ("cut_in", "cut_out") for end in ("sport", "dport")))
+        nft("\n".join(f"add rule {TABLE} {chain} meta l4proto {{ tcp, udp }} th {end} {ports} drop" for chain in ("cut_in", "cut_out") for end in ("sport", "dport")))
 
     def heal(self) -> None:
         nft(f"flush chain {TABLE} cut_in\nflush chain {TABLE} cut_out")

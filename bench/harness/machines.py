@@ -1,4 +1,4 @@
-"""A cluster on separate machines: the driver runs the clients and the five metadata nodes, and the other machines the workers."""
+"""A cluster on separate machines: the driver runs the clients, and the metadata nodes unless they have their own."""
 
 import argparse
 import base64
@@ -25,18 +25,21 @@ class Machines(Cluster):
         self.rack_of = {host: f"r{number}" for number, rack in enumerate(options.rack, 1) for host in rack}
         self.hosts = list(self.rack_of)
         self.keys = options.dir / "keys"
-        super().__init__(options, Team([options.driver, *self.hosts], self.host, TEAM_PORT), self.keys / "admin.conf")
+        self.metas: list[str] = options.meta or [options.driver] * 5
+        self.is_worker = self.host in self.rack_of
+        super().__init__(options, Team([options.driver, *self.hosts, *options.meta], self.host, TEAM_PORT), self.keys / "admin.conf")
         self.disks, self.workers, self.racks = len(self.hosts), len(self.hosts) * options.workers_per_machine, len(options.rack)
-        self.part = None if self.is_driver else f"{self.hosts.index(self.host) + 1}/{len(self.hosts)}"
+        self.part = f"{self.hosts.index(self.host) + 1}/{len(self.hosts)}" if self.is_worker else None
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         near = [host for host in self.hosts if host != self.host and self.rack_of[host] == self.rack_of.get(self.host)]
         self.far = [host for host in self.hosts if host not in (self.host, *near)]
         self.firewall = Firewall(near, self.far)
+        self.folder.mkdir(exist_ok=True)
         self.share_keys()
 
     def share_keys(self) -> None:
         if self.is_driver and not self.keys.exists():
-            self.roost("init", self.keys, "--meta", ",".join(f"{self.host}:{FIRST_META_PORT + n}" for n in range(5)))
+            self.roost("init", self.keys, "--meta", ",".join(f"{host}:{port}" for port, host in enumerate(self.metas, FIRST_META_PORT)))
         names = ("admin.conf", "node/node.conf", "node/node.p12") if self.is_driver else ()
         files = self.team.announce({name: base64.b64encode((self.keys / name).read_bytes()).decode() for name in names})
         (self.keys / "node").mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -46,19 +49,17 @@ class Machines(Cluster):
 
     def start(self, *meta_flags: str) -> None:
         self.firewall.heal()
+        for name in (f"meta{number}" for number, host in enumerate(self.metas, 1) if host == self.host):
+            self.launch(name, "meta", f"--name={name}", *meta_flags)
+        for port, folder in enumerate(self.worker_folders(), FIRST_WORKER_PORT):
+            self.launch(folder.name, "worker", f"--name={self.host}{folder.name.removeprefix('worker')}", f"--rack={self.rack_of[self.host]}",
+                        f"--address={self.host}:{port}", *self.options.worker_flags)
         if self.is_driver:
-            for name in (f"meta{n}" for n in range(1, 6)):
-                self.launch(name, "meta", f"--name={name}", *meta_flags)
             wait_until(self.serves, "the nodes to start")
-        else:
-            for number, folder in enumerate(self.worker_folders()):
-                self.launch(folder.name, "worker", f"--name={self.host}{folder.name.removeprefix('worker')}", f"--rack={self.rack_of[self.host]}",
-                            f"--address={self.host}:{FIRST_WORKER_PORT + number}", *self.options.worker_flags)
         self.team.gather()
 
     def launch(self, name: str, *args: str) -> None:
         if name not in self.nodes:
-            self.folder.mkdir(exist_ok=True)
             with (self.options.logs / f"{name}.log").open("a") as log:
                 self.nodes[name] = subprocess.Popen(
                     [self.options.roost, *args, f"--conf={self.keys}/node/node.conf", f"--dir={self.folder / name}"],
@@ -80,7 +81,7 @@ class Machines(Cluster):
         self.firewall.close()
 
     def worker_folders(self) -> list[Path]:
-        return [] if self.is_driver else [self.folder / f"worker{-number or ''}" for number in range(self.options.workers_per_machine)]
+        return [self.folder / f"worker{-number or ''}" for number in range(self.options.workers_per_machine) if self.is_worker]
 
     def silence(self, machines: int) -> None:
         if self.host in self.hosts[-machines:]:
@@ -90,15 +91,15 @@ class Machines(Cluster):
     @contextmanager
     def watching(self) -> Iterator[list[list[Counts]]]:
         counts: list[list[Counts]] = []
-        if not self.is_driver:
+        if self.is_worker:
             drop_page_cache()
-        rate = None if self.is_driver else self.options.link_mib_s
-        with capped([*self.far, self.options.driver], rate) if rate else nullcontext():
+        rate = self.is_worker and self.options.link_mib_s
+        with capped([*self.far, *{self.options.driver, *self.metas}], rate) if rate else nullcontext():
             self.team.gather()
-            watch = None if self.is_driver else Watch(self.options.dir, self.firewall)
+            watch = Watch(self.options.dir, self.firewall) if self.is_worker else None
             yield counts
             self.team.announce()
-        counts += self.team.gather(watch and watch.stop())[1:]
+        counts += filter(None, self.team.gather(watch and watch.stop()))
         exited = self.team.gather([f"{name} on {self.host}" for name, node in self.nodes.items() if node.poll() is not None])
         if any(exited):
             raise SystemExit(f"The run is void, since nodes exited by themselves: {sum(exited, [])}. See their logs.")
