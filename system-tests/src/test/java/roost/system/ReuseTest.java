@@ -169,7 +169,7 @@ class ReuseTest {
 
     assertThat(first.text()).contains("/bad.vcf, line 3");
     assertThat(scan("--input=/bad.vcf --pheno=/table").text()).isEqualTo(first.text());
-    cluster.ok("rm", "/bad.vcf");
+    cluster.ok("rm", "--purge", "/bad.vcf");
     await(() -> copiesOf("sound") == 0);
   }
 
