@@ -34,3 +34,18 @@ id is kept, and a withdrawn batch leaves no trace in the counts. The same step n
 
 An expiry ("drop what no job used for a day") would be simplest, but a weekend would cost a first night. Homes can't ask the metadata service
 themselves: each has records from all 1.6 million blocks. So sources ask about their own groups, and homes ask the sources.
+
+## A death before a later night
+
+With only logs and runs, a dead worker's own slices and its list of cells are gone, so its share is decoded again. That share lies in about 25 maps of 27 GB,
+which take 135 s however many workers there are: most of a later night. Three ways out were weighed:
+
+| Option | |
+|---|---|
+| Cut those maps finer | The plan would depend on who is alive. Its 80 partner disks would still need 42 s |
+| Rebuild the log from the homes | Every home would read all its runs for one part in 600 |
+| **A mirror** of those slices and cells at a mate | One part in N more on disk, copied in the background after the job |
+
+A mirror alone only postpones the cost: the dead worker's outputs then have one copy, and the next death, of anyone, decodes them. So maps also decode mirrored
+cells again, a sixteenth of their input each night, which is 8 s at the real size. The first version barred the mirror's holder when it lacked a slice. After two deaths
+that decoded a third, live worker's files too, so a rerun now gives up only mirrors.

@@ -201,7 +201,9 @@ public final class JobShuffle implements AutoCloseable {
       throws RoostException {
     ReadPartition fromHere = request.toBuilder().setRack(services.self().getRack()).build();
     try (Exchange source =
-        services.rpc().open(home.getAddress(), ShuffleMethods.READ, fromHere, Rpc.SILENCE)) {
+        services
+            .rpc()
+            .open(home.getAddress(), ShuffleMethods.READ_SECTION, fromHere, Rpc.SILENCE)) {
       for (SectionPiece piece = source.receive(SectionPiece.parser());
           !piece.getLast();
           piece = source.receive(SectionPiece.parser())) {

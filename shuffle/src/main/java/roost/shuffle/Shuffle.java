@@ -9,11 +9,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import roost.shuffle.files.Disks;
+import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Puller;
 import roost.shuffle.kept.KeptSearch;
 import roost.shuffle.kept.KeptShuffles;
+import roost.shuffle.kept.Mirrors;
 import roost.shuffle.kept.Sweeper;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
@@ -55,6 +57,7 @@ public final class Shuffle implements Closeable {
   private static final Duration TASK_TIMEOUT = Duration.ofDays(365);
 
   private final Services services;
+  private final Mirrors mirrors;
   private final Sweeper sweeper;
   private final Thread finishSaving;
   private final Uplink uplink;
@@ -84,7 +87,8 @@ public final class Shuffle implements Closeable {
     Puller puller = new Puller(meta.rpc(), self.getRack(), memory);
     services =
         new Services(self, meta.rpc(), throttle, disks, outputs, memory, puller, kept, batchBytes);
-    sweeper = new Sweeper(kept, outputs, meta);
+    mirrors = new Mirrors(self, kept, outputs, meta, throttle);
+    sweeper = new Sweeper(kept, outputs, mirrors, meta);
     finishSaving = new Thread(kept::close);
     uplink = new Uplink(self.getRack(), throttle);
   }
@@ -94,11 +98,14 @@ public final class Shuffle implements Closeable {
     server.stream(RunnerMethods.READ_PARTITION, (request, runner) -> read(request, runner, true));
     server.handle(RunnerMethods.FIND_KEPT, request -> KeptSearch.ask(services.rpc(), request));
     server.stream(ShuffleMethods.PULL, this::answerPull);
-    server.stream(ShuffleMethods.READ, (request, peer) -> read(request, peer, false));
+    server.stream(ShuffleMethods.READ_SECTION, (request, peer) -> read(request, peer, false));
     server.handle(
         ShuffleMethods.FIND_KEPT,
         request -> services.kept().find(request, services.self().getName()));
     server.handle(ShuffleMethods.ASK_OUTPUTS, this::liveOutputs);
+    server.stream(
+        ShuffleMethods.MIRROR,
+        (offer, source) -> PlatformThreads.run(() -> mirrors.receive(offer, source)));
     sweeper.start();
     Runtime.getRuntime().addShutdownHook(finishSaving);
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +84,7 @@ class KeptShuffleTest {
 
   private List<String> reduceOrMapAgain(TestJob job) throws Exception {
     if (!job.missing.isEmpty()) {
+      job.missing.forEach(report -> job.barred.add(report.getSource()));
       mapAll(job);
       job.missing.clear();
       return null;
@@ -157,22 +159,80 @@ class KeptShuffleTest {
   }
 
   @Test
-  void aDeathCostsOnlyThatWorkersFilesAndIsMendedByTheNextNight() throws Exception {
+  void oneDeathCostsNoMapping() throws Exception {
+    awaitMirrors();
+    restartAll();
     cluster.worker(1).stop();
-    assertThat(night(PARTITIONS))
-        .containsExactlyInAnyOrderElementsOf(files.stream().filter(file -> file % 3 == 1).toList());
+    assertThat(night(PARTITIONS)).isEmpty();
+    // The homes' sweeps must take the mirror's word for the dead worker's outputs.
+    files.remove(Integer.valueOf(1));
+    cluster.withdrawn.add(1);
+    TestCluster.await(() -> copiesOf(1, cluster.worker(0)) + copiesOf(1, cluster.worker(2)) == 0);
     assertThat(night(PARTITIONS)).isEmpty();
     cluster.worker(1).start();
     assertThat(night(PARTITIONS)).isEmpty();
+  }
+
+  @Test
+  void twoDeathsCostOnlyThoseWorkersFilesAndAreMendedAtOnce() throws Exception {
+    awaitMirrors();
+    cluster.worker(1).stop();
+    cluster.worker(2).stop();
+    Set<Integer> theirs = files.stream().filter(file -> file % 3 != 0).collect(Collectors.toSet());
+    mapped.clear();
+    try (TestJob job = cluster.keptJob(PARTITIONS, PARTITIONS)) {
+      mapAll(job);
+      TestCluster.await(() -> !job.missing.isEmpty());
+      assertThat(job.missing)
+          .allMatch(report -> report.getSource().equals("w0") && report.getOnlyMirrors());
+      job.mirrorsBarred = true;
+      mapAll(job);
+      assertThat(mapped).isEqualTo(theirs);
+      job.awaitReady();
+    }
+    assertThat(night(PARTITIONS)).isEmpty();
+  }
+
+  /** A file's records are in a log and in runs, and those that one worker has twice in a mirror. */
+  private void awaitMirrors() throws Exception {
+    for (int file : List.of(0, 1, 2, 3, 4, 5)) {
+      TestCluster.await(() -> copiesOf(file) == allCopiesOf(file));
+    }
+    TestCluster.await(() -> savedMirrors() == MAPS);
+  }
+
+  private long savedMirrors() throws IOException {
+    long mirrors = 0;
+    for (Worker worker : cluster.workers) {
+      if (Files.exists(stateOf(worker))) {
+        mirrors += saved(worker).getOutputsList().stream().filter(SavedOutput::getMirror).count();
+      }
+    }
+    return mirrors;
+  }
+
+  private static Path stateOf(Worker worker) {
+    return WorkerFolder.kept(worker.folder).resolve("0000000000000007/state");
+  }
+
+  private static SavedShuffle saved(Worker worker) throws IOException {
+    return StateFile.decode(Files.readAllBytes(stateOf(worker)));
+  }
+
+  private static long allCopiesOf(int file) {
+    return 2L * pairs(file).size()
+        + pairs(file).stream().filter(pair -> pair.partition() == file % 3).count();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void damagedMissingAndSwappedFilesChangeNoRecord(int seed) throws Exception {
     Random random = new Random(seed);
-    restartAll();
+    awaitMirrors();
     for (Worker worker : cluster.workers) {
       worker.stop();
+    }
+    for (Worker worker : cluster.workers) {
       List<Path> kept = worker.files();
       for (Path file : kept) {
         byte[] bytes = Files.readAllBytes(file);
@@ -195,14 +255,14 @@ class KeptShuffleTest {
 
   @Test
   void aWithdrawnFileLeavesEveryDiskAlsoOfAWorkerThatWasDown() throws Exception {
-    TestCluster.await(() -> copiesOf(4) == 3000 && copiesOf(5) == 3000);
+    awaitMirrors();
     cluster.worker(2).stop();
     files.removeAll(List.of(4, 5));
     cluster.withdrawn.addAll(List.of(4, 5));
-    TestCluster.await(
-        () -> copiesOf(4) == pairs(4).stream().filter(pair -> pair.partition() == 2).count());
+    TestCluster.await(() -> copiesOf(4, cluster.worker(0)) + copiesOf(4, cluster.worker(1)) == 0);
+    assertThat(copiesOf(4, cluster.worker(2))).isPositive();
     cluster.worker(2).start();
-    TestCluster.await(() -> copiesOf(4) + copiesOf(5) == 0 && copiesOf(6) == 3000);
+    TestCluster.await(() -> copiesOf(4) + copiesOf(5) == 0 && copiesOf(6) >= allCopiesOf(6));
     assertThat(night(PARTITIONS)).isEmpty();
     restartAll();
     assertThat(night(PARTITIONS)).isEmpty();
@@ -211,7 +271,7 @@ class KeptShuffleTest {
 
   @Test
   void nothingIsLeftOnceAllFilesAreWithdrawn() throws Exception {
-    TestCluster.await(() -> copiesOf(4) == 3000);
+    awaitMirrors();
     cluster.withdrawn.addAll(files);
     TestCluster.await(() -> cluster.workers.stream().allMatch(worker -> worker.files().isEmpty()));
     cluster.withdrawn.clear();
@@ -224,9 +284,7 @@ class KeptShuffleTest {
       files.add(file);
       assertThat(night(PARTITIONS)).containsExactly(file);
     }
-    Path state = WorkerFolder.kept(cluster.worker(0).folder).resolve("0000000000000007/state");
-    TestCluster.await(
-        () -> StateFile.decode(Files.readAllBytes(state)).getLots(0).getRunsCount() < 8);
+    TestCluster.await(() -> saved(cluster.worker(0)).getLots(0).getRunsCount() < 8);
     assertThat(night(PARTITIONS)).isEmpty();
   }
 
@@ -243,12 +301,18 @@ class KeptShuffleTest {
   private long copiesOf(int file) throws IOException {
     long copies = 0;
     for (Worker worker : cluster.workers) {
-      for (Path path : worker.files()) {
-        try {
-          copies += Files.readString(path, ISO_8859_1).split("<file" + file + ">", -1).length - 1;
-        } catch (NoSuchFileException ignored) {
-          // It has just been rewritten.
-        }
+      copies += copiesOf(file, worker);
+    }
+    return copies;
+  }
+
+  private static long copiesOf(int file, Worker worker) throws IOException {
+    long copies = 0;
+    for (Path path : worker.files()) {
+      try {
+        copies += Files.readString(path, ISO_8859_1).split("<file" + file + ">", -1).length - 1;
+      } catch (NoSuchFileException ignored) {
+        // It has just been rewritten.
       }
     }
     return copies;

@@ -55,11 +55,12 @@ final class TestCluster implements AutoCloseable {
     WorkerInfo info;
     RpcServer server;
     Shuffle shuffle;
-    boolean up;
+    volatile boolean up;
 
     Worker(Path folder, String rack) throws IOException {
       this.folder = Files.createDirectories(folder);
-      info = WorkerInfo.newBuilder().setName(folder.getFileName().toString()).setRack(rack).build();
+      String name = folder.getFileName().toString();
+      info = WorkerInfo.newBuilder().setName(name).setMachine(name).setRack(rack).build();
       start();
     }
 
@@ -94,7 +95,10 @@ final class TestCluster implements AutoCloseable {
         MetaMethods.PEERS,
         _ -> {
           WorkerList.Builder list = WorkerList.newBuilder();
-          workers.forEach(worker -> list.addWorkersBuilder().setWorker(worker.info));
+          workers.forEach(
+              worker ->
+                  list.addWorkersBuilder()
+                      .setWorker(worker.info.toBuilder().setSilent(!worker.up)));
           return list.build();
         });
     meta.start();

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,8 @@ final class TestJob implements AutoCloseable {
   private record Made(Worker source, long output, long digest) {}
 
   final List<OutputsMissing> missing = new CopyOnWriteArrayList<>();
+  final Set<String> barred = new HashSet<>();
+  boolean mirrorsBarred;
   final Layout layout;
   private final TestCluster cluster;
   private final JobRecord record;
@@ -155,7 +158,12 @@ final class TestJob implements AutoCloseable {
                 RunnerMethods.FIND_KEPT,
                 find.build(),
                 Duration.ofSeconds(30))
-            .getOutputsList()) {
+            .getOutputsList()
+            .stream()
+            .filter(
+                each -> !barred.contains(each.getSource()) && !(mirrorsBarred && each.getMirror()))
+            .sorted(Comparator.comparing(FoundOutput::getMirror))
+            .toList()) {
       BitSet claimed = new BitSet();
       for (KeptCell cell : found.getCells().getCellsList()) {
         if (fresh.remove(Integer.valueOf((int) (cell.getOffset() / TestCluster.FILE_BYTES)))) {
@@ -166,6 +174,7 @@ final class TestJob implements AutoCloseable {
         end.addClaimsBuilder()
             .setOutput(found.getOutput())
             .setSource(found.getSource())
+            .setMirror(found.getMirror())
             .addAllCells(BitSets.ranges(claimed));
       }
     }

@@ -26,7 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What earlier jobs kept of an input changes no answer, and goes with that input. */
 class ReuseTest {
+  /** A log and a run. There is a mirror too where both are on one worker. */
   private static final int COPIES = 2;
+
   private static final String SMALL_TABLE = "IID PHENO1\nA 1.5\nB 2.25\nC 4\nD 3\n";
 
   private record Answer(String text, long reused) {}
@@ -78,7 +80,7 @@ class ReuseTest {
   }
 
   @Test
-  void aWorkersDeathCostsOnlyTheFilesThatItHadMapped() throws Exception {
+  void aWorkersDeathChangesNoAnswerAndIsMendedByLaterNights() throws Exception {
     Path cohort = scratch.resolve("mortal");
     cluster.ok("generate", cohort, "--bytes=20m", "--files=60", "--samples=1000", "--seed=3");
     cluster.ok("put", cohort, "/mortal");
@@ -95,7 +97,7 @@ class ReuseTest {
     process.destroyForcibly();
     process.onExit().join();
     assertThat(reusedBy(input, expected)).isStrictlyBetween(0L, size);
-    assertThat(reusedBy(input, expected)).isEqualTo(size);
+    await(() -> reusedBy(input, expected) == size);
     cluster.startNodes();
     assertThat(reusedBy(input, expected)).isEqualTo(size);
   }
@@ -123,7 +125,7 @@ class ReuseTest {
     cluster.ok("put", batch, "/batch");
     String input = "--input=/batch --pheno=/table";
     String before = scan(input).text();
-    await(() -> copiesOf("first5") == COPIES && copiesOf("first6") == COPIES);
+    await(() -> copiesOf("first5") >= COPIES && copiesOf("first6") >= COPIES);
 
     cluster.ok("mv", "/batch/6.vcf", "/batch/moved.vcf");
     cluster.ok("rm", "--purge", "/batch/5.vcf");
@@ -154,7 +156,7 @@ class ReuseTest {
     String input = "--input=/wide --pheno=/table";
 
     Answer first = scan(input + " --maps=" + files);
-    await(() -> copiesOf("wide") == (long) COPIES * files);
+    await(() -> copiesOf("wide") >= (long) COPIES * files);
     assertThat(scan(input)).isEqualTo(new Answer(first.text(), size));
     cluster.ok("rm", "--purge", "-r", "/wide");
   }
@@ -165,7 +167,7 @@ class ReuseTest {
     put(vcf(1, "witness", "0/1"), "/good.vcf");
     Answer first = scan("--input=/bad.vcf --pheno=/table");
     scan("--input=/good.vcf --pheno=/table");
-    await(() -> copiesOf("witness") == COPIES);
+    await(() -> copiesOf("witness") >= COPIES);
 
     assertThat(first.text()).contains("/bad.vcf, line 3");
     assertThat(scan("--input=/bad.vcf --pheno=/table").text()).isEqualTo(first.text());

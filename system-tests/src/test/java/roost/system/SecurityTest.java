@@ -128,7 +128,15 @@ class SecurityTest {
       }
     }
     assertThat(methods())
-        .extractingByKeys("HEARTBEAT", "APPEND", "REPLICATE", "PUSH", "KEEP", "PUT_MAP_OUTPUT")
+        .extractingByKeys(
+            "HEARTBEAT",
+            "APPEND",
+            "REPLICATE",
+            "PULL",
+            "READ_SECTION",
+            "MIRROR",
+            "ASK_OUTPUTS",
+            "PUT_MAP_OUTPUT")
         .noneMatch(method -> Role.ADMIN.covers(method.least()));
   }
 

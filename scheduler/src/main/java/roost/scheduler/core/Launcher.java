@@ -33,6 +33,7 @@ final class Launcher {
     KeptSources kept = KeptSources.NONE;
     if (task.phase == Phase.MAP) {
       job.shuffle.addMapper(worker);
+      launch.setNoMirrors(task.barsMirrors);
       kept = new KeptSources(job.shuffle.kept.sourcesByGroup(), Set.copyOf(task.barredSources));
     } else if (task.readsShuffle()) {
       launch.setDigest(job.digest().orElseThrow());

@@ -279,8 +279,12 @@ final class ShuffleTracker {
         crew.unreachable(home, source);
       } else {
         Task task = tasks.maps.tasks.get(map);
-        task.barredSources.add(source.name());
-        if (source.equals(holder)) {
+        if (missing.getOnlyMirrors()) {
+          task.barsMirrors = true;
+        } else {
+          task.barredSources.add(source.name());
+        }
+        if (source.equals(holder) && !missing.getOnlyMirrors()) {
           task.avoided.add(source.name());
         }
         damaged.add(missing.getOutputs(i));

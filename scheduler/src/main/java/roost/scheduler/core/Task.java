@@ -28,6 +28,9 @@ final class Task {
   /** Names of workers whose kept output it adopted, and who could not deliver it. */
   final Set<String> barredSources = new TreeSet<>();
 
+  /** A mirror that it adopted from lacked what a home needed. */
+  boolean barsMirrors;
+
   private final Crew crew;
 
   /** The one result that counts. */

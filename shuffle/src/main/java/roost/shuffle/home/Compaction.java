@@ -99,13 +99,14 @@ public final class Compaction {
           ByteString dead = purged.get(output);
           if (dead == null) {
             after.put(output, Receipt.getDefaultInstance());
-          } else if (!dead.equals(receipt.getCleared())) {
-            BitSet unusable = BitSets.of(receipt.getPurged());
+          } else if (!BitSets.union(receipt.getCleared(), dead).equals(receipt.getCleared())) {
             cells.put(output, BitSets.of(dead));
-            unusable.or(cells.get(output));
             after.put(
                 output,
-                receipt.toBuilder().setCleared(dead).setPurged(BitSets.bytes(unusable)).build());
+                receipt.toBuilder()
+                    .setCleared(BitSets.union(receipt.getCleared(), dead))
+                    .setPurged(BitSets.union(receipt.getPurged(), dead))
+                    .build());
           }
         });
     if (after.keySet().stream()

@@ -2,7 +2,6 @@ package roost.shuffle.home;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,14 +152,12 @@ public final class Lot {
   synchronized void acceptEnd(String source, long output, OutputEnd end) {
     Receipt receipt = receipt(output);
     if (!discarded && !receipt.getWhole() && receipt.getNextBatch() == end.getBatches()) {
-      BitSet purged = BitSets.of(receipt.getPurged());
-      purged.or(BitSets.of(end.getPurged()));
       receipts.put(
           output,
           receipt.toBuilder()
               .setSource(source)
               .setWhole(true)
-              .setPurged(BitSets.bytes(purged))
+              .setPurged(BitSets.union(receipt.getPurged(), end.getPurged()))
               .build());
     }
   }

@@ -75,6 +75,7 @@ public final class PullPlan {
   /** By source and output, the maps that wait for it. */
   private final Map<String, Map<Long, List<Integer>>> needs;
 
+  private final Set<Long> mirrors = new HashSet<>();
   private final BitSet unsettled = new BitSet();
   private Selection selection = new Selection();
   private @Nullable MapOutputs named;
@@ -293,6 +294,9 @@ public final class PullPlan {
     for (Claim claim : claims(end)) {
       if (!has(claim)) {
         need(claim.getSource(), claim.getOutput(), map);
+        if (claim.getMirror()) {
+          mirrors.add(claim.getOutput());
+        }
         if (receipts.apply(claim.getOutput()).getWhole()) {
           // The cells were purged here, so asking again would not bring them back.
           source(claim.getSource(), now).lacking.add(claim.getOutput());
@@ -333,7 +337,7 @@ public final class PullPlan {
               .forEach(map -> report.addMaps(map).addOutputs(outputs.getOutputs(map)));
           if (report.getMapsCount() > 0) {
             source.reportDue = now + REPORT_AGAIN;
-            reports.add(report);
+            reports.add(report.setOnlyMirrors(!unreachable && mirrors.containsAll(source.lacking)));
           }
         });
     return reports;

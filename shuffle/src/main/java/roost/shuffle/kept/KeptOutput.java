@@ -17,10 +17,11 @@ record KeptOutput(
     ByteString encodedCells,
     Set<Long> blocks,
     Map<Integer, Long> bytesByGroup,
+    boolean isMirror,
     long madeMillis,
     AtomicLong usedMillis) {
 
-  static KeptOutput of(KeptCells cells, long madeMillis, long usedMillis) {
+  static KeptOutput of(KeptCells cells, boolean isMirror, long madeMillis, long usedMillis) {
     Set<Long> blocks = new HashSet<>();
     Map<Integer, Long> bytesByGroup = new HashMap<>();
     for (KeptCell cell : cells.getCellsList()) {
@@ -29,7 +30,12 @@ record KeptOutput(
     }
     // As objects, a worker's 170,000 cells would take five times the memory.
     return new KeptOutput(
-        cells.toByteString(), blocks, bytesByGroup, madeMillis, new AtomicLong(usedMillis));
+        cells.toByteString(),
+        blocks,
+        bytesByGroup,
+        isMirror,
+        madeMillis,
+        new AtomicLong(usedMillis));
   }
 
   KeptCells cells(Predicate<KeptCell> chosen) throws InvalidProtocolBufferException {

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.HomeMemory;
@@ -15,6 +17,7 @@ import roost.shuffle.home.Lot;
 import roost.shuffle.home.Lots;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
+import roost.wire.RoostException;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
 import roost.wire.proto.KeptCells;
@@ -36,6 +39,9 @@ public final class KeptShuffle {
 
   /** Changed under the lock of {@link KeptShuffles}. */
   final AtomicInteger jobs = new AtomicInteger();
+
+  /** Whether the mate may lack something. */
+  final AtomicBoolean mirrorDue = new AtomicBoolean(true);
 
   volatile long usedMillis = System.currentTimeMillis();
   private volatile boolean deleted;
@@ -66,6 +72,7 @@ public final class KeptShuffle {
             entry.getId(),
             KeptOutput.of(
                 KeptCells.parseFrom(entry.getCells()),
+                entry.getMirror(),
                 entry.getMadeMillis(),
                 entry.getUsedMillis()));
       }
@@ -94,7 +101,7 @@ public final class KeptShuffle {
   public boolean keep(Output output, KeptCells cells) {
     if (cells.getCellsCount() > 0) {
       long now = System.currentTimeMillis();
-      kept.put(output.id(), KeptOutput.of(cells, now, now));
+      kept.put(output.id(), KeptOutput.of(cells, false, now, now));
     }
     return cells.getCellsCount() > 0;
   }
@@ -131,6 +138,7 @@ public final class KeptShuffle {
             .addOutputsBuilder()
             .setOutput(entry.getKey())
             .setSource(self)
+            .setMirror(output.isMirror())
             .setMadeMillis(output.madeMillis())
             .setCells(output.cells(cell -> blocks.contains(cell.getBlock())));
         if (!home) {
@@ -149,7 +157,9 @@ public final class KeptShuffle {
             output ->
                 output
                     .bytesByGroup()
-                    .forEach((group, bytes) -> bytesByGroup.merge(group, bytes, Long::sum)));
+                    .forEach(
+                        (group, bytes) ->
+                            bytesByGroup.merge(group, output.isMirror() ? 0 : bytes, Long::sum)));
     KeptHolding.Builder holding =
         KeptHolding.newBuilder().setLayout(layout).putAllInputBytesByGroup(bytesByGroup);
     for (Lot lot : lots.all()) {
@@ -180,6 +190,7 @@ public final class KeptShuffle {
       outputs.forgetEvicted();
     }
     StateFile.write(state.build(), folder);
+    mirrorDue.set(true);
   }
 
   private void save(long id, KeptOutput described, SavedShuffle.Builder state) throws IOException {
@@ -199,8 +210,16 @@ public final class KeptShuffle {
 
   /** Puts a purged copy and its cells in an output's place, as one step for {@link #save}. */
   synchronized void replace(Output output, Output copy, KeptOutput described) {
-    kept.put(output.id(), described);
-    outputs.replace(output, copy);
+    if (outputs.replace(output, copy)) {
+      kept.put(output.id(), described);
+    }
+  }
+
+  /** In place of any earlier mirror of the output. */
+  synchronized void addMirror(Output mirror, KeptOutput described) throws RoostException {
+    Optional.ofNullable(outputs.get(mirror.id())).ifPresent(outputs::drop);
+    outputs.add(mirror);
+    kept.put(mirror.id(), described);
   }
 
   void delete() throws IOException {

@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +58,15 @@ public final class Sweeper implements AutoCloseable {
 
   private final KeptShuffles shuffles;
   private final Outputs outputs;
+  private final Mirrors mirrors;
   private final MetaClient meta;
   private final long startedMillis = System.currentTimeMillis();
   private final Map<KeptShuffle, Long> sweptAt = new HashMap<>();
   private final Map<String, Long> silentSince = new HashMap<>();
   private volatile boolean closed;
 
-  public Sweeper(KeptShuffles shuffles, Outputs outputs, MetaClient meta) {
+  public Sweeper(KeptShuffles shuffles, Outputs outputs, Mirrors mirrors, MetaClient meta) {
+    this.mirrors = mirrors;
     this.shuffles = shuffles;
     this.outputs = outputs;
     this.meta = meta;
@@ -71,6 +75,16 @@ public final class Sweeper implements AutoCloseable {
   public void start() {
     repeat("shuffle-trimmer", shuffles::trim);
     repeat("shuffle-sweeper", this::sweepWhatIsDue);
+    repeat("shuffle-mirrors", this::mirrorWhatIsDue);
+  }
+
+  /** One that fails is tried again with the next sweep. */
+  private void mirrorWhatIsDue() throws IOException {
+    for (KeptShuffle shuffle : shuffles.all()) {
+      if (!closed && shuffle.mirrorDue.getAndSet(false)) {
+        mirrors.send(shuffle);
+      }
+    }
   }
 
   private void repeat(String name, IORunnable chore) {
@@ -104,6 +118,7 @@ public final class Sweeper implements AutoCloseable {
           shuffle.jobs.get() == 0 ? 0 : Math.min(10 * pause, LONGEST_WAIT_FOR_A_JOB.toNanos());
       if (!closed && now - last >= pause + forJobs) {
         sweep(shuffle);
+        shuffle.mirrorDue.set(true);
         sweptAt.put(shuffle, System.nanoTime());
       }
     }
@@ -160,7 +175,8 @@ public final class Sweeper implements AutoCloseable {
       shuffle.replace(
           output,
           output.without(dead),
-          KeptOutput.of(left, described.madeMillis(), described.usedMillis().get()));
+          KeptOutput.of(
+              left, described.isMirror(), described.madeMillis(), described.usedMillis().get()));
     } catch (IOException e) {
       LOG.warn("Dropping map output {}: {}", Long.toHexString(id), e.toString());
       outputs.drop(output);
@@ -179,12 +195,30 @@ public final class Sweeper implements AutoCloseable {
             .map(WorkerState::getWorker)
             .collect(Collectors.toMap(WorkerInfo::getName, WorkerInfo::getAddress));
     Map<Long, ByteString> purged = new HashMap<>();
+    Set<Long> undecided = new HashSet<>();
     bySource.forEach(
-        (source, ids) -> {
-          Optional<LiveOutputs> answer = ask(source, addresses.get(source), ids);
-          answer.ifPresentOrElse(
-              live -> purged.putAll(live.getPurgedByOutputMap()), () -> ids.forEach(asked::remove));
-        });
+        (source, ids) ->
+            ask(source, addresses.get(source), ids)
+                .ifPresentOrElse(
+                    live -> purged.putAll(live.getPurgedByOutputMap()),
+                    () -> undecided.addAll(ids)));
+    // Any worker may have a mirror of what its source doesn't vouch for.
+    for (Map.Entry<String, String> peer : addresses.entrySet()) {
+      List<Long> orphans =
+          asked.keySet().stream()
+              .filter(
+                  id ->
+                      !purged.containsKey(id)
+                          && Objects.requireNonNull(asked.get(id)).getHasRecords())
+              .toList();
+      if (orphans.isEmpty()) {
+        break;
+      }
+      ask(peer.getKey(), peer.getValue(), orphans)
+          .ifPresent(live -> purged.putAll(live.getPurgedByOutputMap()));
+    }
+    undecided.removeAll(purged.keySet());
+    asked.keySet().removeAll(undecided);
     try {
       boolean removed = Compaction.purge(lot, asked, purged);
       return Compaction.tidy(lot) || removed;

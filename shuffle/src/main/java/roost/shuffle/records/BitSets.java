@@ -17,6 +17,12 @@ public final class BitSets {
     return ByteString.copyFrom(set.toByteArray());
   }
 
+  public static ByteString union(ByteString some, ByteString others) {
+    BitSet all = of(some);
+    all.or(of(others));
+    return bytes(all);
+  }
+
   /** From a list of start, end, start, end. */
   public static BitSet ofRanges(List<Integer> ranges) {
     BitSet set = new BitSet();

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ public final class Output {
 
   private final long id;
   private final ShuffleFolder folder;
+
+  /** Null unless this is a mirror, which has the slices of some partitions only. */
+  private final @Nullable Set<Integer> only;
+
   private final List<Held> batches = new ArrayList<>();
 
   /** Held while the file is written, and taken before the output's own lock. */
@@ -44,20 +49,59 @@ public final class Output {
   @SuppressWarnings("ArrayRecordComponent")
   private record Held(BatchIndex index, byte @Nullable [] bytes, long position) {}
 
+  /** Gives an output's batches in order. */
+  public interface Batches {
+    Batch get(int number) throws IOException;
+  }
+
   public Output(long id, ShuffleFolder folder) {
+    this(id, folder, null);
+  }
+
+  private Output(long id, ShuffleFolder folder, @Nullable Set<Integer> only) {
+    this.only = only;
     this.id = id;
     this.folder = folder;
   }
 
   /** As it was saved, unless its file is gone. */
   public static Optional<Output> load(SavedOutput saved, ShuffleFolder folder) throws IOException {
-    Output output = new Output(saved.getId(), folder);
+    Output output =
+        new Output(
+            saved.getId(),
+            folder,
+            saved.getMirror() ? Set.copyOf(saved.getPartitionsList()) : null);
     output.end = saved.getEnd();
     for (int i = 0; i < saved.getBatchesCount(); i++) {
       output.batches.add(new Held(saved.getBatches(i), null, saved.getPositions(i)));
     }
     output.file = folder.find(saved.getFile()).orElse(null);
     return output.file != null || output.batches.isEmpty() ? Optional.of(output) : Optional.empty();
+  }
+
+  /** Makes a finished output that is all in its log, as background work. */
+  public static Output write(
+      long id, ShuffleFolder folder, @Nullable Set<Integer> only, OutputEnd end, Batches batches)
+      throws IOException {
+    Output output = new Output(id, folder, only);
+    try {
+      for (int number = 0; number < end.getBatches(); number++) {
+        output.add(batches.get(number));
+        output.evict(number, Traffic.REPAIR);
+      }
+      if (output.file != null) {
+        output.file.sync(Traffic.REPAIR);
+      }
+    } catch (IOException | RuntimeException e) {
+      output.drop();
+      throw e;
+    }
+    output.finish(end);
+    return output;
+  }
+
+  public boolean has(List<Integer> partitions) {
+    return only == null || only.containsAll(partitions);
   }
 
   public long id() {
@@ -172,6 +216,9 @@ public final class Output {
   /** Puts all of a finished output on the disk, and describes it. */
   public SavedOutput.Builder save() throws IOException {
     SavedOutput.Builder saved = SavedOutput.newBuilder().setId(id);
+    if (only != null) {
+      saved.setMirror(true).addAllPartitions(only);
+    }
     boolean written = false;
     for (int number = 0; number < batches(); number++) {
       written |= inMemory(number);
@@ -191,29 +238,20 @@ public final class Output {
 
   /** A copy of a finished output, in a log of its own, without the records of these cells. */
   public Output without(BitSet cells) throws IOException {
-    Output copy = new Output(id, folder);
-    try {
-      for (int number = 0; number < batches(); number++) {
-        copy.add(
-            read(number, _ -> true, Traffic.REPAIR)
-                .filter(origin -> origin.cell() == Origin.NO_CELL || !cells.get(origin.cell())));
-        copy.evict(number, Traffic.REPAIR);
-      }
-      if (dropped()) {
-        throw new IOException("It was dropped while it was copied");
-      }
-      if (copy.file != null) {
-        copy.file.sync(Traffic.REPAIR);
-      }
-    } catch (IOException e) {
-      copy.drop();
-      throw e;
-    }
     OutputEnd last = Objects.requireNonNull(end());
-    BitSet purged = BitSets.of(last.getPurged());
-    purged.or(cells);
-    copy.finish(last.toBuilder().setPurged(BitSets.bytes(purged)).build());
-    return copy;
+    return write(
+        id,
+        folder,
+        only,
+        last.toBuilder().setPurged(BitSets.union(last.getPurged(), BitSets.bytes(cells))).build(),
+        number -> {
+          Batch batch = read(number, _ -> true, Traffic.REPAIR);
+          if (dropped()) {
+            throw new IOException("It was dropped while it was copied");
+          }
+          return batch.filter(
+              origin -> origin.cell() == Origin.NO_CELL || !cells.get(origin.cell()));
+        });
   }
 
   /** Doesn't wait for the disk. */

@@ -7,9 +7,13 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.records.Batch;
 import roost.wire.RoostException;
@@ -24,6 +28,7 @@ import roost.wire.proto.Traffic;
  * home that is new or has stalled. Thread-safe.
  */
 public final class Outputs {
+  private static final Logger LOG = LoggerFactory.getLogger(Outputs.class);
   private static final long RECHECK_MILLIS = 100;
 
   private record Resident(Output output, int number, int bytes, BooleanSupplier awaited) {}
@@ -47,9 +52,25 @@ public final class Outputs {
     }
   }
 
+  /** A batch's slices for some partitions. An output that can't give them is dropped. */
+  public Optional<Batch> read(Output output, int number, IntPredicate partitions, Traffic traffic)
+      throws IOException {
+    try {
+      Batch batch = output.read(number, partitions, traffic);
+      // A dropped output reads as empty.
+      return output.dropped() ? Optional.empty() : Optional.of(batch);
+    } catch (RoostException e) {
+      LOG.warn("Dropping map output {}: {}", Long.toHexString(output.id()), e.getMessage());
+      drop(output);
+      return Optional.empty();
+    }
+  }
+
   /** Puts a copy in an output's place, unless that has been dropped. */
-  public void replace(Output output, Output copy) {
-    drop(byId.replace(output.id(), output, copy) ? output : copy);
+  public boolean replace(Output output, Output copy) {
+    boolean replaced = byId.replace(output.id(), output, copy);
+    drop(replaced ? output : copy);
+    return replaced;
   }
 
   public void drop(Output output) {

@@ -5,8 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import roost.shuffle.records.Batch;
 import roost.shuffle.streams.Payloads;
 import roost.shuffle.streams.Uplink;
@@ -21,7 +19,6 @@ import roost.wire.rpc.Exchange;
 
 /** Answers one {@link Pull}. */
 public final class PullAnswer {
-  private static final Logger LOG = LoggerFactory.getLogger(PullAnswer.class);
 
   /** What a message counts for against the limit, so that empty batches end an answer too. */
   private static final int MESSAGE_BYTES = 64;
@@ -89,7 +86,8 @@ public final class PullAnswer {
   private void sendWanted() throws IOException {
     for (WantedOutput wanted : pull.getWantedList()) {
       Output output = outputs.get(wanted.getOutput());
-      boolean sound = output != null && output.end() != null;
+      boolean sound =
+          output != null && output.end() != null && output.has(pull.getPartitionsList());
       for (int number = wanted.getFromBatch();
           output != null && sound && number < output.batches();
           number++) {
@@ -113,16 +111,8 @@ public final class PullAnswer {
 
   /** Returns false if there is no good copy. */
   private boolean sendBatch(Output output, int number, Pulled.Builder message) throws IOException {
-    Batch batch;
-    try {
-      batch = output.read(number, partitions::get, Traffic.FOREGROUND);
-    } catch (RoostException e) {
-      LOG.warn("Dropping map output {}: {}", Long.toHexString(output.id()), e.getMessage());
-      outputs.drop(output);
-      return false;
-    }
-    // A dropped output reads as empty.
-    if (output.dropped()) {
+    Batch batch = outputs.read(output, number, partitions::get, Traffic.FOREGROUND).orElse(null);
+    if (batch == null) {
       return false;
     }
     uplink.send(pull.getRack(), batch.bytes().length);

@@ -5,6 +5,7 @@ import roost.wire.proto.AskOutputs;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
 import roost.wire.proto.LiveOutputs;
+import roost.wire.proto.MirrorOffer;
 import roost.wire.proto.Pull;
 import roost.wire.proto.Pulled;
 import roost.wire.proto.ReadPartition;
@@ -18,7 +19,7 @@ public final class ShuffleMethods {
       new Method<>(80, Role.NODE, Pull::parser, Pulled::parser);
 
   /** A stream. */
-  public static final Method<ReadPartition, SectionPiece> READ =
+  public static final Method<ReadPartition, SectionPiece> READ_SECTION =
       new Method<>(81, Role.NODE, ReadPartition::parser, SectionPiece::parser);
 
   public static final Method<FindKept, FoundKept> FIND_KEPT =
@@ -26,6 +27,10 @@ public final class ShuffleMethods {
 
   public static final Method<AskOutputs, LiveOutputs> ASK_OUTPUTS =
       new Method<>(83, Role.NODE, AskOutputs::parser, LiveOutputs::parser);
+
+  /** A stream. */
+  public static final Method<MirrorOffer, AskOutputs> MIRROR =
+      new Method<>(84, Role.NODE, MirrorOffer::parser, AskOutputs::parser);
 
   private ShuffleMethods() {}
 }
