@@ -18,6 +18,15 @@ public interface Emitter<K, V> {
    */
   void emitTo(int partition, K key, V value) throws IOException;
 
+  /**
+   * In a {@link Pipeline#keep kept} pipeline, gives all of this split's pairs a number that would
+   * otherwise be repeated in each value. The reducer gets it as {@link TaskContext#label}. It is 0
+   * unless it is set, and can't change after the split's first pair.
+   */
+  default void label(long label) {
+    throw new UnsupportedOperationException("Only the mapper of a kept pipeline can set a label");
+  }
+
   /** Tells the job's {@link Gatherer} something short about the file that is being read. */
   void post(Bytes notice) throws IOException;
 }

@@ -50,6 +50,9 @@ public interface TaskContext {
    */
   FileId source();
 
+  /** In a kept pipeline's reducer, the {@link Emitter#label label} of the latest value. */
+  long label();
+
   /** What the job's {@link Gatherer} wrote, for reducers and the finisher. */
   InputStream gathered() throws IOException;
 

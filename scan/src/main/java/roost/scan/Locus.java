@@ -49,14 +49,14 @@ final class Locus {
     flipped = 0;
   }
 
-  void add(Bytes value, FileId file) {
+  void add(Bytes value, FileId file, long headerDigest) {
     RecordValue.Layout layout = RecordValue.decode(value, in);
     if (latest.isEmpty() || !latest.getLast().layout().alleles().equals(layout.alleles())) {
       latest = variants.computeIfAbsent(layout.alleles(), _ -> new ArrayList<>());
     }
     // A repeat's genotypes are never read, and all unplaced variants of a file may be at POS 0.
     boolean repeat = !latest.isEmpty() && latest.getLast().file().equals(file);
-    latest.add(new Listing(file, lists.numberOf(layout.digest()), stored.length(), layout, false));
+    latest.add(new Listing(file, lists.numberOf(headerDigest), stored.length(), layout, false));
     stored.put(value.array(), value.offset(), repeat ? layout.idEnd() : value.length());
   }
 

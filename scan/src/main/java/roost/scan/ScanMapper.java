@@ -57,10 +57,12 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     try {
       reader.read(
           split,
-          (header, variant, genotypes, allAlts) ->
-              out.emit(
-                  LocusKey.encode(variant.contig(), variant.position(), key),
-                  value.encode(header.digest(), variant, genotypes, allAlts)));
+          (header, variant, genotypes, allAlts) -> {
+            out.label(header.digest());
+            out.emit(
+                LocusKey.encode(variant.contig(), variant.position(), key),
+                value.encode(variant, genotypes, allAlts));
+          });
     } catch (BadFile e) {
       out.post(new Notice.Bad(context.source(), e).encode());
       return;

@@ -70,7 +70,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
     locus.clear();
     for (Bytes value : values) {
-      locus.add(value, context.source());
+      locus.add(value, context.source(), context.label());
     }
     Map<Alleles, List<Listing>> variants = locus.join();
     if (!regions.contain(key)) {

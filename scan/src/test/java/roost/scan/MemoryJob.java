@@ -44,7 +44,7 @@ final class MemoryJob implements Finisher.Results {
     static final Plan SIMPLE = new Plan(Integer.MAX_VALUE, 1, 1);
   }
 
-  private record Value(FileId file, Bytes bytes) {}
+  private record Value(FileId file, long label, Bytes bytes) {}
 
   private static final long TASK_MEMORY = 256 << 20;
 
@@ -216,7 +216,12 @@ final class MemoryJob implements Finisher.Results {
     public void emit(Bytes key, Bytes value) {
       shuffled
           .computeIfAbsent(key.copy(), _ -> new ArrayList<>())
-          .add(new Value(source(), offCentre(value)));
+          .add(new Value(source(), label, offCentre(value)));
+    }
+
+    @Override
+    public void label(long value) {
+      label = value;
     }
 
     @Override
@@ -244,6 +249,7 @@ final class MemoryJob implements Finisher.Results {
     private final int task;
     private final int tasks;
     @Nullable FileId source;
+    long label;
 
     Context(int task, int tasks) {
       this.task = task;
@@ -252,6 +258,7 @@ final class MemoryJob implements Finisher.Results {
 
     Bytes give(Value value) {
       source = value.file();
+      label = value.label();
       return value.bytes();
     }
 
@@ -286,6 +293,11 @@ final class MemoryJob implements Finisher.Results {
     @Override
     public Split inputFile(FileId file) {
       return requireNonNull(inputs.get(file));
+    }
+
+    @Override
+    public long label() {
+      return label;
     }
 
     @Override

@@ -26,6 +26,8 @@ import roost.shuffle.TestJob.Pair;
 import roost.shuffle.kept.StateFile;
 import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
+import roost.wire.proto.SavedOutput;
+import roost.wire.proto.SavedShuffle;
 
 /** Later jobs get the same records with all, some or none of what earlier ones kept. */
 class KeptShuffleTest {
@@ -56,7 +58,7 @@ class KeptShuffleTest {
     for (int i = 0; i < 1500; i++) {
       String key = "%03d".formatted(random.nextInt(1000));
       int partition = (int) PARTITIONS.stream().filter(first -> first.compareTo(key) <= 0).count();
-      pairs.add(new Pair(partition, key, "<file" + file + ">" + i + "x".repeat(100)));
+      pairs.add(new Pair(partition, key, i + "x".repeat(100) + "<file" + file + ">"));
     }
     return pairs;
   }

@@ -176,6 +176,11 @@ final class FakeTask implements TaskContext, Emitter<Bytes, Bytes> {
   }
 
   @Override
+  public long label() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public FileId source() {
     throw new UnsupportedOperationException();
   }

@@ -10,13 +10,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import roost.api.FileId;
 import roost.api.PerTask;
 import roost.api.Pipeline;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
+import roost.shuffle.records.KeyGroups;
 import roost.wire.FileRuns;
 import roost.wire.JobInputs;
 import roost.wire.Trees;
@@ -196,17 +195,17 @@ public final class Attempt {
 
   public void reading(InputSplit split) {
     reading(split.getFile().getPath());
-    sourceIs(() -> StoredSplit.fileOf(split));
+    context.file = StoredSplit.fileOf(split);
   }
 
   public void readingNothing() {
     reading("");
-    context.source = null;
+    context.file = null;
   }
 
-  /** Sets what {@link TaskContext#source} answers. */
-  public void sourceIs(Supplier<FileId> source) {
-    context.source = source;
+  /** For {@link TaskContext#source} and {@link TaskContext#label} in a kept pipeline's reducer. */
+  public void valuesComeFrom(KeyGroups<?> values) {
+    context.values = values;
   }
 
   /** For a kept pipeline's mapper, which may start before they are on this machine. */

@@ -10,13 +10,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.api.FileId;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.client.FileReader;
 import roost.client.ReadMeter;
+import roost.shuffle.records.KeyGroups;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.ErrorCode;
@@ -40,7 +40,8 @@ final class AttemptContext implements TaskContext {
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
   volatile boolean referencesWithheld;
-  @Nullable Supplier<FileId> source;
+  @Nullable FileId file;
+  @Nullable KeyGroups<?> values;
 
   private final RunnerJob setup;
   private final Phase phase;
@@ -157,11 +158,22 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public FileId source() {
-    if (source == null) {
+    if (values != null) {
+      return values.origin().file();
+    }
+    if (file == null) {
       throw new IllegalStateException(
           "Only a mapper that is reading a file, and a kept pipeline's reducer, have a source");
     }
-    return source.get();
+    return file;
+  }
+
+  @Override
+  public long label() {
+    if (values == null) {
+      throw new IllegalStateException("Only a kept pipeline's reducer has labels");
+    }
+    return values.origin().label();
   }
 
   @Override

@@ -109,6 +109,11 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   }
 
   @Override
+  public void label(long label) {
+    shuffle.label(label);
+  }
+
+  @Override
   public void post(Bytes notice) throws IOException {
     if (finishing) {
       throw refusal("post after its last split");

@@ -55,7 +55,7 @@ final class ReduceTask {
           decode,
           key -> {
             if (pipeline.keptVersion() != null) {
-              attempt.sourceIs(() -> key.origin().file());
+              attempt.valuesComeFrom(key);
             }
             reducer.reduce(pipeline.keys().decode(key.key()), key);
           });

@@ -99,5 +99,8 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
   public void emitTo(int partition, K key, V value) {}
 
   @Override
+  public void label(long label) {}
+
+  @Override
   public void post(Bytes notice) {}
 }

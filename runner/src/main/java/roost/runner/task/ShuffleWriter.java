@@ -29,6 +29,7 @@ final class ShuffleWriter implements AutoCloseable {
   private final Map<ByteString, FileId> notices = new LinkedHashMap<>();
   private long noticeBytes;
   private Origin origin;
+  private boolean emitted;
 
   ShuffleWriter(Attempt attempt) throws IOException {
     this.attempt = attempt;
@@ -48,9 +49,20 @@ final class ShuffleWriter implements AutoCloseable {
   /** Says which cell the next records come from. */
   void from(int cell, FileId file, long start) {
     origin = Origin.ofCell(output.id(), cell, file, start);
+    emitted = false;
+  }
+
+  void label(long label) {
+    if (label != origin.label()) {
+      if (emitted) {
+        throw new IllegalStateException("A split's label can't change after its first pair");
+      }
+      origin = origin.labelled(label);
+    }
   }
 
   void add(int partition, Bytes key, Bytes value) throws IOException {
+    emitted = true;
     add(partition, origin, key, value);
   }
 

@@ -12,12 +12,12 @@ import roost.scan.vcf.Variant;
 
 /**
  * Writes and reads what one record says about one ALT. Every later night reads these bytes, so they
- * are few, and a change to them needs a new version of the kept pipeline. In order:
+ * are few, and a change to them needs a new version of the kept pipeline. The digest of the file's
+ * header is the value's label. In order:
  *
  * <ol>
  *   <li>A byte of flags, which also holds the alleles if each is one base, or ALT is a dot.
  *   <li>Other alleles and their end, spelled out.
- *   <li>The digest of the file's header.
  *   <li>The {@link VariantId ID}.
  *   <li>For a provisional record with several ALTs, the copies of any of them, after their size.
  *   <li>The genotypes.
@@ -50,21 +50,14 @@ public final class RecordValue {
    * @param turnedAt the genotypes that give REF's copies when they are flipped
    */
   public record Layout(
-      Alleles alleles,
-      boolean provisional,
-      long digest,
-      int idAt,
-      int idEnd,
-      int genotypesAt,
-      int turnedAt) {}
+      Alleles alleles, boolean provisional, int idAt, int idEnd, int genotypesAt, int turnedAt) {}
 
   private final GenotypeEncoder encoder = new GenotypeEncoder();
   private final ByteWriter out = new ByteWriter();
   private final ByteWriter piece = new ByteWriter();
 
   /** The result is valid until the next call. */
-  public Bytes encode(
-      long digest, Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts) {
+  public Bytes encode(Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts) {
     int code = codeOf(variant.ref(), variant.alt());
     out.clear()
         .put(
@@ -76,7 +69,7 @@ public final class RecordValue {
       putAllele(variant.alt());
       out.putVarint(variant.end());
     }
-    VariantId.encode(variant.id(), out.putLong(digest));
+    VariantId.encode(variant.id(), out);
     if (allAlts != null) {
       encoder.encode(allAlts, piece.clear());
       out.putSized(piece.view());
@@ -112,20 +105,13 @@ public final class RecordValue {
         (flags & SPELLED_OUT) == 0
             ? SINGLE_BASES[flags & (SPELLED_OUT - 1)]
             : new Alleles(getAllele(in), getAllele(in), in.getVarint());
-    long digest = in.getLong();
     int idAt = in.position() - value.offset();
     VariantId.skip(in);
     int idEnd = in.position() - value.offset();
     int allAltsBytes = (flags & HAS_ALL_ALTS) == 0 ? 0 : in.getCount();
     int turnedAt = in.position() - value.offset();
     return new Layout(
-        alleles,
-        (flags & PROVISIONAL) != 0,
-        digest,
-        idAt,
-        idEnd,
-        turnedAt + allAltsBytes,
-        turnedAt);
+        alleles, (flags & PROVISIONAL) != 0, idAt, idEnd, turnedAt + allAltsBytes, turnedAt);
   }
 
   private static String getAllele(ByteReader in) {

@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.records.MergeCursor;
@@ -22,8 +25,10 @@ import roost.wire.proto.Traffic;
 
 /** Merges a lot's runs into fewer, and takes the records of withdrawn files out of them. */
 public final class Compaction {
+  private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
+
   /** With less memory than this for each run, another pass costs less than the merge's seeks. */
-  private static final int LEAST_REQUEST_BYTES = 128 << 10;
+  private static final int LEAST_REQUEST_BYTES = 64 << 10;
 
   private static final int LARGE_BLOCK_BYTES = 1 << 20;
   private static final int FEWEST_WAYS = 8;
@@ -33,34 +38,52 @@ public final class Compaction {
 
   private Compaction() {}
 
-  /** Merges the smallest neighbours if there are more runs than a reducer can merge at once. */
-  static void limitRuns(Lot lot) throws IOException {
-    if (!lot.compacting.tryLock()) {
+  /** On a thread of its own: while a home writes no runs, every source waits for it. */
+  static void limitRunsSoon(Lot lot) {
+    if (lot.compacting.isLocked() || lot.runs().size() <= ways(lot)) {
       return;
     }
-    try {
-      List<Run> runs = lot.runs();
-      long longest = runs.stream().mapToInt(Run::longestBlock).max().orElse(0);
-      long ways =
-          Math.max(
-              longest > LARGE_BLOCK_BYTES ? 2 : FEWEST_WAYS,
-              lot.memory.mergeShare() / Math.max(LEAST_REQUEST_BYTES, 2 * longest));
-      if (runs.size() > ways) {
-        int width = (int) Math.max(2, ways / 2);
-        List<Run> smallest =
-            IntStream.rangeClosed(0, runs.size() - width)
-                .mapToObj(from -> runs.subList(from, from + width))
-                .min(Comparator.comparingLong(Compaction::bytes))
-                .orElseThrow();
-        lot.replace(
-            smallest,
-            List.of(merge(lot, smallest, _ -> true, Traffic.FOREGROUND)),
-            Map.of(),
-            Map.of());
+    PlatformThreads.start(
+        () -> {
+          try {
+            limitRuns(lot, 1);
+          } catch (IOException e) {
+            LOG.warn("Cannot merge sorted runs: {}", e.toString());
+          }
+        });
+  }
+
+  /** Merges the smallest neighbours while there are over so many times what suits one merge. */
+  static void limitRuns(Lot lot, int times) throws IOException {
+    while (lot.runs().size() > times * ways(lot)) {
+      lot.compacting.lock();
+      try {
+        List<Run> runs = lot.runs();
+        long ways = ways(lot);
+        if (runs.size() > times * ways) {
+          int width = (int) Math.max(2, ways / 2);
+          List<Run> smallest =
+              IntStream.rangeClosed(0, runs.size() - width)
+                  .mapToObj(from -> runs.subList(from, from + width))
+                  .min(Comparator.comparingLong(Compaction::bytes))
+                  .orElseThrow();
+          lot.replace(
+              smallest,
+              List.of(merge(lot, smallest, _ -> true, Traffic.FOREGROUND)),
+              Map.of(),
+              Map.of());
+        }
+      } finally {
+        lot.compacting.unlock();
       }
-    } finally {
-      lot.compacting.unlock();
     }
+  }
+
+  private static long ways(Lot lot) {
+    long longest = lot.runs().stream().mapToInt(Run::longestBlock).max().orElse(0);
+    return Math.max(
+        longest > LARGE_BLOCK_BYTES ? 2 : FEWEST_WAYS,
+        lot.memory.mergeShare() / Math.max(LEAST_REQUEST_BYTES, 2 * longest));
   }
 
   /** Merges the small runs that later nights have added. Returns whether there were any. */

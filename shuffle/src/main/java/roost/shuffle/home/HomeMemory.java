@@ -115,7 +115,7 @@ public final class HomeMemory implements AutoCloseable {
       for (Lot lot = awaitPressure(); lot != null; lot = awaitPressure()) {
         try {
           lot.flush();
-          Compaction.limitRuns(lot);
+          Compaction.limitRunsSoon(lot);
         } catch (IOException | RuntimeException e) {
           LOG.warn("Cannot write a sorted run: {}", e.toString());
           Thread.sleep(RETRY_MILLIS);

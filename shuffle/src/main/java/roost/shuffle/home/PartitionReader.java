@@ -49,6 +49,8 @@ public final class PartitionReader {
   }
 
   void sendTo(Sink sink) throws IOException, InterruptedException {
+    // Each run takes two blocks at least, so merging ahead must not have fallen far behind.
+    PlatformThreads.run(() -> Compaction.limitRuns(lot, 2));
     HomeMemory memory = lot.memory;
     long share =
         Math.min(

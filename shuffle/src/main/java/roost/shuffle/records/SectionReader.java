@@ -25,6 +25,8 @@ public final class SectionReader extends RecordCursor {
   private long limit = Long.MAX_VALUE;
   private byte[] block = {};
   private byte[] lastBlock = {};
+  private byte[] restored = new byte[SectionWriter.LONGEST_SHARING_VALUE];
+  private byte[] lastRestored = new byte[SectionWriter.LONGEST_SHARING_VALUE];
   private int length;
   private int at;
 
@@ -67,15 +69,28 @@ public final class SectionReader extends RecordCursor {
       return false;
     }
     origin = readVarint();
-    int keyCode = readVarint();
-    int valueLength = readVarint();
-    if (keyCode > 0) {
-      key.set(block, at, keyCode - 1);
-      at += keyCode - 1;
+    int code = readVarint();
+    int rest = readVarint();
+    if (code % 2 == 1) {
+      key.set(block, at, code / 2);
+      at += code / 2;
     }
-    value.set(block, at, valueLength);
-    at += valueLength;
+    if (code % 2 == 1 || code == 0) {
+      value.set(block, at, rest);
+    } else {
+      restore(code / 2, rest);
+    }
+    at += rest;
     return true;
+  }
+
+  private void restore(int shared, int rest) {
+    byte[] free = lastRestored;
+    lastRestored = restored;
+    restored = free;
+    System.arraycopy(value.array(), value.offset(), restored, 0, shared);
+    System.arraycopy(block, at, restored, shared, rest);
+    value.set(restored, 0, shared + rest);
   }
 
   private int readVarint() {

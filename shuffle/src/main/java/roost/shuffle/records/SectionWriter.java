@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import roost.api.Bytes;
 import roost.wire.proto.SectionIndex;
@@ -13,9 +14,10 @@ import roost.wire.proto.SectionIndex;
  *
  * <p>A section is a list of blocks, each after its length and a checksum that is bound to its
  * place. First come those with the table of origins, then those with records, and each kind ends
- * with an empty block. A record is three varints (its origin's number, its key's length plus one,
- * and its value's length), the key and the value. A key length of 0 repeats the last key of the
- * block.
+ * with an empty block. A record is three varints (its origin's number, a code, and the length of
+ * its value's rest), the key and that rest. An odd code is twice the key's length and one. An even
+ * one repeats the block's last key, and is twice the bytes that the value starts with of the last
+ * value.
  */
 public final class SectionWriter {
   public static final int BLOCK_BYTES = 32 << 10;
@@ -24,12 +26,18 @@ public final class SectionWriter {
   /** A reader of a key range wastes half of this in each run, and the index has 4,096 per GiB. */
   private static final int INDEX_EVERY_BYTES = 256 << 10;
 
+  /** A reader copies a value to put its start back, which only a short one is worth. */
+  static final int LONGEST_SHARING_VALUE = 1024;
+
+  private static final int MOST_SHARED_BYTES = 32;
   private static final int LONGEST_INDEXED_KEY = 256;
 
   private final OutputStream out;
   private final long identity;
   private final SectionIndex.Builder index = SectionIndex.newBuilder();
   private final Bytes lastKey = new Bytes();
+  private final byte[] lastHead = new byte[MOST_SHARED_BYTES];
+  private int lastHeadLength;
   private byte[] block = new byte[HEADER_BYTES + BLOCK_BYTES];
   private int used = HEADER_BYTES;
   private long position;
@@ -73,16 +81,32 @@ public final class SectionWriter {
       indexed = position;
     }
     boolean repeats = !first && Keys.equal(key, lastKey);
+    int shared = share(value, repeats);
+    int rest = value.length() - shared;
     int at = Varints.write(block, used, origin);
-    at = Varints.write(block, at, repeats ? 0 : key.length() + 1);
-    at = Varints.write(block, at, value.length());
+    at = Varints.write(block, at, repeats ? 2 * shared : 2 * key.length() + 1);
+    at = Varints.write(block, at, rest);
     if (!repeats) {
       System.arraycopy(key.array(), key.offset(), block, at, key.length());
       lastKey.set(block, at, key.length());
       at += key.length();
     }
-    System.arraycopy(value.array(), value.offset(), block, at, value.length());
-    used = at + value.length();
+    System.arraycopy(value.array(), value.offset() + shared, block, at, rest);
+    used = at + rest;
+  }
+
+  /**
+   * Returns how much of its start the value can take from the last one, and remembers that start.
+   */
+  private int share(Bytes value, boolean mayShare) {
+    int head = Math.min(value.length(), MOST_SHARED_BYTES);
+    int most =
+        mayShare && value.length() <= LONGEST_SHARING_VALUE ? Math.min(head, lastHeadLength) : 0;
+    int differs =
+        Arrays.mismatch(lastHead, 0, most, value.array(), value.offset(), value.offset() + most);
+    System.arraycopy(value.array(), value.offset(), lastHead, 0, head);
+    lastHeadLength = head;
+    return differs < 0 ? most : differs;
   }
 
   private void makeRoom(int bytes) throws IOException {
