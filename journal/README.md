@@ -61,3 +61,4 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Jobs on a cluster that stays cut](lasting-cuts.md)
 - [Jobs and full disks](full-disks.md)
 - [How many reduces](default-reduces.md)
+- [The sample weighs output, not input](weighted-sample.md)

@@ -17,6 +17,14 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
   private static final long MOST_BYTES = 16 << 20;
   private static final long MOST_BYTES_READING_ON = 128 << 20;
 
+  /** What a record costs its reducer besides its bytes, as so many bytes. */
+  private static final int BYTES_PER_RECORD = 24;
+
+  /** A window's keys, and the bytes of output for each stored byte that gave them. */
+  record Keys(List<ByteString> keys, float outputPerByte) {
+    static final Keys NONE = new Keys(List.of(), 0);
+  }
+
   private final Attempt attempt;
   private final Pipeline<R, K, V> pipeline;
   private final InputSplit window;
@@ -24,6 +32,8 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
   private final long mostBytes;
   private final KeySample sample = new KeySample();
   private long bytesRead;
+  private long readTo;
+  private long emitted;
   private boolean cutShort;
 
   /** Reading ends at position {@code enough}, if there has been a key by then. */
@@ -40,7 +50,7 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
     mostBytes = readsOn ? MOST_BYTES_READING_ON : MOST_BYTES;
   }
 
-  List<ByteString> keys(SampledFile file) throws IOException {
+  Keys keys(SampledFile file) throws IOException {
     attempt.reading(window);
     Mapper<R, K, V> mapper = attempt.create(pipeline.mapper());
     try {
@@ -61,7 +71,8 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
     }
     attempt.closeJobObjects();
     file.endWindow();
-    return sample.keys();
+    long mapped = (cutShort ? readTo : window.getEnd()) - window.getStart();
+    return new Keys(sample.keys(), (float) emitted / (float) Math.max(1, mapped));
   }
 
   long bytesRead() {
@@ -86,13 +97,17 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
       throws IOException {
     int read = file.read(position, into, offset, length);
     bytesRead += read;
+    readTo = Math.max(readTo, position + read);
     return read;
   }
 
   @Override
   public void emit(K key, V value) throws IOException {
     attempt.progress().step();
-    sample.add(pipeline.keys().encode(key));
+    Bytes encoded = pipeline.keys().encode(key);
+    sample.add(encoded);
+    emitted +=
+        (long) BYTES_PER_RECORD + encoded.length() + pipeline.values().encode(value).length();
   }
 
   @Override

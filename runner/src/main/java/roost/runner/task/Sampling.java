@@ -1,6 +1,5 @@
 package roost.runner.task;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +54,7 @@ final class Sampling<R, K, V> {
     long fileIndex = 0;
     for (int i = 0; i < windows.size(); i++) {
       InputSplit window = windows.get(i);
-      List<ByteString> keys = List.of();
+      SampledWindow.Keys keys = SampledWindow.Keys.NONE;
       if (accepted.contains(window.getFile().getPath())
           && (!longRecords || spent <= budget * i / windows.size())) {
         if (file == null || fileIndex != window.getFileIndex()) {
@@ -64,19 +63,29 @@ final class Sampling<R, K, V> {
         }
         keys = sample(window, file);
       }
-      attempt.result().addAllSampledKeys(keys).addKeysPerSplit(keys.size());
+      attempt
+          .result()
+          .addAllSampledKeys(keys.keys())
+          .addKeysPerSplit(keys.keys().size())
+          .addOutputPerByte(keys.outputPerByte());
     }
   }
 
-  private List<ByteString> sample(InputSplit window, SampledFile file) throws IOException {
+  private SampledWindow.Keys sample(InputSplit window, SampledFile file) throws IOException {
     // Only a kept pipeline must emit as it reads, so that where to stop doesn't depend on timing.
     boolean readsOn = pipeline.keptVersion() != null && pipeline.input().splittable();
-    List<ByteString> keys = sampleFrom(window.getStart(), window, file, readsOn);
+    SampledWindow.Keys keys =
+        longRecords ? SampledWindow.Keys.NONE : sampleFrom(window.getStart(), window, file, false);
+    if (readsOn && keys.keys().isEmpty()) {
+      keys = sampleFrom(window.getStart(), window, file, true);
+    }
     // Plain gzip can be read only from its start.
-    return keys.isEmpty() && window.getStart() > 0 ? sampleFrom(0, window, file, readsOn) : keys;
+    return keys.keys().isEmpty() && window.getStart() > 0
+        ? sampleFrom(0, window, file, readsOn)
+        : keys;
   }
 
-  private List<ByteString> sampleFrom(
+  private SampledWindow.Keys sampleFrom(
       long start, InputSplit window, SampledFile file, boolean readsOn) throws IOException {
     long enough = start + window.getEnd() - window.getStart();
     long end = readsOn ? window.getFile().getData().getSize() : enough;
@@ -87,7 +96,7 @@ final class Sampling<R, K, V> {
             window.toBuilder().setStart(start).setEnd(end).build(),
             enough,
             readsOn);
-    List<ByteString> keys = sampled.keys(file);
+    SampledWindow.Keys keys = sampled.keys(file);
     if (readsOn && sampled.wasCostly()) {
       longRecords = true;
       spent += sampled.bytesRead();

@@ -29,7 +29,7 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
 
   /**
    * Cuts the sampled keys into ranges of even weight. Each window stands for as many input bytes,
-   * however many keys it gave. Equal boundaries collapse, so there may be fewer ranges.
+   * and weighs what those give as output. Equal boundaries collapse, so there may be fewer ranges.
    *
    * @param results one for each task, in order
    */
@@ -60,8 +60,10 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
     Iterator<Integer> windows = hits.iterator();
     for (TaskResult result : results) {
       Iterator<ByteString> keys = result.getSampledKeysList().iterator();
-      for (int count : result.getKeysPerSplitList()) {
-        double weight = (double) windows.next() / count;
+      for (int split = 0; split < result.getKeysPerSplitCount(); split++) {
+        int count = result.getKeysPerSplit(split);
+        double output = split < result.getOutputPerByteCount() ? result.getOutputPerByte(split) : 1;
+        double weight = windows.next() * output / count;
         for (int i = 0; i < count; i++) {
           ByteString key = keys.next();
           weighted.add(

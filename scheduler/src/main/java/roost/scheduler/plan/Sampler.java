@@ -9,9 +9,16 @@ import roost.wire.FileRuns;
 /** Picks one window at a random place in each equal stretch of the input's bytes. Immutable. */
 final class Sampler {
   private static final long WINDOW_BYTES = 64 << 10;
-  private static final int WINDOWS_PER_REDUCE = 10;
+  private static final int FEWEST_PER_REDUCE = 10;
+
+  /** A tenth of a cohort's bytes may give most of its records (journal/weighted-sample.md). */
+  private static final int MOST_PER_REDUCE = 30;
+
+  /** Between those two, a window's seeks may cost about a fortieth of the reading. */
+  private static final long INPUT_BYTES_PER_WINDOW = 32 << 20;
+
   private static final int FEWEST_WINDOWS = 100;
-  private static final int MOST_WINDOWS = 50_000;
+  private static final int MOST_WINDOWS = 100_000;
 
   /** A task reads one window at a time, so few groups need several each (journal/disk-queue.md). */
   private static final int WINDOWS_PER_TASK = 8;
@@ -21,7 +28,12 @@ final class Sampler {
 
   Sampler(boolean splittable, long inputBytes, int reduces) {
     this.splittable = splittable;
-    int windows = Math.clamp((long) WINDOWS_PER_REDUCE * reduces, FEWEST_WINDOWS, MOST_WINDOWS);
+    long wanted =
+        Math.clamp(
+            inputBytes / INPUT_BYTES_PER_WINDOW,
+            (long) FEWEST_PER_REDUCE * reduces,
+            (long) MOST_PER_REDUCE * reduces);
+    int windows = Math.clamp(wanted, FEWEST_WINDOWS, MOST_WINDOWS);
     // One reduce needs no boundary, but a job that can't start should still fail before its maps.
     this.stride = (double) Math.max(1, inputBytes) / (reduces == 1 ? 1 : windows);
   }

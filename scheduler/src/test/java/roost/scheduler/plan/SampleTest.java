@@ -67,6 +67,18 @@ class SampleTest {
   }
 
   @Test
+  void aWindowWeighsWhatItsBytesGiveAsOutput() {
+    Sample sample = new Sample(List.of(), List.of(1, 1, 1, 1));
+    TaskResult result =
+        keys("a", "b", "c", "x", "y", "z")
+            .addAllKeysPerSplit(List.of(1, 1, 1, 3))
+            .addAllOutputPerByte(List.of(1f, 1f, 1f, 9f))
+            .build();
+
+    assertThat(boundaries(sample, result, 4)).containsExactly("x", "y", "z");
+  }
+
+  @Test
   void aHotKeyGivesNoDuplicateBoundariesAndLeavesTheRestEven() {
     Sample sample = new Sample(List.of(), List.of(1));
     TaskResult hot =
