@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Where an unthrottled scan's time goes](critical-path.md)
 - [Design review of the job side](design-review-jobs.md)
 - [Design review: the storage side](design-review-storage.md)
+- [One queue for each disk](disk-queue.md)
 - [Several disks in one worker](disks.md)
 - [The fault runner](fault-runner.md)
 - [Following the manual on separate machines](following-the-manual.md)
@@ -22,6 +23,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [One I/O scheduler, in shared memory](io-scheduler.md)
 - [The code's assumptions, checked against their sources](library-assumptions.md)
 - [Loading, small files and the sort](load-and-sort.md)
+- [One memory setting, and one launcher](memory.md)
 - [The namespace: pins, reaping and walks](namespace-and-pins.md)
 - [Closing in on the disks' floor](night.md)
 - [Owners, totals and the trash](owners-and-trash.md)

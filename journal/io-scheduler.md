@@ -1,5 +1,7 @@
 # One I/O scheduler, in shared memory
 
+Disks have since got [a queue of their own](disk-queue.md). What follows on repair still holds for uplinks.
+
 ## Problem
 
 Runners read block files themselves, and a rack's workers share one uplink. All must draw on the same budgets, while tests kill
