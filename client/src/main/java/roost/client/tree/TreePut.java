@@ -38,6 +38,10 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   private static final int MOST_PIECES = 4;
   private static final int FEWEST_LANES = 4;
   private static final int MOST_LANES = 128;
+
+  /** With more, machines that all load at once starve each other: journal/real-machines.md. */
+  private static final long LANES_PER_CORE = 6;
+
   private static final long MEMORY_PER_LANE = 16 << 20;
 
   public void put(InputStream source, String path) throws IOException {
@@ -182,6 +186,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
         committer) {
       List<WorkerInfo> heads = heads();
       long lanes = Math.min(2L * heads.size(), Runtime.getRuntime().maxMemory() / MEMORY_PER_LANE);
+      lanes = Math.min(lanes, LANES_PER_CORE * Runtime.getRuntime().availableProcessors());
       new Intake(
               new Spread(heads.size(), workers.blockSize()),
               new Loader(heads, committer, skips, progress),
