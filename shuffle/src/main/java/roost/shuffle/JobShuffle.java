@@ -1,5 +1,6 @@
 package roost.shuffle;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -47,6 +48,7 @@ public final class JobShuffle implements AutoCloseable {
   private final Runnable onClose;
   private final ShuffleFolder scratch;
   private final Uplink uplink;
+  private final Readers readers;
   private volatile List<PartitionHome> homes = List.of();
   private volatile @Nullable Parts parts;
   private @Nullable MapOutputs named;
@@ -62,6 +64,7 @@ public final class JobShuffle implements AutoCloseable {
     this.scratch = scratch;
     this.scheduler = scheduler;
     this.onClose = onClose;
+    readers = new Readers(services.rpc());
     uplink = new Uplink(services.self().getRack(), services.throttle());
   }
 
@@ -180,7 +183,8 @@ public final class JobShuffle implements AutoCloseable {
             .map(PartitionHome::getWorker)
             .findFirst()
             .orElse(services.self());
-    try (Pulse _ = Pulse.start(reader, SectionPiece.getDefaultInstance())) {
+    try (Closeable _ = readers.watch(reader, passOn ? "" : request.getAddress());
+        Pulse _ = Pulse.start(reader, SectionPiece.getDefaultInstance())) {
       if (passOn && !home.getName().equals(services.self().getName())) {
         relay(request, home, reader);
       } else {
@@ -199,7 +203,11 @@ public final class JobShuffle implements AutoCloseable {
 
   private void relay(ReadPartition request, WorkerInfo home, Exchange reader)
       throws RoostException {
-    ReadPartition fromHere = request.toBuilder().setRack(services.self().getRack()).build();
+    ReadPartition fromHere =
+        request.toBuilder()
+            .setRack(services.self().getRack())
+            .setAddress(services.self().getAddress())
+            .build();
     try (Exchange source =
         services
             .rpc()
@@ -226,6 +234,7 @@ public final class JobShuffle implements AutoCloseable {
   @Override
   public synchronized void close() {
     onClose.run();
+    readers.close();
     Parts known = parts;
     if (known == null) {
       return;

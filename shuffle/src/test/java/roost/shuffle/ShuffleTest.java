@@ -178,6 +178,22 @@ class ShuffleTest {
   }
 
   @Test
+  void readersThatWentSilentDoNotKeepTheHomesMemory() throws Exception {
+    start(SMALL);
+    List<Pair> pairs =
+        IntStream.range(0, 30_000).mapToObj(i -> new Pair(0, "k" + i, "v".repeat(1000))).toList();
+    job.map(0, cluster.worker(1), pairs);
+    job.name();
+    job.awaitReady();
+    cluster.worker(2).stop();
+    try (Exchange first = job.readAndStall(0, cluster.worker(2));
+        Exchange second = job.readAndStall(0, cluster.worker(2))) {
+      assertThat(first.payloadBytes() + second.payloadBytes()).isPositive();
+      assertThat(job.reduce(0, null)).hasSize(pairs.size());
+    }
+  }
+
+  @Test
   void attemptsThatLostOrNeverEndedAreLeftOut() throws Exception {
     start(SMALL);
     job.map(3, cluster.worker(1), pairs(100));

@@ -32,6 +32,7 @@ import roost.shuffle.task.MapOutput;
 import roost.shuffle.task.SectionInput;
 import roost.wire.Layout;
 import roost.wire.methods.RunnerMethods;
+import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundOutput;
 import roost.wire.proto.JobRecord;
@@ -45,6 +46,7 @@ import roost.wire.proto.PartitionHome;
 import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.PutMapOutput;
 import roost.wire.proto.ReadPartition;
+import roost.wire.proto.SectionPiece;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
 
@@ -259,6 +261,22 @@ final class TestJob implements AutoCloseable {
       }
     }
     return records;
+  }
+
+  /** Starts to read in a worker's name, and stops after the first bytes. */
+  Exchange readAndStall(int partition, Worker reader) throws IOException {
+    ReadPartition.Builder request =
+        ReadPartition.newBuilder().setJob(record.getId()).setPartition(partition).setDigest(digest);
+    Exchange home =
+        cluster.rpc.open(
+            homes[partition].info.getAddress(),
+            ShuffleMethods.READ_SECTION,
+            request.setAddress(reader.info.getAddress()).build(),
+            Duration.ofMinutes(1));
+    while (home.payloadBytes() == 0) {
+      home.receive(SectionPiece.parser());
+    }
+    return home;
   }
 
   List<String> reduceAll() throws Exception {

@@ -2,9 +2,11 @@ package roost.runner.input;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +27,19 @@ public final class Adoption {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   /**
-   * A cell that only a mirror stands for has one copy left. Each map decodes such cells again, up
-   * to this fraction of its input, so a death is mended in a few nights and delays none of them
-   * much.
+   * Each map decodes up to this fraction of its input again, which delays no night much: first what
+   * only a mirror stands for, since that has one copy left, and then its smallest outputs.
    */
   private static final int SHARE_TO_MEND = 16;
 
-  private record Address(long block, long offset, int check, long bytes) {}
+  /** Each night adds an output, which every home has to know of for as long as a map adopts it. */
+  private static final int MOST_OUTPUTS = 40;
+
+  private record Address(long block, long offset, int check, long bytes) {
+    static Address of(Cell cell) {
+      return new Address(cell.block(), cell.offset(), cell.check(), cell.bytes());
+    }
+  }
 
   /** A cell in an earlier output. */
   public record Earlier(FoundOutput output, KeptCell cell) {}
@@ -39,10 +47,8 @@ public final class Adoption {
   private final Map<Address, Earlier> found = new HashMap<>();
   private final Map<Long, BitSet> claimed = new LinkedHashMap<>();
   private final Map<Long, FoundOutput> outputsById = new HashMap<>();
-  private long bytesToMend;
 
-  private Adoption(List<FoundOutput> outputs, List<Cell> cells) {
-    bytesToMend = cells.stream().mapToLong(Cell::bytes).sum() / SHARE_TO_MEND;
+  Adoption(List<FoundOutput> outputs, List<Cell> cells) {
     // Where two have a cell, the homes are surer to have the newer.
     for (FoundOutput output :
         outputs.stream()
@@ -56,6 +62,33 @@ public final class Adoption {
             new Address(cell.getBlock(), cell.getOffset(), cell.getCheck(), cell.getBytes()),
             new Earlier(output, cell));
       }
+    }
+    if (!found.isEmpty()) {
+      leaveSomeToMend(cells);
+    }
+  }
+
+  private void leaveSomeToMend(List<Cell> cells) {
+    Map<Long, List<Address>> byOutput = new HashMap<>();
+    List<Address> toMend = new ArrayList<>();
+    for (Cell cell : cells) {
+      Earlier earlier = found.get(Address.of(cell));
+      if (earlier != null) {
+        (earlier.output.getMirror()
+                ? toMend
+                : byOutput.computeIfAbsent(earlier.output.getOutput(), _ -> new ArrayList<>()))
+            .add(Address.of(cell));
+      }
+    }
+    byOutput.values().stream()
+        .sorted(Comparator.comparingLong(some -> some.stream().mapToLong(Address::bytes).sum()))
+        .limit(Math.max(0, byOutput.size() - MOST_OUTPUTS))
+        .forEach(toMend::addAll);
+    long left = cells.stream().mapToLong(Cell::bytes).sum() / SHARE_TO_MEND;
+    for (Iterator<Address> each = toMend.iterator(); left > 0 && each.hasNext(); ) {
+      Address address = each.next();
+      found.remove(address);
+      left -= address.bytes;
     }
   }
 
@@ -88,14 +121,7 @@ public final class Adoption {
 
   /** Null if the cell has to be mapped. */
   public @Nullable Earlier adopt(Cell cell) {
-    Earlier earlier =
-        found.isEmpty()
-            ? null
-            : found.get(new Address(cell.block(), cell.offset(), cell.check(), cell.bytes()));
-    if (earlier != null && earlier.output.getMirror() && bytesToMend > 0) {
-      bytesToMend -= cell.bytes();
-      return null;
-    }
+    Earlier earlier = found.isEmpty() ? null : found.get(Address.of(cell));
     if (earlier != null) {
       claimed
           .computeIfAbsent(earlier.output.getOutput(), _ -> new BitSet())

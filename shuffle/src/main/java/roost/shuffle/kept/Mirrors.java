@@ -112,7 +112,7 @@ public final class Mirrors {
     if (output == null) {
       throw gone(id);
     }
-    OutputEnd end = Objects.requireNonNull(output.end()).toBuilder().clearClaims().build();
+    OutputEnd end = Objects.requireNonNull(output.end());
     Payloads.send(
         exchange,
         MirrorPart.newBuilder()

@@ -46,6 +46,9 @@ public final class Output {
   private @Nullable OutputEnd end;
   private boolean dropped;
 
+  /** Guarded by {@link #logging}. */
+  private boolean unsynced;
+
   @SuppressWarnings("ArrayRecordComponent")
   private record Held(BatchIndex index, byte @Nullable [] bytes, long position) {}
 
@@ -88,9 +91,6 @@ public final class Output {
       for (int number = 0; number < end.getBatches(); number++) {
         output.add(batches.get(number));
         output.evict(number, Traffic.REPAIR);
-      }
-      if (output.file != null) {
-        output.file.sync(Traffic.REPAIR);
       }
     } catch (IOException | RuntimeException e) {
       output.drop();
@@ -194,6 +194,7 @@ public final class Output {
           file = made;
         }
       }
+      unsynced = true;
       long position = append(held.bytes, traffic);
       synchronized (this) {
         batches.set(number, new Held(held.index, null, position));
@@ -219,21 +220,21 @@ public final class Output {
     if (only != null) {
       saved.setMirror(true).addAllPartitions(only);
     }
-    boolean written = false;
     for (int number = 0; number < batches(); number++) {
-      written |= inMemory(number);
       evict(number, Traffic.FOREGROUND);
       saved.addBatches(held(number).index).addPositions(held(number).position);
     }
     synchronized (logging) {
       if (file != null) {
         saved.setFile(file.id());
-        if (written && !dropped()) {
+        if (unsynced && !dropped()) {
           file.sync(Traffic.FOREGROUND);
+          unsynced = false;
         }
       }
     }
-    return saved.setEnd(Objects.requireNonNull(end()).toBuilder().clearClaims());
+    // With its claims, since its job may still be running, and a home may ask for it.
+    return saved.setEnd(Objects.requireNonNull(end()));
   }
 
   /** A copy of a finished output, in a log of its own, without the records of these cells. */

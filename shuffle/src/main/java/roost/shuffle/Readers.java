@@ -1,0 +1,70 @@
+package roost.shuffle;
+
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import roost.throttle.Throttle;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
+
+/**
+ * The streams on which one job's reducers read. A reducer may take its time, so they have no
+ * timeout, and each holds memory for a merge. So they are ended with the job, or when the worker at
+ * their other end shows no life. Thread-safe.
+ */
+final class Readers implements AutoCloseable {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+
+  /** Well after the scheduler has given the worker up. */
+  private static final Duration LONGEST_SILENCE = Rpc.SILENCE.multipliedBy(2);
+
+  private final Rpc rpc;
+  private final Set<Exchange> open = new HashSet<>();
+  private boolean closed;
+
+  Readers(Rpc rpc) {
+    this.rpc = rpc;
+  }
+
+  /** Watches a stream until the result is closed. The address is empty for a runner's. */
+  synchronized Closeable watch(Exchange reader, String address) throws RoostException {
+    if (closed) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, "The job has ended");
+    }
+    open.add(reader);
+    if (!address.isEmpty()) {
+      Thread.startVirtualThread(() -> watchPeer(reader, address));
+    }
+    return () -> forget(reader);
+  }
+
+  private void watchPeer(Exchange reader, String address) {
+    long since = System.nanoTime();
+    while (isOpen(reader)) {
+      if (rpc.silence(address, Duration.ofNanos(System.nanoTime() - since))
+              .compareTo(LONGEST_SILENCE)
+          > 0) {
+        reader.close();
+        return;
+      }
+      Throttle.awaitTime(System.nanoTime() + LOOK_EVERY.toNanos());
+    }
+  }
+
+  private synchronized boolean isOpen(Exchange reader) {
+    return open.contains(reader);
+  }
+
+  private synchronized void forget(Exchange reader) {
+    open.remove(reader);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    open.forEach(Exchange::close);
+  }
+}
