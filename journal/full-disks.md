@@ -14,7 +14,8 @@ its finished maps' output, and the largest failure on each worker, times their c
 | Fail if there was room when it started | Another job may have filled them since |
 | **By its share of the disks** | Chosen: a job may wait only while it holds little that others need |
 
-A tenth fails at once, a hundredth after ten minutes, and less never. These are a judgement. Workers on one host count as one disk, as a local cluster's would
+A tenth fails after 5 s, a hundredth after 30 s, and less never. These are a judgement. The second was ten minutes at first, for which a job that found the disks
+93% full kept everybody from writing. Workers on one host count as one disk, as a local cluster's would
 otherwise hide a job twelve times over.
 
 **A wrong first version** counted the shuffle from the job's usage, which includes every failed attempt. It told a user that the job held 8,617 MiB of 600, and

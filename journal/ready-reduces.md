@@ -30,5 +30,10 @@ A reduce is now taken over only if it was launched after the logged gatherer. Th
 phenotypes. So a reduce moves when its wait in seconds exceeds the time to stream it. The two rates, 50 MiB/s in a rack and 2 MiB/s across, are a judgement:
 the second is about a worker's share of a full uplink, so that a sort's bytes still cross racks once.
 
+**Sizes.** At first all reduces had the same cost, and the scheduler guessed a reduce's bytes from the job's, and its home by taking keys for numbers. On twelve machines a later
+night then ended with reduces that ran away from their homes at a link's speed, for 11 s of 48 on one cohort and 65 s of 127 on another. Three things in the code could do that, and the
+runs don't tell which did: a large partition looked like a straggler, backups crossed racks at any price, and the guess fails where a range spans two chromosomes. Now each home says how
+many bytes each reduce will read there. That gives the home, the order, what counts as slow, and the price of a move or a backup.
+
 **Backups.** The old rule paused them while many reducers were receiving, which no longer happens. It now pauses them while tasks that write are slow on over an
 eighth of the workers. A killed backup used to take its runner down after 5 s, with every map in it. It now gets 60 s if it has neighbours.

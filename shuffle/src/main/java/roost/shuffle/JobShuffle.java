@@ -124,7 +124,7 @@ public final class JobShuffle implements AutoCloseable {
         };
     return new Parts(
         source,
-        new JobHome(id, services.puller(), uplink, shelves, listener),
+        new JobHome(id, layout, services.puller(), uplink, shelves, listener),
         List.of(records, notices),
         kept);
   }

@@ -18,7 +18,7 @@ export async function jobView(id) {
     h("h1", {}, `Job ${job.id}`, ": ", name(spec.name), badge(STATES[job.state])),
     quiet(
       `Submitted ${moment(job.submittedMillis)}`,
-      spec.submitter !== "" && [" by ", name(spec.submitter)],
+      job.owner !== "" && [" by ", name(job.owner)],
       ...[spec.input, ...spec.moreInputs].map((input) => path("Input", input)),
       path("Output", spec.output),
     ),

@@ -83,9 +83,9 @@ export type Job = {
     moreInputs: string[];
     output: string;
     command: string;
-    submitter: string;
   };
   state: "RUNNING" | "SUCCEEDED" | "FAILED" | "CANCELLED";
+  owner: string;
   submittedMillis: Int64;
   endedMillis: Int64;
   report?: Report;

@@ -27,6 +27,10 @@ public final class Layout {
     this.gathers = job.getSpec().getHasGatherer();
   }
 
+  public int reduces() {
+    return reduces;
+  }
+
   /** With the notices' partition, if there is one. */
   public int partitions() {
     return notices() + (gathers ? 1 : 0);

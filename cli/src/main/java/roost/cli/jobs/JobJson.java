@@ -19,7 +19,6 @@ final class JobJson {
     json.addProperty("name", job.getSpec().getName());
     json.addProperty("state", JobText.state(job));
     json.addProperty("owner", job.getOwner());
-    json.addProperty("submitter", job.getSpec().getSubmitter());
     json.addProperty("command", job.getSpec().getCommand());
     json.addProperty("input", job.getSpec().getInput());
     JsonArray inputs = new JsonArray();

@@ -84,7 +84,7 @@ final class JobText {
   /** Who asked for what. */
   static String request(JobRecord job) {
     JobSpec spec = job.getSpec();
-    String by = spec.getSubmitter().isEmpty() ? "" : " by " + spec.getSubmitter();
+    String by = job.getOwner().isEmpty() ? "" : " by " + job.getOwner();
     String command = spec.getCommand().isEmpty() ? "." : ": " + spec.getCommand();
     return "Submitted"
         + by

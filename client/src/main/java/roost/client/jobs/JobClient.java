@@ -47,12 +47,9 @@ public final class JobClient {
     }
   }
 
-  private Command.Builder submission(JobSpec spec, List<NamedFile> attachments) {
-    String user = System.getProperty("user.name");
-    JobSpec.Builder signed =
-        spec.toBuilder().setSubmitter(user + " (" + client.meta().rpc().identity() + ")");
+  private static Command.Builder submission(JobSpec spec, List<NamedFile> attachments) {
     return Command.newBuilder()
-        .setSubmitJob(SubmitJob.newBuilder().setSpec(signed).addAllAttachments(attachments));
+        .setSubmitJob(SubmitJob.newBuilder().setSpec(spec).addAllAttachments(attachments));
   }
 
   public JobRecord status(long job) throws IOException {

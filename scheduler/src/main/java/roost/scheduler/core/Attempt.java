@@ -52,6 +52,10 @@ final class Attempt {
     return task.cost * (1 - fraction);
   }
 
+  double fraction() {
+    return fraction;
+  }
+
   String status() {
     return status;
   }

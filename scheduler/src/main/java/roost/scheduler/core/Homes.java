@@ -28,6 +28,7 @@ final class Homes {
   private final @Nullable Worker[] homes;
   private final Map<Worker, SortedSet<Integer>> byHome = new HashMap<>();
   private final Map<Integer, Long> readyDigests = new HashMap<>();
+  private final Map<Worker, Map<Integer, Long>> bytesByReduce = new HashMap<>();
 
   /** The partitions from {@code notices} on are tiny, and count for nothing in the balance. */
   Homes(long job, Crew crew, int notices, int partitions) {
@@ -57,8 +58,14 @@ final class Homes {
     return Objects.equals(readyDigests.get(partition), digest);
   }
 
+  /** What a reduce will read at this home, as it last said. */
+  long bytesAt(Worker home, int reduce) {
+    return bytesByReduce.getOrDefault(home, Map.of()).getOrDefault(reduce, 0L);
+  }
+
   /** Replaces what the home last said. */
   void setReady(Worker home, PartitionsReady ready) {
+    bytesByReduce.put(home, ready.getBytesByReduceMap());
     Set<Integer> whole = Set.copyOf(ready.getPartitionsList());
     for (int partition : partitionsOn(home)) {
       readyDigests.compute(partition, (p, _) -> whole.contains(p) ? ready.getDigest() : null);

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers that have a slot free after dispatch, and so no local work, for one tick. */
 final class IdleWorkers {
+  // What a reduce can count on if many stream at once. See journal/ready-reduces.md.
+  private static final double NANOS_PER_BYTE_IN_RACK = 1e9 / (50 << 20);
+  private static final double NANOS_PER_BYTE_REMOTE = 1e9 / (2 << 20);
+
   private final Roster roster;
   private final List<Worker> all = new ArrayList<>();
   private final Map<String, List<Worker>> byRack = new HashMap<>();
@@ -33,10 +37,10 @@ final class IdleWorkers {
     return holders.isEmpty() ? anywhere(task) : leastLoaded(roster.findAll(holders).stream(), task);
   }
 
-  /** One in the holders' racks, or else any. */
-  @Nullable Worker near(List<String> holders, Task task) {
-    Worker inRack = inRacksOf(roster.findAll(holders), task);
-    return inRack != null ? inRack : anywhere(task);
+  /** One that could stream a task's bytes from its homes in the time that it would save. */
+  @Nullable Worker toStream(List<Worker> homes, Task task, long bytes, double savedNanos) {
+    Worker inRack = savedNanos > bytes * NANOS_PER_BYTE_IN_RACK ? inRacksOf(homes, task) : null;
+    return inRack == null && savedNanos > bytes * NANOS_PER_BYTE_REMOTE ? anywhere(task) : inRack;
   }
 
   @Nullable Worker inRacksOf(List<Worker> holders, Task task) {

@@ -31,7 +31,9 @@ final class Launcher {
             .build();
     Launch.Builder launch = Launch.newBuilder().setAttempt(id).setAtOnce(lane != Lane.SLOT);
     KeptSources kept = KeptSources.NONE;
-    if (task.phase == Phase.MAP) {
+    if (task.phase == Phase.SAMPLE) {
+      launch.setKeysPerSplit(job.plan.sample().keysPerWindow());
+    } else if (task.phase == Phase.MAP) {
       job.shuffle.addMapper(worker);
       launch.setNoMirrors(task.barsMirrors);
       kept = new KeptSources(job.shuffle.kept.sourcesByGroup(), Set.copyOf(task.barredSources));

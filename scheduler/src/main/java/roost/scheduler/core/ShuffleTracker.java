@@ -5,12 +5,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import roost.scheduler.plan.Planner;
 import roost.wire.Layout;
 import roost.wire.proto.JobRecord;
@@ -121,33 +120,41 @@ final class ShuffleTracker {
     OptionalLong digest = sources.digest();
     return digest.isPresent()
         && readBy(task).stream()
-            .allMatch(each -> homes.isReady(each.partition(), digest.getAsLong()));
+            .allMatch(partition -> homes.isReady(partition, digest.getAsLong()));
   }
 
   /** The home of most of what this task reads, if it reads anything. */
   List<String> homeOf(Task task) {
-    Map<String, Double> weights = new TreeMap<>();
-    for (Overlaps.Overlap overlap : readBy(task)) {
-      Worker home = homes.of(overlap.partition());
-      if (home != null) {
-        weights.merge(home.name(), overlap.weight(), Double::sum);
-      }
-    }
-    return weights.entrySet().stream().max(Map.Entry.comparingByValue()).stream()
-        .map(Map.Entry::getKey)
+    return homesOf(task)
+        .max(Comparator.comparingLong(home -> homes.bytesAt(home, task.index)))
+        .stream()
+        .map(Worker::name)
         .toList();
   }
 
-  private List<Overlaps.Overlap> readBy(Task task) {
+  /** How much a task that is ready will stream. The notices are too few to count. */
+  long bytesOf(Task task) {
     return task.phase == Phase.GATHER
-        ? List.of(new Overlaps.Overlap(homes.notices(), 1))
-        : overlaps.of(task.index);
+        ? 0
+        : homesOf(task).mapToLong(home -> homes.bytesAt(home, task.index)).sum();
+  }
+
+  private Stream<Worker> homesOf(Task task) {
+    return readBy(task).stream().flatMap(each -> Stream.ofNullable(homes.of(each))).distinct();
+  }
+
+  private List<Integer> readBy(Task task) {
+    return task.phase == Phase.GATHER
+        ? List.of(homes.notices())
+        : overlaps.partitionsByReduce().get(task.index);
   }
 
   private List<Task> readersOf(int partition) {
     return partition == homes.notices()
         ? tasks.gatherer.tasks
-        : overlaps.readersOf(partition).stream().map(tasks.reduces.tasks::get).toList();
+        : overlaps.reducesByPartition().get(partition).stream()
+            .map(tasks.reduces.tasks::get)
+            .toList();
   }
 
   private boolean isNeeded(int partition) {
@@ -173,7 +180,12 @@ final class ShuffleTracker {
   }
 
   private void reconsiderReaders(int partition) {
-    readersOf(partition).forEach(task -> tasks.of(task).reconsider(task));
+    double costPerByte = Math.max(1, record.getSpec().getReduceCost());
+    for (Task task : readersOf(partition)) {
+      tasks
+          .of(task)
+          .reconsider(task, Math.max(TaskTable.SMALL_COST, (long) (costPerByte * bytesOf(task))));
+    }
   }
 
   /** Takes a map's output as the one that reducers read. */

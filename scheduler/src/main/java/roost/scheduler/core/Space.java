@@ -23,12 +23,15 @@ final class Space {
   /** A full home says so more often than this. */
   private static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  // With a large share of the disks a job may be stuck for a moment, with a small one for some
-  // minutes, and with less for ever.
+  // With a large share of the disks a job may be stuck for a moment, with a small one for a while,
+  // and with less for ever.
   private static final double LARGE_SHARE = 0.1;
   private static final long MOMENT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final double SMALL_SHARE = 0.01;
-  private static final long MINUTES_NANOS = Duration.ofMinutes(10).toNanos();
+  private static final long WHILE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Removed bytes stay on the disks for some minutes. */
+  private static final long SPARED_NANOS = Duration.ofMinutes(15).toNanos();
 
   private record Full(long since, long last, long heldBytes) {}
 
@@ -109,12 +112,12 @@ final class Space {
               share, (double) home.getValue().heldBytes / Math.max(1, home.getKey().diskBytes));
     }
     return (share >= LARGE_SHARE && nanos >= MOMENT_NANOS)
-        || (share >= SMALL_SHARE && nanos >= MINUTES_NANOS);
+        || (share >= SMALL_SHARE && nanos >= WHILE_NANOS);
   }
 
   /** Another job has just failed for lack of space, and what it took will soon be free. */
   void spare() {
-    sparedUntil = context.now() + MINUTES_NANOS;
+    sparedUntil = context.now() + SPARED_NANOS;
   }
 
   /** About what the job takes of the disks, with what its failed attempts left there. */

@@ -3,7 +3,6 @@ package roost.scheduler.core;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import roost.wire.proto.Phase;
 
 /**
  * Sends a task away from its data when waiting for a holder would take longer than reading from
@@ -20,10 +19,6 @@ final class Spillover {
 
   /** Most maps ahead of one that adopts kept output are far shorter than their costs. */
   private static final double PATIENCE_WHILE_ADOPTING = 5;
-
-  // What a reduce can count on when it streams its partitions, if many do so at once.
-  private static final double NANOS_PER_BYTE_IN_RACK = 1e9 / (50 << 20);
-  private static final double NANOS_PER_BYTE_REMOTE = 1e9 / (2 << 20);
 
   private final Context context;
   private final Roster roster;
@@ -84,16 +79,14 @@ final class Spillover {
     double overdue =
         homes.stream()
             .flatMap(home -> home.attempts().stream())
-            .mapToDouble(attempt -> attempt.elapsed(context.now()) - pace * task.cost)
+            .mapToDouble(attempt -> attempt.elapsed(context.now()) - pace * attempt.task.cost)
             .min()
             .orElse(0);
     double wait = Math.max(overdue, pace * costAhead(stage, homes));
     if (wait < SHORTEST_WAIT_NANOS) {
       return null;
     }
-    double bytes = task.phase == Phase.GATHER ? 0 : job.tally.bytesAtHomes() / stage.tasks.size();
-    Worker inRack = wait > bytes * NANOS_PER_BYTE_IN_RACK ? idle.inRacksOf(homes, task) : null;
-    return inRack == null && wait > bytes * NANOS_PER_BYTE_REMOTE ? idle.anywhere(task) : inRack;
+    return idle.toStream(homes, task, job.shuffle.bytesOf(task), wait);
   }
 
   /** For each slot of the least busy holder. On average, running attempts are half done. */

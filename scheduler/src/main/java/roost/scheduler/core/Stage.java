@@ -77,7 +77,7 @@ final class Stage {
     this.roster = roster;
     this.chronicle = chronicle;
     this.tasks = tasks;
-    this.totalCost = tasks.stream().mapToDouble(task -> task.cost).sum();
+    this.totalCost = tasks.stream().mapToDouble(task -> task.plannedCost).sum();
     this.backlog = new Backlog(roster, holdersOf, worker -> worker.costLeftIn(this));
   }
 
@@ -108,7 +108,10 @@ final class Stage {
     return done;
   }
 
-  /** By bytes, from 0 to 1. A running task counts as far as its best attempt has come. */
+  /**
+   * From 0 to 1: maps by their bytes, and reduces alike. A running task counts as far as its best
+   * attempt has come.
+   */
   double shareDone() {
     double begun =
         running.stream()
@@ -116,8 +119,8 @@ final class Stage {
             .distinct()
             .mapToDouble(
                 task ->
-                    task.cost
-                        - task.attempts.stream().mapToDouble(Attempt::costLeft).min().orElse(0))
+                    task.plannedCost
+                        * task.attempts.stream().mapToDouble(Attempt::fraction).max().orElse(0))
             .sum();
     return complete() ? 1 : (doneCost + begun) / totalCost;
   }
@@ -226,7 +229,7 @@ final class Stage {
     task.result = result;
     task.wasDone = true;
     done++;
-    doneCost += (double) task.cost;
+    doneCost += (double) task.plannedCost;
     noteBytes += result.getNote().size();
     counters.add(result.getCountersList());
     backlog.remove(task);
@@ -241,14 +244,17 @@ final class Stage {
       noteBytes -= task.result.getNote().size();
       task.result = null;
       done--;
-      doneCost -= (double) task.cost;
+      doneCost -= (double) task.plannedCost;
       requeue(task);
     }
   }
 
-  /** Whether the task can start may have changed. */
-  void reconsider(Task task) {
+  /** Whether the task can start may have changed, and so may its cost. */
+  void reconsider(Task task, long cost) {
     backlog.remove(task);
+    if (task.attempts.isEmpty()) {
+      task.cost = cost;
+    }
     requeue(task);
   }
 

@@ -42,7 +42,7 @@ final class Stragglers {
       if (attempt.task.attempts.size() > 1) {
         doubled++;
       } else if (attempt.worker.isQueued(attempt)) {
-        if (freeWorker(job, attempt.task, idle) != null) {
+        if (freeWorker(job, attempt.task, idle, 0) != null) {
           stage.kill(attempt);
         }
       } else if (pace > 0
@@ -57,7 +57,11 @@ final class Stragglers {
     slow.sort(Comparator.comparingDouble(attempt -> -attempt.remaining(now)));
     int room = Math.max(FEWEST_BACKUPS, stage.tasks.size() / TASKS_PER_BACKUP) - doubled / 2;
     for (Attempt attempt : slow) {
-      Worker worker = room > 0 ? freeWorker(job, attempt.task, idle) : null;
+      Worker worker =
+          room > 0
+              ? freeWorker(
+                  job, attempt.task, idle, attempt.remaining(now) - pace * attempt.task.cost)
+              : null;
       if (worker != null) {
         launcher.launch(job, attempt.task, worker, Lane.SLOT);
         room--;
@@ -90,15 +94,18 @@ final class Stragglers {
     if (job.adopts(stage)) {
       return stage.nanosPerCostRead();
     }
-    // Partitions differ in size, so it takes better evidence than progress to stream one again.
+    // It takes better evidence than progress to stream a partition again.
     return stage.nanosPerCost() > 0 || stage.equals(job.tasks.reduces)
         ? stage.nanosPerCost()
         : medianPace(stage, now);
   }
 
-  private static @Nullable Worker freeWorker(Job job, Task task, IdleWorkers idle) {
+  private @Nullable Worker freeWorker(Job job, Task task, IdleWorkers idle, double savedNanos) {
     List<String> place = job.placeOf(task);
-    return task.readsShuffle() ? idle.near(place, task) : idle.among(place, task);
+    Worker local = idle.among(place, task);
+    return local == null && task.readsShuffle()
+        ? idle.toStream(roster.findAll(place), task, job.shuffle.bytesOf(task), savedNanos)
+        : local;
   }
 
   private static double medianPace(Stage stage, long now) {

@@ -24,7 +24,6 @@ final class Tally {
   private static final int MOST_FAILURE_LOGS = 20;
   private static final int MOST_OTHER_LOGS = 40;
   private static final int MOST_LOG_CHARS = 8 << 10;
-  private static final double INPUT_PER_KEPT_BYTE = 20;
 
   private final double planSeconds;
 
@@ -73,11 +72,6 @@ final class Tally {
       countedMaps.set(map);
       add(used);
     }
-  }
-
-  /** A guess: kept runs are not counted, but are small beside the input that they stand for. */
-  double bytesAtHomes() {
-    return usage.getShuffleBytes() + usage.getReusedInput() / INPUT_PER_KEPT_BYTE;
   }
 
   void mapRerun() {

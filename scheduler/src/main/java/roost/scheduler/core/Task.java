@@ -18,7 +18,6 @@ final class Task {
 
   final Phase phase;
   final int index;
-  final long cost;
   final @Nullable PlannedTask input;
   final List<Attempt> attempts = new ArrayList<>();
 
@@ -33,6 +32,14 @@ final class Task {
 
   private final Crew crew;
 
+  /** As planned. Its phase's share done counts by this. */
+  final long plannedCost;
+
+  /**
+   * A reduce's is known once its partitions are whole. It is fixed while the task is filed or runs.
+   */
+  long cost;
+
   /** The one result that counts. */
   @Nullable TaskResult result;
 
@@ -44,6 +51,7 @@ final class Task {
     this.crew = crew;
     this.phase = phase;
     this.index = index;
+    this.plannedCost = cost;
     this.cost = cost;
     this.input = input;
   }

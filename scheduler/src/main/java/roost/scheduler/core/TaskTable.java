@@ -10,7 +10,7 @@ import roost.wire.proto.Phase;
 
 /** A job's tasks, in one stage for each phase. */
 final class TaskTable {
-  private static final long SMALL_COST = 1 << 20;
+  static final long SMALL_COST = 1 << 20;
 
   final Stage samples;
   final Stage maps;
@@ -22,14 +22,12 @@ final class TaskTable {
   final List<Stage> stages;
 
   TaskTable(Plan plan, JobSpec spec, Crew crew, Function<List<Task>, Stage> stageOf) {
-    long inputCost = plan.maps().stream().mapToLong(PlannedTask::cost).sum();
-    long reduceCost = Math.max(SMALL_COST, inputCost / Math.max(1, plan.reduces()));
     int gatherers = spec.getHasGatherer() && plan.reduces() > 0 ? 1 : 0;
     samples = stageOf.apply(reading(Phase.SAMPLE, plan.sample().tasks(), crew));
     maps = stageOf.apply(reading(Phase.MAP, plan.maps(), crew));
-    gatherer = stageOf.apply(alike(Phase.GATHER, gatherers, SMALL_COST, crew));
-    reduces = stageOf.apply(alike(Phase.REDUCE, plan.reduces(), reduceCost, crew));
-    finisher = stageOf.apply(alike(Phase.FINISH, spec.getHasFinisher() ? 1 : 0, SMALL_COST, crew));
+    gatherer = stageOf.apply(alike(Phase.GATHER, gatherers, crew));
+    reduces = stageOf.apply(alike(Phase.REDUCE, plan.reduces(), crew));
+    finisher = stageOf.apply(alike(Phase.FINISH, spec.getHasFinisher() ? 1 : 0, crew));
     stages = List.of(samples, maps, gatherer, reduces, finisher);
   }
 
@@ -39,8 +37,10 @@ final class TaskTable {
         .toList();
   }
 
-  private static List<Task> alike(Phase phase, int count, long cost, Crew crew) {
-    return IntStream.range(0, count).mapToObj(i -> new Task(phase, i, cost, null, crew)).toList();
+  private static List<Task> alike(Phase phase, int count, Crew crew) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Task(phase, i, SMALL_COST, null, crew))
+        .toList();
   }
 
   Stage of(Task task) {

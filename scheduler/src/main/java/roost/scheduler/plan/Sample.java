@@ -19,12 +19,19 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
   /** A prefix of a key divides keys too, and keeps the job's record small. */
   private static final int MOST_KEY_BYTES = 256;
 
+  /** All keys are held and sorted on the leader. */
+  private static final int MOST_KEYS = 400_000;
+
   private record WeightedKey(ByteString key, double weight) {}
 
   static Sample join(List<Sample> parts) {
     return new Sample(
         parts.stream().flatMap(part -> part.tasks.stream()).toList(),
         parts.stream().flatMap(part -> part.hits.stream()).toList());
+  }
+
+  public int keysPerWindow() {
+    return Math.ceilDiv(MOST_KEYS, Math.max(1, hits.size()));
   }
 
   /**

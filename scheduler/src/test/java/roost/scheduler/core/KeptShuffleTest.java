@@ -114,7 +114,12 @@ class KeptShuffleTest {
     holding("a1", layout).putOutputsByPartition(0, 8);
 
     begin(4);
-    script.finishAll(MAP);
+    script.running(MAP).forEach(script::finish);
+    for (int partition = 3; partition >= 0; partition--) {
+      script.collectAt(
+          WORKERS.get(3 - partition),
+          Map.of(partition, 9L, (partition + 3) % 4, 1L, (partition + 1) % 4, 1L));
+    }
 
     assertThat(script.running(REDUCE))
         .hasSize(4)

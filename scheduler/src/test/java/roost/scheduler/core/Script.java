@@ -153,12 +153,16 @@ final class Script {
   }
 
   void collectAt(String home) {
+    collectAt(home, Map.of());
+  }
+
+  void collectAt(String home, Map<Integer, Long> bytesByReduce) {
     PartitionsReady.Builder ready =
         PartitionsReady.newBuilder().setJob(JOB).setDigest(outputsOf(home).getDigest());
     setupOf(home).getHomesList().stream()
         .filter(each -> each.getWorker().getName().equals(home))
         .forEach(each -> ready.addAllPartitions(each.getPartitionsList()));
-    say(home, WorkerEvent.newBuilder().setReady(ready));
+    say(home, WorkerEvent.newBuilder().setReady(ready.putAllBytesByReduce(bytesByReduce)));
   }
 
   void reportMissing(String home, String source, int map, boolean unreachable) {

@@ -56,9 +56,9 @@ class SpaceTest {
     Runnable failAll =
         () -> script.running(MAP).forEach(r -> script.failForSpace(r, DISK_BYTES / 100));
 
-    eachSecond(500, failAll);
+    eachSecond(25, failAll);
     assertThat(script.proposed).isEmpty();
-    eachSecond(150, failAll);
+    eachSecond(20, failAll);
     assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
   }
 

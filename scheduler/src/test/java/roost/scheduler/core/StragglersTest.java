@@ -6,11 +6,48 @@ import static roost.wire.proto.Phase.MAP;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import roost.scheduler.Inputs;
 import roost.scheduler.core.Script.Run;
 
 class StragglersTest {
+  private static final long MIB = Inputs.MIB;
+
   private final Script script = new Script("a1", "a2", "b1", "c1", "c2");
+
+  @Test
+  void aHomesLargestReduceStartsFirstAndIsNoStragglerForItsSize() {
+    script.submit(spec().setMaps(3).setReduces(15));
+    script.running(MAP).forEach(script::finish);
+    script.collectAt("a1", Map.of(0, 10 * MIB, 1, 10 * MIB, 2, 200 * MIB));
+    script.collectAt("a2", Map.of(3, 10 * MIB, 4, 10 * MIB, 5, 10 * MIB));
+    Run largest = script.runs.getFirst();
+    assertThat(largest.id().getTask()).isEqualTo(2);
+
+    for (int second = 1; second < 20; second++) {
+      script.pass(Duration.ofSeconds(1));
+      script.progress(largest, second / 20f);
+      script.runs.stream().filter(run -> run.id().getTask() != 2).toList().forEach(script::finish);
+    }
+
+    assertThat(script.runs).containsExactly(largest);
+  }
+
+  @Test
+  void aReduceIsBackedUpInAnotherRackOnlyIfThatSavesMoreThanTheStreamTakes() {
+    script.submit(spec().setMaps(3).setReduces(5));
+    script.running(MAP).forEach(script::finish);
+    script.collectAt("a1", Map.of(0, 100 * MIB));
+    script.collectAt("b1", Map.of(2, 100 * MIB));
+    script.pass(Duration.ofSeconds(5));
+    script.finish(script.runs.getFirst());
+
+    script.pass(Duration.ofSeconds(45));
+    assertThat(script.runs).hasSize(1);
+    script.pass(Duration.ofSeconds(10));
+    assertThat(script.runs).hasSize(2);
+  }
 
   @Test
   void reducersGetNoBackupsWhileSeveralWorkersWaitForTheShuffle() {

@@ -1,5 +1,6 @@
 package roost.shuffle.home;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +14,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.shuffle.records.KeyRange;
 import roost.shuffle.streams.Uplink;
+import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MapOutputs;
@@ -53,6 +57,7 @@ public final class JobHome implements AutoCloseable {
   }
 
   private final long job;
+  private final Layout layout;
   private final Puller puller;
   private final Uplink uplink;
   private final Shelves shelves;
@@ -65,8 +70,10 @@ public final class JobHome implements AutoCloseable {
   private long spaceReportDue = System.nanoTime();
   private boolean closed;
 
-  public JobHome(long job, Puller puller, Uplink uplink, Shelves shelves, Listener listener) {
+  public JobHome(
+      long job, Layout layout, Puller puller, Uplink uplink, Shelves shelves, Listener listener) {
     this.job = job;
+    this.layout = layout;
     this.puller = puller;
     this.uplink = uplink;
     this.shelves = shelves;
@@ -197,10 +204,36 @@ public final class JobHome implements AutoCloseable {
         });
     if (!ready.build().equals(reported)) {
       reported = ready.build();
-      listener.send(WorkerEvent.newBuilder().setReady(reported).build());
+      listener.send(WorkerEvent.newBuilder().setReady(withSizes(ready)).build());
       selections.forEach(selection -> listener.adopted(selection.claimedOutputs()));
       notifyAll();
     }
+  }
+
+  /** The scheduler starts the largest reduces first, and each where most of it lies. */
+  private PartitionsReady.Builder withSizes(PartitionsReady.Builder ready) {
+    Set<Integer> whole = Set.copyOf(ready.getPartitionsList());
+    for (int reduce = 0; reduce < layout.reduces() && !whole.isEmpty(); reduce++) {
+      long bytes = 0;
+      for (int partition : layout.partitionsOf(reduce)) {
+        for (Lot lot : whole.contains(partition) ? plans.keySet() : Set.<Lot>of()) {
+          bytes +=
+              lot.partitions().contains(partition) ? lot.bytesIn(partition, rangeOf(reduce)) : 0;
+        }
+      }
+      if (bytes > 0) {
+        ready.putBytesByReduce(reduce, bytes);
+      }
+    }
+    return ready;
+  }
+
+  private KeyRange rangeOf(int reduce) {
+    ByteString from = layout.from(reduce);
+    ByteString to = layout.to(reduce);
+    return new KeyRange(
+        from == null ? null : Bytes.of(from.toByteArray()),
+        to == null ? null : Bytes.of(to.toByteArray()));
   }
 
   private void reportSpace(long now) {

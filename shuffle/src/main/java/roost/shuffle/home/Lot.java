@@ -181,6 +181,12 @@ public final class Lot {
     return List.copyOf(runs);
   }
 
+  /** About how much a reader of this range will get. What has no run yet counts whole. */
+  synchronized long bytesIn(int partition, KeyRange range) {
+    return Run.spans(runs, partition, range).stream().mapToLong(Run.Span::bytes).sum()
+        + arrivals.stream().mapToLong(batch -> batch.bytesFor(partition)).sum();
+  }
+
   static List<RecordCursor> sort(List<Batch> batches, int partition, KeyRange range) {
     List<Stretch> stretches = new ArrayList<>();
     batches.forEach(batch -> batch.addStretches(partition, stretches));

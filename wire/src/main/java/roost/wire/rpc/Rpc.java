@@ -49,11 +49,6 @@ public final class Rpc implements AutoCloseable {
     idle = new IdleLinks(credential.role());
   }
 
-  /** Whom its calls are made as. */
-  public String identity() {
-    return credential.identity();
-  }
-
   public Credential credential() {
     return credential;
   }
