@@ -1,9 +1,11 @@
 package roost.runner.task;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import roost.api.Pipeline;
 import roost.client.RoostClient;
 import roost.runner.attempt.Attempt;
@@ -63,12 +65,22 @@ final class Sampling<R, K, V> {
         }
         keys = sample(window, file);
       }
+      List<ByteString> sent = thinned(keys.keys(), attempt.launch().getKeysPerSplit());
       attempt
           .result()
-          .addAllSampledKeys(keys.keys())
-          .addKeysPerSplit(keys.keys().size())
+          .addAllSampledKeys(sent)
+          .addKeysPerSplit(sent.size())
           .addOutputPerByte(keys.outputPerByte());
     }
+  }
+
+  /** The middle ones of equal stretches. */
+  private static List<ByteString> thinned(List<ByteString> keys, int most) {
+    return most == 0 || keys.size() <= most
+        ? keys
+        : IntStream.range(0, most)
+            .mapToObj(i -> keys.get((2 * i + 1) * keys.size() / (2 * most)))
+            .toList();
   }
 
   private SampledWindow.Keys sample(InputSplit window, SampledFile file) throws IOException {

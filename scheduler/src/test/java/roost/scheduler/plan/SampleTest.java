@@ -39,6 +39,15 @@ class SampleTest {
   }
 
   @Test
+  void aLargeSampleAsksForFewKeysOfEachWindow() {
+    List<NamedFile> night = List.of(file("/in/a", extent(1, 1, 0, 400_000_000 * MIB)));
+
+    Sample sample = plan(job(1, ranged(2500)), night).sample();
+
+    assertThat(sample.keysPerWindow() * sample.hits().size()).isBetween(400_000, 500_000);
+  }
+
+  @Test
   void anotherJobOnTheSameInputDrawsTheSameWindows() throws IOException {
     assertThat(splitsOf(plan(job(1, ranged(4)), FILES).sample().tasks()))
         .isEqualTo(splitsOf(plan(job(2, ranged(4)), FILES).sample().tasks()));
