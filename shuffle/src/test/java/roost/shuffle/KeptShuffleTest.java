@@ -2,11 +2,13 @@ package roost.shuffle;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +30,7 @@ import roost.wire.RoostException;
 import roost.wire.WorkerFolder;
 import roost.wire.proto.SavedOutput;
 import roost.wire.proto.SavedShuffle;
+import roost.wire.rpc.Exchange;
 
 /** Later jobs get the same records with all, some or none of what earlier ones kept. */
 class KeptShuffleTest {
@@ -224,6 +227,41 @@ class KeptShuffleTest {
   private static long allCopiesOf(int file) {
     return 2L * pairs(file).size()
         + pairs(file).stream().filter(pair -> pair.partition() == file % 3).count();
+  }
+
+  @Test
+  void anOutputThatOutlivesItsSourcesRestartStillStandsForWhatItAdopted() throws Exception {
+    files.add(40);
+    Worker source = cluster.worker(0);
+    try (TestJob job = cluster.keptJob(PARTITIONS, PARTITIONS)) {
+      job.kill(cluster.worker(1));
+      job.kill(cluster.worker(2));
+      cluster.worker(1).start();
+      cluster.worker(2).start();
+      assertThat(job.mapKept(0, source, files, KeptShuffleTest::pairs)).containsExactly(40);
+      job.kill(source);
+      source.start();
+      cluster.workers.forEach(job::rejoin);
+      job.setUp();
+      job.name();
+      assertThat(job.reduceAll().size()).isEqualTo(files.size() * pairs(0).size());
+    }
+  }
+
+  @Test
+  void frozenReadersOfAnEndedJobHoldNoMemoryFromTheNext() throws Exception {
+    List<Pair> large =
+        IntStream.range(0, 40_000).mapToObj(i -> new Pair(0, "k" + i, "x".repeat(1000))).toList();
+    List<Exchange> frozen = new ArrayList<>();
+    try (TestJob job = cluster.job(1)) {
+      job.map(0, cluster.worker(1), large);
+      job.name();
+      job.awaitReady();
+      frozen.add(job.readAndStall(0, cluster.worker(1)));
+      frozen.add(job.readAndStall(0, cluster.worker(1)));
+    }
+    assertTimeoutPreemptively(Duration.ofSeconds(60), () -> night(PARTITIONS));
+    frozen.forEach(Exchange::close);
   }
 
   @ParameterizedTest

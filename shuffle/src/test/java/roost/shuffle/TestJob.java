@@ -77,10 +77,12 @@ final class TestJob implements AutoCloseable {
     layout = new Layout(record, reduces);
     homes = new Worker[layout.partitions()];
     Arrays.setAll(homes, partition -> cluster.worker(partition % cluster.workers.size()));
-    for (Worker worker : live()) {
-      shuffles.put(worker, worker.shuffle.open(record.getId(), event -> hear(worker, event)));
-    }
+    live().forEach(this::rejoin);
     setUp();
+  }
+
+  void rejoin(Worker worker) {
+    shuffles.put(worker, worker.shuffle.open(record.getId(), event -> hear(worker, event)));
   }
 
   private void hear(Worker worker, WorkerEvent event) {

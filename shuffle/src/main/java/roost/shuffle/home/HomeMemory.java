@@ -24,6 +24,9 @@ public final class HomeMemory implements AutoCloseable {
 
   private static final double MERGES_SHARE = 0.7;
 
+  /** On top of that, so that a small job needn't wait for a large one's reducers. */
+  private static final double SMALL_MERGES_SHARE = 0.15;
+
   /** Arrivals may always take this much, so that no job's reducers can stop another's shuffle. */
   private static final double LEAST_SHARE = 0.125;
 
@@ -85,7 +88,8 @@ public final class HomeMemory implements AutoCloseable {
 
   /** Waits until other reducers' merges leave room. */
   synchronized void awaitMerge(long bytes) throws InterruptedException {
-    while (merging > 0 && merging + bytes > capacity * MERGES_SHARE) {
+    double share = MERGES_SHARE + (bytes <= mergeShare() / 4 ? SMALL_MERGES_SHARE : 0);
+    while (merging > 0 && merging + bytes > capacity * share) {
       wait();
     }
     beginMerge(bytes);

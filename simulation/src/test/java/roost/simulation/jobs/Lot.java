@@ -41,7 +41,7 @@ final class Lot {
         (output, all) ->
             all.stream()
                 .filter(entry -> entry.partition() == partition)
-                .filter(entry -> selection.test(new Origin(output, entry.cell(), 0, 0, 0)))
+                .filter(entry -> selection.test(new Origin(output, entry.cell(), 0, 0, 0, 0)))
                 .forEach(entries::add));
     return entries;
   }
