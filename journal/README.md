@@ -39,7 +39,8 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Slow is not dead](slow-is-not-dead.md)
 - [Supervising runners](runner-supervision.md)
 - [The scan's map kernel](scan-kernel.md)
-- [What the scan shuffles](scan-shuffle.md)
+- [What the scan's maps emit, and how records are joined](scan-records.md)
+- [What the scan shuffled before its maps were kept](scan-shuffle.md)
 - [The scan's statistics, and checking them](scan-statistics.md)
 - [Making all disks end together](scheduler-balance.md)
 - [What a scheduler may forget](scheduler-recovery.md)
@@ -54,6 +55,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Splitting compressed text](text-splits.md)
 - [Transport: JDK sockets, one connection for each conversation](transport.md)
 - [Metadata nodes that return with an empty or old folder](untrusted-folders.md)
+- [Decoding VCF: dosages, long lines and bgzip](vcf-decoding.md)
 - [Watching a cluster](watching.md)
 - [The write pipeline: who gets the blame, and who gets the next block](write-pipeline.md)
 - [The shuffle: homes pull, sort once and merge once](shuffle-at-homes.md)

@@ -34,7 +34,7 @@ public final class LineChunks implements AutoCloseable {
 
   public static final int MAX_LINE_BYTES = 256 << 20;
 
-  /** Shorter lines are cheaper to hold than to shorten. */
+  /** Shorter lines are cheaper to hold than to shorten. See journal/vcf-decoding.md. */
   private static final int LONG_LINE_BYTES = 24 << 20;
 
   private static final int SHOWN_BYTES = 40;

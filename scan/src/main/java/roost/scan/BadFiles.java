@@ -17,7 +17,7 @@ import roost.scan.vcf.BadFile;
 final class BadFiles {
   static final int MOST_NAMED = 100;
 
-  /** To number a line, all that comes before its split is read again. This bounds the wait. */
+  /** To number a line, all before its split is read again. See journal/scan-records.md. */
   private static final long MOST_BYTES_REREAD = 2L << 30;
 
   private final List<Notice.Bad> damaged = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.scan.shuffle.Alleles;
@@ -50,14 +51,30 @@ final class Locus {
   }
 
   void add(Bytes value, FileId file, long headerDigest) {
-    RecordValue.Layout layout = RecordValue.decode(value, in);
-    if (latest.isEmpty() || !latest.getLast().layout().alleles().equals(layout.alleles())) {
+    RecordValue.Layout layout;
+    if (!latest.isEmpty() && startsLike(value, latest.getLast())) {
+      layout = latest.getLast().layout();
+    } else {
+      layout = RecordValue.decode(value, in);
       latest = variants.computeIfAbsent(layout.alleles(), _ -> new ArrayList<>());
     }
     // A repeat's genotypes are never read, and all unplaced variants of a file may be at POS 0.
     boolean repeat = !latest.isEmpty() && latest.getLast().file().equals(file);
     latest.add(new Listing(file, lists.numberOf(headerDigest), stored.length(), layout, false));
-    stored.put(value.array(), value.offset(), repeat ? layout.idEnd() : value.length());
+    stored.put(value.array(), value.offset(), repeat ? layout.turnedAt() : value.length());
+  }
+
+  /** Whether all that comes before the genotypes is the same. */
+  private boolean startsLike(Bytes value, Listing other) {
+    int length = other.layout().turnedAt();
+    return value.length() >= length
+        && Arrays.equals(
+            value.array(),
+            value.offset(),
+            value.offset() + length,
+            stored.view().array(),
+            other.start(),
+            other.start() + length);
   }
 
   /** The variants in output order, each with the records that count for it. Call it once. */
@@ -157,16 +174,12 @@ final class Locus {
   void printId(List<Listing> listings, ByteWriter out) {
     byte[] bytes = stored.view().array();
     smallestId.clear();
-    int lastFrom = 0;
-    int lastTo = 0;
+    RecordValue.Layout last = null;
     for (Listing listing : listings) {
-      int from = listing.start() + listing.layout().idAt();
-      int to = listing.start() + listing.layout().idEnd();
-      if (!Arrays.equals(bytes, from, to, bytes, lastFrom, lastTo)) {
-        VariantId.print(bytes, from, id.clear());
+      if (!isSame(listing.layout(), last)) {
+        last = listing.layout();
+        VariantId.print(bytes, listing.start() + last.idAt(), id.clear());
         keepIdIfSmaller();
-        lastFrom = from;
-        lastTo = to;
       }
     }
     if (smallestId.length() == 0) {
@@ -174,6 +187,11 @@ final class Locus {
     } else {
       out.put(smallestId.view());
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Records share a layout only if they share their ID.
+  private static boolean isSame(RecordValue.Layout layout, RecordValue.@Nullable Layout other) {
+    return layout == other;
   }
 
   private void keepIdIfSmaller() {

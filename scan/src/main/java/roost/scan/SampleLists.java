@@ -6,9 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import roost.api.BadInputException;
@@ -38,7 +36,11 @@ final class SampleLists {
   private static final long FNV_PRIME = 0x100000001B3L;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  private final Map<Long, Integer> byDigest = new HashMap<>();
+  private final long[] digests;
+
+  /** An open hash table by digest, of each list's number plus one. Every record is looked up. */
+  private final int[] slots;
+
   private final List<Matched> matched;
   private final BitSet genotyped = new BitSet();
   private final int strangers;
@@ -67,8 +69,11 @@ final class SampleLists {
   private SampleLists(ByteReader in, Table table, String tablePath) throws IOException {
     String[] paths = new String[in.getCount()];
     Bytes[] ids = new Bytes[paths.length];
+    digests = new long[paths.length];
+    slots = new int[4 * Integer.highestOneBit(paths.length | 1)];
     for (int list = 0; list < paths.length; list++) {
-      byDigest.put(in.getLong(), list);
+      digests[list] = in.getLong();
+      slots[slotOf(digests[list])] = list + 1;
       paths[list] = in.getSized(new Bytes()).toString();
       ids[list] = in.getSized(new Bytes());
     }
@@ -142,9 +147,17 @@ final class SampleLists {
     return hash ^ hash >>> 32;
   }
 
+  private int slotOf(long digest) {
+    int slot = (int) digest & (slots.length - 1);
+    while (slots[slot] != 0 && digests[slots[slot] - 1] != digest) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
   int numberOf(long digest) {
-    Integer list = byDigest.get(digest);
-    if (list == null) {
+    int list = slots[slotOf(digest)] - 1;
+    if (list < 0) {
       throw new IllegalStateException("a record refers to a header that no map posted");
     }
     return list;

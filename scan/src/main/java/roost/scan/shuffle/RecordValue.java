@@ -50,7 +50,7 @@ public final class RecordValue {
    * @param turnedAt the genotypes that give REF's copies when they are flipped
    */
   public record Layout(
-      Alleles alleles, boolean provisional, int idAt, int idEnd, int genotypesAt, int turnedAt) {}
+      Alleles alleles, boolean provisional, int idAt, int genotypesAt, int turnedAt) {}
 
   private final GenotypeEncoder encoder = new GenotypeEncoder();
   private final ByteWriter out = new ByteWriter();
@@ -107,11 +107,9 @@ public final class RecordValue {
             : new Alleles(getAllele(in), getAllele(in), in.getVarint());
     int idAt = in.position() - value.offset();
     VariantId.skip(in);
-    int idEnd = in.position() - value.offset();
     int allAltsBytes = (flags & HAS_ALL_ALTS) == 0 ? 0 : in.getCount();
     int turnedAt = in.position() - value.offset();
-    return new Layout(
-        alleles, (flags & PROVISIONAL) != 0, idAt, idEnd, turnedAt + allAltsBytes, turnedAt);
+    return new Layout(alleles, (flags & PROVISIONAL) != 0, idAt, turnedAt + allAltsBytes, turnedAt);
   }
 
   private static String getAllele(ByteReader in) {

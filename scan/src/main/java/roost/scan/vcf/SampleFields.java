@@ -37,31 +37,49 @@ final class SampleFields {
     }
     this.text = text;
     lastEnd = Fields.withoutReturn(text, starts[samples - 1], starts[samples] - 1);
+    if (gtKey == 0) {
+      copyHeads(samples);
+    }
     for (int column = 0; gtKey > 0 && column < samples; column++) {
-      int start = valueStart(column, gtKey);
-      INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, start));
+      INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, valueStart(column, gtKey)));
     }
     return true;
   }
 
-  /** Also takes each field's first four bytes, which are its head if GT comes first. */
+  private void copyHeads(int samples) {
+    byte[] from = text;
+    byte[] to = heads;
+    int[] at = starts;
+    for (int column = 0; column < samples; column++) {
+      INTS.set(to, BYTES_PER_CALL * column, (int) INTS.get(from, at[column]));
+    }
+  }
+
+  /**
+   * Takes 64 bytes a step whatever the vectors' width, which usual fields about fill a stride with.
+   */
   private int findStarts(byte[] text, int tab, int most) {
     int[] found = starts;
-    byte[] firsts = heads;
     int count = 0;
-    for (int at = tab; count <= most; at += BYTES.length()) {
-      ByteVector bytes = ByteVector.fromArray(BYTES, text, at);
-      long newlines = bytes.eq((byte) '\n').toLong();
-      long tabs = bytes.eq((byte) '\t').toLong() & (newlines ^ (newlines - 1));
+    for (int at = tab; count <= most; at += Long.SIZE) {
+      long newlines = 0;
+      long tabs = 0;
+      for (int i = 0; i < Long.SIZE; i += BYTES.length()) {
+        ByteVector bytes = ByteVector.fromArray(BYTES, text, at + i);
+        newlines |= bytes.eq((byte) '\n').toLong() << i;
+        tabs |= bytes.eq((byte) '\t').toLong() << i;
+      }
+      tabs &= newlines ^ (newlines - 1);
       int end = count + Long.bitCount(tabs);
-      do {
-        for (int i = 0; i < STRIDE; i++, tabs &= tabs - 1) {
-          int start = at + 1 + Long.numberOfTrailingZeros(tabs);
-          found[count + i] = start;
-          INTS.set(firsts, BYTES_PER_CALL * (count + i), (int) INTS.get(text, start));
+      int next = count + STRIDE;
+      for (int i = 0; i < STRIDE; i++, tabs &= tabs - 1) {
+        found[count + i] = at + 1 + Long.numberOfTrailingZeros(tabs);
+      }
+      for (; next < end; next += STRIDE / 2) {
+        for (int i = 0; i < STRIDE / 2; i++, tabs &= tabs - 1) {
+          found[next + i] = at + 1 + Long.numberOfTrailingZeros(tabs);
         }
-        count += STRIDE;
-      } while (count < end);
+      }
       count = end;
       if (newlines != 0) {
         found[count] = at + 1 + Long.numberOfTrailingZeros(newlines);
