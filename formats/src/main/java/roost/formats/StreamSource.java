@@ -14,7 +14,7 @@ final class StreamSource implements TextSource, Closeable {
     DecodedStream.Decoder decoder = compression.decoder();
     if (decoder == null) {
       throw new BadInputException(
-          "Cannot read %s: it is compressed with %s. Store it as plain text, gzip, bzip2, xz or zstd, or hand it to a command unchanged with roost stream --whole-files."
+          "Cannot read %s: it is compressed with %s. Store it as plain text, gzip, bzip2, xz or zstd, or hand it to a command unchanged with roost stream --whole-file."
               .formatted(split.path(), compression.name()));
     }
     text = new DecodedStream(new WholeFile(split), decoder, split.path(), compression.name());

@@ -99,7 +99,7 @@ class CompressionTest {
     "5d00008000ffffffffffffffff, LZMA"
   })
   void namesCompressionThatItCannotDecode(String start, String format) {
-    assertRefused(HexFormat.of().parseHex(start), format, "--whole-files");
+    assertRefused(HexFormat.of().parseHex(start), format, "--whole-file");
   }
 
   @Test
