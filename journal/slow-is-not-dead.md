@@ -57,13 +57,27 @@ the caller's role, so each request is still checked where it is served.
 takes a greedy vertex cover of the reported links. One report can't say which end is at fault, so while any link is down each heartbeat's
 answer names two workers to try. In a model with five racks of six, one lost call led to exactly the cut rack within 6 s (`CutsTest`).
 
+Writers whose head was cut off had blamed healthy workers, and at first placement honoured their lists over the leader's own. Writes stalled
+for up to 20 s while a rack was cut. With the leader's list first, heads told to stop lending blocks across the cut, and one second for a
+node that is already out of reach, the worst was 7 s. Those three were not measured apart.
+
+## Does the fault runner's `full-uplinks` notice?
+
+At first it did not: with pings switched off it passed four times of four. Six workers' few streams, under BBR, fill a queue but lose
+little. With a tenth of the packets between racks lost besides, the build without pings had three of six workers doubted and 23% of a
+job's maps run again in one of two runs. With pings, neither happened.
+
 ## Wrong guesses
 
 - With pings, the writer's question to the leader about a head that grants no block seemed needless. It is not: a head in a rack that has
   lost the leader answers pings, and a write waited 32 s. The bound on stalls caught it.
+- A write's 20 s for finding a head seemed ample. With 60 machines of two cores each opening 120 streams at once, one head used it all,
+  and every `put` was refused. Heads that don't answer now get two minutes in all.
 - A worker that had just restarted was listed as cut off for 3 s, on reports from before its return. They now don't count for 5 s.
 
 ## Not done
 
-Raft's election time-out of 1 to 1.5 s takes no account of pings. With members in three racks and queues of 100 to 450 ms, five runs had
-no election, but deeper queues may cause some.
+Raft's election time-out of 1 to 1.5 s takes no account of pings. With members in three racks and queues of 100 to 1,000 ms there was
+no election, but heavier loss may cause some.
+
+The rack cache's second copy in racks of 30 was not reproduced. Its two likely causes, in the table above, each have a test.

@@ -28,6 +28,10 @@ final class Pipelines {
   private static final Duration SHOW_LIFE_EVERY = Duration.ofMillis(500);
   private static final Duration USUAL_GRANT = Duration.ofSeconds(1);
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** Under overload, finding out that one head doesn't answer can take longer than that. */
+  private static final long PATIENCE_WITH_LOST_HEADS_NANOS = Duration.ofMinutes(2).toNanos();
+
   private static final int MOST_REFUSALS = 4;
   private static final long REFUSAL_PAUSE_MILLIS = 100;
   private static final long ROOM_PAUSE_MILLIS = 2000;
@@ -80,7 +84,9 @@ final class Pipelines {
     RoostException failure = null;
     int refusals = 0;
     long start = System.nanoTime();
-    while (refusals < MOST_REFUSALS && System.nanoTime() - start < PATIENCE_NANOS) {
+    while (refusals < MOST_REFUSALS
+        && System.nanoTime() - start
+            < (refusals > 0 ? PATIENCE_NANOS : PATIENCE_WITH_LOST_HEADS_NANOS)) {
       List<String> avoid = suspects.names();
       WorkerInfo head = chooseHead(wanted, avoid, tried);
       if (head == null) {
@@ -161,8 +167,10 @@ final class Pipelines {
       session.awaitGrant();
       return session;
     } catch (RoostException e) {
-      session.breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
-      throw e;
+      BrokenPipeline reason = session.breakOff(new BrokenPipeline(head.getName(), e.getMessage()));
+      throw e.code() == ErrorCode.CONNECTION_LOST
+          ? new RoostException(e.code(), String.valueOf(reason.getMessage()), e)
+          : e;
     }
   }
 

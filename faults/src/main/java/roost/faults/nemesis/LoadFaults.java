@@ -19,6 +19,10 @@ import roost.wire.proto.WorkerState;
 /** Links, disks and slots that run out. */
 final class LoadFaults {
   private static final int UPLINK_MEGABITS = 20;
+
+  /** A real rack's thousands of streams lose this much, and six workers' few would not. */
+  private static final int LOSS_PERCENT = 10;
+
   private static final Duration FLOOD_LASTS = Duration.ofMinutes(4);
   private static final int FREE_MIB = 400;
   private static final int ROOM_FOR_OTHERS_MIB = 40;
@@ -31,8 +35,9 @@ final class LoadFaults {
   /** Nothing fails, but a large shuffle fills the uplinks, which delay and drop packets. */
   static void fullUplinks(Stage stage) throws IOException, InterruptedException {
     stage.workload().prepare(JobKind.FLOOD);
-    int queueMillis = stage.random().nextInt(100, 500);
+    int queueMillis = stage.random().nextInt(100, 300);
     Racks.capUplinks(UPLINK_MEGABITS, queueMillis);
+    Racks.losePackets(LOSS_PERCENT);
     Set<String> doubted = new TreeSet<>();
     Thread job = stage.workload().startJob(JobKind.FLOOD);
     stage.tolerate(
@@ -50,7 +55,7 @@ final class LoadFaults {
                 }));
     stage.check("no worker is doubted", Result.unless(!doubted.isEmpty(), doubted.toString()));
     stage.check("the uplinks overflowed", Result.unless(Racks.drops() == 0, "nothing was dropped"));
-    Racks.uncapUplinks();
+    Racks.restoreUplinks();
   }
 
   /** A job's output, and then another's shuffle, is several times the free space. */
@@ -83,11 +88,6 @@ final class LoadFaults {
     return Result.unless(!explained, ended.toString());
   }
 
-  private static Result takesWrites(Stage stage) throws IOException {
-    String obstacle = stage.cluster().workerList().getWriteObstacle();
-    return Result.unless(!obstacle.isEmpty(), obstacle);
-  }
-
   private static Result hasRoom(List<Machine> workers) throws IOException {
     for (Machine worker : workers) {
       if (worker.disk.freeMib() < ROOM_FOR_OTHERS_MIB) {
@@ -109,7 +109,12 @@ final class LoadFaults {
       other.start();
       stage.endure(holders + " down, " + other + " restarted", 3);
     }
-    stage.history().require("the other workers are back", Stage.HEALING, () -> takesWrites(stage));
+    stage
+        .history()
+        .require(
+            "the other workers are back",
+            Stage.HEALING,
+            stage.workload().sideJobs()::saveSmallFile);
     stage.history().require("a job says what it waits for", TO_GET_SLOTS, stage::someJobExplains);
     stage.check(
         "a job over live input ends",

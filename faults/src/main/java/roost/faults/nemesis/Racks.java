@@ -71,7 +71,15 @@ final class Racks {
         "root tbf rate %dmbit burst 32kb latency %dms".formatted(megabits, queueMillis));
   }
 
-  static void uncapUplinks() throws IOException, InterruptedException {
+  /** Of all that passes from one rack to another. */
+  static void losePackets(int percent) throws IOException, InterruptedException {
+    Shell.run(
+        "nft \"table ip racks { chain lossy { type filter hook forward priority 0; $1; }; }\"",
+        "numgen random mod 100 < " + percent + " drop");
+  }
+
+  static void restoreUplinks() throws IOException, InterruptedException {
+    Shell.run("nft flush ruleset");
     onUplinks("qdisc del", "root");
   }
 

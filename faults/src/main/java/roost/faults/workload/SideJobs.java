@@ -40,7 +40,7 @@ public final class SideJobs {
         .collect(toSet());
   }
 
-  /** Runs a stream job with a map for each of the routine input's files. */
+  /** Runs a stream job whose mapper starts once for each of the routine input's files. */
   public Result streamOverInput(Duration limit, String... options)
       throws IOException, InterruptedException {
     try {
@@ -48,6 +48,13 @@ public final class SideJobs {
     } finally {
       clear();
     }
+  }
+
+  public Result saveSmallFile() throws IOException {
+    try (RoostOutputStream out = session.client().create(folder + "/small")) {
+      out.write(LINE);
+    }
+    return session.discard(folder);
   }
 
   /** Saves 300 MB, and counts its lines in one map. */
@@ -72,7 +79,7 @@ public final class SideJobs {
 
   private Result stream(String input, Duration limit, String... options)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("stream", "--per-file", "--input=" + input));
+    List<String> command = new ArrayList<>(List.of("stream", "--whole-file", "--input=" + input));
     command.add("--output=" + folder + "/output");
     command.addAll(List.of(options));
     Result ended = session.cli().runWithin(limit, command);
