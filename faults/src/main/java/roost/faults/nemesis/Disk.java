@@ -108,6 +108,12 @@ final class Disk {
     return Shell.run(script, folder().resolve(subfolder)).lines().map(Path::of).toList();
   }
 
+  List<String> filesWith(String text, String subfolder) throws IOException, InterruptedException {
+    return Shell.run("grep -rlsF \"$1\" \"$2\" || true", text, folder().resolve(subfolder))
+        .lines()
+        .toList();
+  }
+
   /** Flips one bit, as rot does: without a trace in the file's time. False if the file is gone. */
   static boolean flipBit(Path file, Random random) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {

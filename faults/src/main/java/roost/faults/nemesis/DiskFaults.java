@@ -92,13 +92,13 @@ final class DiskFaults {
     stage.endure(forgetful + " forgot, " + emptied + " of them everything", 10);
   }
 
-  private static void backUp(List<Machine> machines) throws InterruptedException {
+  static void backUp(List<Machine> machines) throws InterruptedException {
     each(machines, machine -> machine.signal("STOP"));
     each(machines, machine -> machine.disk.backUp());
     each(machines, machine -> machine.signal("CONT"));
   }
 
-  private static void rollBack(List<Machine> machines) throws InterruptedException {
+  static void rollBack(List<Machine> machines) throws InterruptedException {
     each(machines, Machine::kill);
     each(machines, machine -> machine.signal("KILL"));
     each(machines, machine -> machine.disk.restoreBackup());

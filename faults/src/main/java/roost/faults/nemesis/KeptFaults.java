@@ -25,28 +25,39 @@ final class KeptFaults {
   static void spoil(Stage stage) throws IOException, InterruptedException {
     stage
         .history()
-        .require("a scan reuses what earlier ones kept", Stage.HEALING, () -> reuses(stage));
+        .require(
+            "a scan reuses what earlier ones kept",
+            Stage.HEALING,
+            () -> reuses(stage, JobKind.SCAN));
+    int files = spoilFilesOn(stage.cluster().workers(), stage.random());
+    stage.workload().startJob(JobKind.SCAN).join();
+    stage.tolerate(files + " kept files", Demand.DAMAGE);
+  }
+
+  /** Returns how many there were. */
+  static int spoilFilesOn(List<Machine> workers, Random random)
+      throws IOException, InterruptedException {
     List<Path> files = new ArrayList<>();
-    for (Machine worker : stage.cluster().workers()) {
+    for (Machine worker : workers) {
       files.addAll(worker.disk.files(DiskFaults.KEPT));
     }
     for (Path file : files) {
       try {
-        spoil(file, files.get(stage.random().nextInt(files.size())), stage.random());
+        spoil(file, files.get(random.nextInt(files.size())), random);
       } catch (NoSuchFileException ignored) {
         // A scan has just met damage in it, or its source is gone.
       }
     }
-    stage.workload().startJob(JobKind.SCAN).join();
-    stage.tolerate(files.size() + " kept files", Demand.DAMAGE);
+    return files.size();
   }
 
-  private static Result reuses(Stage stage) throws IOException, InterruptedException {
+  static Result reuses(Stage stage, JobKind scan) throws IOException, InterruptedException {
     JobClient jobs = new JobClient(stage.cluster().client);
     long before = jobs.list().stream().mapToLong(job -> job.getId()).max().orElse(0);
-    stage.workload().startJob(JobKind.SCAN).join();
+    stage.workload().startJob(scan).join();
     boolean reused =
         jobs.list().stream()
+            .filter(job -> job.getSpec().getOutput().contains(scan.label()))
             .anyMatch(
                 job -> job.getId() > before && job.getReport().getUsage().getReusedInput() > 0);
     return reused ? Result.OK : Result.of(Outcome.FAILED, "it read all its files");

@@ -79,6 +79,7 @@ public final class Nemesis {
               entry("fill-disk", DiskFaults::fill),
               entry("fill-all", DiskFaults::fillAll),
               entry("flip-blocks", DiskFaults::flipBlocks),
+              entry("later-nights", NightFaults::laterNights),
               entry("spoil-kept", KeptFaults::spoil),
               entry("flip-shuffle", DiskFaults::flipShuffle)));
 

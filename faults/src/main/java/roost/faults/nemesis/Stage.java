@@ -110,6 +110,19 @@ record Stage(String fault, Cluster cluster, Workload workload, History history, 
     awaitJob(job -> at(job, moment));
   }
 
+  /** Waits a while for a job of this kind to have this share of its maps or reduces done. */
+  void await(JobKind kind, boolean reducing, double share) throws InterruptedException {
+    awaitJob(
+        job -> {
+          JobReport report = job.getReport();
+          return job.getState() == JobState.RUNNING
+              && job.getSpec().getOutput().contains(kind.label())
+              && (reducing
+                  ? report.getReducesDone() > share * report.getReduces()
+                  : report.getMapsDone() > share * report.getMaps());
+        });
+  }
+
   /** Waits a while for a job that it has seen running to succeed. */
   void awaitCommit() throws InterruptedException {
     Set<Long> seenRunning = new HashSet<>();

@@ -87,6 +87,18 @@ record Inputs(String root, String jar, Path localLines, List<String> allLines) {
     return root + "/cohort/pheno.tsv";
   }
 
+  String nights() {
+    return root + "/nights";
+  }
+
+  String nightsInput() {
+    return nights() + "/input";
+  }
+
+  String nightsSubset() {
+    return nightsInput() + "/subset";
+  }
+
   String records() {
     return root + "/records";
   }

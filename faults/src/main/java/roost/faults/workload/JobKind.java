@@ -23,7 +23,11 @@ public enum JobKind {
   /** Shuffles 120 MB that can't be compressed much. Run only on demand. */
   FLOOD,
   /** Like COPY, but its tasks may make no progress for only 5 s. Run only on demand. */
-  HASTY;
+  HASTY,
+  /** Scans the cohort of {@link Nights}. Run only on demand. */
+  NIGHT,
+  /** Scans about half of it, into other parts. */
+  NIGHT_SUBSET;
 
   static final List<JobKind> ROUTINE = List.of(SCAN, SUMS, KEYS, KEYS, COPY, SORT);
 
@@ -77,7 +81,21 @@ public enum JobKind {
       case SKEW -> stream(lines, 8, INFLATE_ONE_KEY, "--reducer=cksum");
       case FLOOD -> stream(lines, 12, NOISE, "--reducer=cksum");
       case HASTY -> stream(lines, 0, "cat", "--task-timeout=5");
+      case NIGHT -> night(inputs, inputs.nightsInput(), 12);
+      case NIGHT_SUBSET -> night(inputs, inputs.nightsSubset(), 7);
     };
+  }
+
+  /** Its option for reading calls gives it kept shuffles that the routine scan doesn't share. */
+  private static List<String> night(Inputs inputs, String input, int reduces) {
+    return List.of(
+        "scan",
+        "--input=" + input,
+        "--pheno=" + inputs.nights() + "/pheno.tsv",
+        "--pheno-name=PHENO1",
+        "--pass-only",
+        "--maps=24",
+        "--reduces=" + reduces);
   }
 
   private static List<String> stream(String input, int reduces, String mapper, String... more) {

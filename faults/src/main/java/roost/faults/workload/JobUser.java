@@ -45,10 +45,10 @@ final class JobUser {
     jobs = new JobClient(session.client());
   }
 
-  /** Runs a job before any fault, and returns the summary of its output. */
+  /** Runs a job with no fault and nothing kept, and returns the summary of its output. */
   String failureFree(JobKind kind) throws IOException, InterruptedException {
     String output = newOutput(kind);
-    Inputs.must(Cli.finish(submit(kind, inputs.lines(), output)));
+    Inputs.must(Cli.finish(submit(kind, inputs.lines(), output, "--no-reuse")));
     String summary = Outputs.summarize(session, output).received();
     session.discard(session.base() + output);
     if (kind == JobKind.KEYS && !summary.endsWith(Outputs.unordered(inputs.allLines()))) {
@@ -171,9 +171,11 @@ final class JobUser {
     return jobs.list().stream().filter(job -> job.getSpec().getOutput().equals(path)).toList();
   }
 
-  private Process submit(JobKind kind, String lines, String output) throws IOException {
+  private Process submit(JobKind kind, String lines, String output, String... more)
+      throws IOException {
     List<String> command = new ArrayList<>(kind.command(inputs, lines));
     command.addAll(List.of("--json", "--output=" + session.base() + output));
+    command.addAll(List.of(more));
     return session.cli().start(command);
   }
 

@@ -30,6 +30,7 @@ public final class Workload implements AutoCloseable {
 
   private final Cli cli;
   private final History history;
+  private final Path scratch;
   private final String base;
   private final Random random;
   private final List<RoostClient> clients = new CopyOnWriteArrayList<>();
@@ -44,6 +45,7 @@ public final class Workload implements AutoCloseable {
       throws IOException, InterruptedException {
     this.cli = cli;
     this.history = history;
+    this.scratch = scratch;
     base = "/faults-" + seed + "-" + history.now();
     random = new Random(seed);
     own = connect(null);
@@ -56,8 +58,17 @@ public final class Workload implements AutoCloseable {
   /** Learns what a job gives without faults, unless that is known. */
   public void prepare(JobKind kind) throws IOException, InterruptedException {
     if (!expected.containsKey(kind)) {
-      expected.put(kind, jobUser(own).failureFree(kind));
+      prepareAgain(kind);
     }
+  }
+
+  /** For a job whose input has changed. */
+  public void prepareAgain(JobKind kind) throws IOException, InterruptedException {
+    expected.put(kind, jobUser(own).failureFree(kind));
+  }
+
+  public Nights loadNights() throws IOException, InterruptedException {
+    return new Nights(own, inputs, scratch, new Random(random.nextLong()));
   }
 
   public void start() throws IOException {
