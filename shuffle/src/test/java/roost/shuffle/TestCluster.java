@@ -22,6 +22,8 @@ import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.WorkerFolder;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.JobRecord;
@@ -38,15 +40,18 @@ import roost.wire.rpc.RpcServer;
 final class TestCluster implements AutoCloseable {
   static final String SECRET = "secret";
 
+  /** Without TLS, so that what a {@link FaultyLink} spoils meets the shuffle's own checksums. */
+  private static final Security SECURITY = new Security(SECRET, Tls.OFF, List.of());
+
   /** Each file is one cell of this length, and file n lies at n times it in block 1 of group 1. */
   static final int FILE_BYTES = 100;
 
   static final long BLOCK = Frames.blockId(1, 1);
 
-  final Rpc rpc = new Rpc(SECRET);
+  final Rpc rpc = new Rpc(SECURITY);
   final Set<Integer> withdrawn = ConcurrentHashMap.newKeySet();
   final List<Worker> workers = new CopyOnWriteArrayList<>();
-  private final RpcServer meta = new RpcServer("127.0.0.1:0", SECRET);
+  private final RpcServer meta = new RpcServer("127.0.0.1:0", SECURITY);
   private final long memoryBytes;
   private long jobs;
 
@@ -65,7 +70,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     void start() throws IOException {
-      server = new RpcServer("127.0.0.1:0", SECRET);
+      server = new RpcServer("127.0.0.1:0", SECURITY);
       info = info.toBuilder().setAddress(server.address()).build();
       MetaClient client = new MetaClient(rpc, List.of(meta.address()));
       shuffle = new Shuffle(info, new WorkerFolder(folder), memoryBytes, 2, client, Throttle.NONE);
