@@ -73,10 +73,10 @@ public final class Cluster implements AutoCloseable {
         String address = "--address=" + ip + ":" + Machine.PORT;
         List<String> args =
             List.of("worker", conf, address, "--rack=" + rack, "--machine=" + name, "--slots=2");
-        List<String> command = cli.command(args);
+        Machine worker = new Machine(name, rack, ip, cli.command(args), disks, logs);
         // Small, so that shuffles reach the disks, and on half of the workers in many runs.
-        command.add(i % 2 == 0 ? "--shuffle-memory=4m" : "--shuffle-memory=64m");
-        all.add(new Machine(name, rack, ip, command, disks, logs));
+        worker.shuffleMib = i % 2 == 0 ? 4 : 64;
+        all.add(worker);
       }
     }
   }

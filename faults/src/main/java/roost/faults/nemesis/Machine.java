@@ -20,6 +20,10 @@ final class Machine {
   final String rack;
   final String ip;
   final Disk disk;
+
+  /** A change counts from the worker's next start. */
+  int shuffleMib;
+
   private final List<String> command;
   private final Path log;
   private final Path clock;
@@ -75,6 +79,9 @@ final class Machine {
     List<String> line = new ArrayList<>(List.of("nsenter", "--net=/run/netns/" + name));
     line.addAll(command);
     line.add("--name=" + name);
+    if (!isMeta()) {
+      line.add("--shuffle-memory=" + shuffleMib + "m");
+    }
     inUse.forEach(used -> line.add("--dir=" + used.folder()));
     ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
     builder.environment().put("LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1");

@@ -1,5 +1,6 @@
 package roost.faults.nemesis;
 
+import static java.util.stream.Collectors.toMap;
 import static roost.faults.nemesis.Cluster.each;
 
 import java.io.IOException;
@@ -7,6 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
 import roost.faults.history.Result;
 import roost.faults.workload.JobKind;
 import roost.faults.workload.Nights;
@@ -19,6 +23,9 @@ final class NightFaults {
   /** A source and then a home must sweep, and each pauses a second for every MiB that it keeps. */
   private static final Duration SWEEPS = Duration.ofMinutes(4);
 
+  /** The least that a worker takes, and about a tenth of its share of a night's shuffle. */
+  private static final int SHUFFLE_MIB = 1;
+
   private static final List<JobKind> SCANS = List.of(JobKind.NIGHT, JobKind.NIGHT_SUBSET);
 
   private final Stage stage;
@@ -30,7 +37,25 @@ final class NightFaults {
   }
 
   static void laterNights(Stage stage) throws IOException, InterruptedException {
+    Map<Machine, Integer> before =
+        stage.cluster().workers().stream()
+            .collect(toMap(worker -> worker, worker -> worker.shuffleMib));
+    restartWithMemory(stage, _ -> SHUFFLE_MIB);
     new NightFaults(stage).run();
+    restartWithMemory(stage, worker -> Objects.requireNonNull(before.get(worker)));
+  }
+
+  private static void restartWithMemory(Stage stage, ToIntFunction<Machine> mebibytes)
+      throws InterruptedException {
+    each(
+        stage.cluster().workers(),
+        worker -> {
+          worker.kill();
+          worker.shuffleMib = mebibytes.applyAsInt(worker);
+          worker.start();
+        });
+    stage.endure("all workers restart", 0);
+    stage.requireWhole("whole with other memory");
   }
 
   private void run() throws IOException, InterruptedException {

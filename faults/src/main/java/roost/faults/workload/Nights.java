@@ -47,7 +47,7 @@ public final class Nights {
                 local.toString(),
                 "--put=" + inputs.nights(),
                 "--shape=full",
-                "--bytes=256m",
+                "--bytes=512m",
                 "--files=" + FILES,
                 "--samples=400",
                 "--seed=" + random.nextInt(1 << 30)));
