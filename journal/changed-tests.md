@@ -52,3 +52,24 @@ Nothing that gives a wrong answer or loses data was found in these, by reading a
 | Repeated small writes | Each try has its own block range, and only the first to be synced is committed | The losers run on after the close |
 | Import | A name is created once, and a file fails in place of its end if it changed | Its commits were not fenced by the job, so a paused task could save files after a cancel. They are now |
 | Parallel planner | Stretches depend on the pinned tree alone, and are dealt in walk order on one thread. The threads' number and timing decide nothing | |
+
+## After 0058348
+
+The shuffle, the tables and the statistics were rebuilt, so 122 files of tests and of the fault runner changed or went. Someone who wrote none of
+them read the changes to assertions, limits and models, and set the names of the deleted cases against those of the new ones. The bodies of the new tests
+of tables and statistics, and the changes to the test harnesses of the scan and the scheduler, were not read.
+
+| Change | Verdict |
+|---|---|
+| The old shuffle's tests went with it: `PullTest`, `PushTest`, `RelayTest`, `SeekTest`, `PieceStoreTest`, `ExternalSorterTest`, `KeptServiceTest` and others | **Strictness was lost**, where a subject outlived its class. A pull that breaks off or brings bad bytes, the return of a job's memory, and a record one byte too long are tested again in `ShuffleLimitsTest`, and all held. No test replaces the bound on seeks, or kept output giving way on a full disk. A job's end had ended a waiting reader; without that test, a frozen reader kept a home's memory for good. That is fixed and tested |
+| `BalanceTest`: a home's death reran no map, and now reruns 15 to 25. A worker that is no home still costs none | Looser by design: the second copy is now a log at the source. The night's time gained a bound |
+| `LossTest`: no backup for 2.9 s, not 3.9 | Looser. A reduce no longer waits for lost maps, and the silent worker is given up at 3 s |
+| `ReuseTest`: two copies, then "at least two" once mirrors came. A refused file's earlier records may be kept until it is purged | Follows the design. Nothing bounds the copies from above there, but `ShuffleTest` bounds the bytes written. Reuse must now be whole and immediate, and parts are compared one by one: stricter |
+| `ReuseTest`'s death, new and then changed: mended by the next night, then within three minutes of nights | Follows the rule that a map mends a sixteenth a night |
+| `RepairPaceTest`: a floor of 5 MiB/s became 1, within 20% as before | The class now paces uplinks only. `DiskTurnsTest` has the disks' cases, and `UplinkTest` all of `BudgetTest`'s |
+| `CohortTest` lost the checker's refusals; `SupervisorTest` blames a runner's failed start on the runner. Neither was declared | The first moved to `ScanCheckerTest`. The second follows a new rule, which `JobCourseTest` tests |
+| `FileRulesTest`, `GenotypeRulesTest`, `PublicDataTest`: 0-byte files, dosages of 2.01, ALT `.` with an end, and `LEN` | The specification changed, and each new rule has a case. `PublicDataTest` alters its input once more, as for `END=` |
+| `PlannerTest`, `SampleTest`, `PlacementTest`, `DiskSetTest`, `RepliesTest`, `SecurityTest`, `ModuleStructureTest`; `rm --purge` for `rm` | New defaults, formats, methods and modules. As strict |
+| `StalledLogTest`, `HungDiskTest`, `DiskDemandTest`, `ParserFuzzTest`, `RandomFaultsTest`, the simulation | As strict or stricter. The simulation's kept jobs are never fickle, since their attempts are not compared |
+| The fault runner: bounds on stalls, failed writes and reruns | Stricter. One new bound was raised after it had failed a run: damage to every worker's kept files may rerun 200% of the maps, not 100%. The release had no such bound. `spoil-kept` starts counting only after its own scan |
+| The shuffle's `TestCluster` runs without TLS | So that a relay can spoil bytes that only the shuffle's checksums guard. Loopback used none before |
