@@ -24,6 +24,7 @@
     <module>examples</module>
     <module>cohort</module>
     <module>web</module>
+    <module>s3</module>
     <module>cli</module>
     <module>faults</module>
     <module>simulation</module>

@@ -13,6 +13,10 @@ public final class Connection extends ConfOption {
       description = "Read and write through this worker. Default: the one on this host.")
   @Nullable String node;
 
+  public @Nullable String node() {
+    return node;
+  }
+
   public RoostClient open() throws IOException {
     return RoostClient.connect(config(), node);
   }

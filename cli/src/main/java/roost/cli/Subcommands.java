@@ -11,6 +11,7 @@ import roost.cli.files.CatCommand;
 import roost.cli.files.ChownCommand;
 import roost.cli.files.DfCommand;
 import roost.cli.files.DuCommand;
+import roost.cli.files.ExportCommand;
 import roost.cli.files.FsckCommand;
 import roost.cli.files.GetCommand;
 import roost.cli.files.LocateCommand;
@@ -32,6 +33,7 @@ import roost.cli.nodes.MetaCommand;
 import roost.cli.nodes.StatusCommand;
 import roost.cli.nodes.TokenCommand;
 import roost.cli.nodes.WorkerCommand;
+import roost.cli.s3.S3Command;
 
 /**
  * The commands. Reading a command's options takes milliseconds, so only the one asked for loads.
@@ -52,6 +54,8 @@ final class Subcommands {
           "put",
           "get",
           "cat",
+          "export",
+          "s3",
           "ls",
           "du",
           "df",
@@ -97,6 +101,8 @@ final class Subcommands {
       case "put" -> PutCommand.class;
       case "get" -> GetCommand.class;
       case "cat" -> CatCommand.class;
+      case "export" -> ExportCommand.class;
+      case "s3" -> S3Command.class;
       case "ls" -> LsCommand.class;
       case "rm" -> RmCommand.class;
       case "du" -> DuCommand.class;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import roost.formats.Bgzf;
 
 /** A genotype file whose bytes are made on demand, on any thread. */
 public final class CohortFile {

@@ -23,11 +23,12 @@ class ModuleStructureTest {
           Map.entry("scan", Set.of("api", "formats")),
           Map.entry("stream", Set.of("api", "formats")),
           Map.entry("examples", Set.of("api", "formats")),
-          Map.entry("cohort", Set.of()),
+          Map.entry("cohort", Set.of("formats")),
           Map.entry("wire", Set.of()),
           Map.entry("web", Set.of("wire")),
           Map.entry("throttle", Set.of("wire")),
           Map.entry("client", Set.of("wire", "throttle")),
+          Map.entry("s3", Set.of("wire", "client")),
           Map.entry("consensus", Set.of("wire")),
           Map.entry("scheduler", Set.of("wire")),
           Map.entry("meta", Set.of("wire", "consensus", "scheduler")),
@@ -63,6 +64,17 @@ class ModuleStructureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.ratis..", "org.rocksdb..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void theCheckOfAScanSharesNoCodeWithIt() {
+    noClasses()
+        .that()
+        .resideInAPackage("roost.cohort..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("roost\\.formats\\.(?!Bgzf$).*")
         .check(CLASSES);
   }
 

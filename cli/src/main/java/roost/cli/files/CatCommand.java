@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -17,8 +16,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import roost.cli.Connection;
 import roost.cli.files.Stdout.Body;
-import roost.client.FileStatus;
-import roost.client.Listing;
 import roost.client.RoostClient;
 import roost.client.RoostInputStream;
 import roost.client.cluster.Pause;
@@ -77,7 +74,7 @@ public final class CatCommand implements Callable<Integer> {
         if (e.code() != ErrorCode.INVALID || !client.stat(path).folder()) {
           throw e;
         }
-        return out -> write(partsOf(path), out);
+        return out -> write(Parts.of(client, path), out);
       }
     }
 
@@ -93,27 +90,6 @@ public final class CatCommand implements Callable<Integer> {
           in.transferTo(out);
         }
       };
-    }
-
-    private List<String> partsOf(String folder) throws IOException {
-      List<String> parts = new ArrayList<>();
-      String hint = "Name a file in it.";
-      try (Listing listing = client.list(folder, false)) {
-        for (FileStatus entry = listing.next(); entry != null; entry = listing.next()) {
-          if (entry.folder()) {
-            hint = "Name a file or a folder in it, such as " + entry.path();
-          } else if (entry.path().startsWith("/part-", entry.path().lastIndexOf('/'))) {
-            parts.add(entry.path());
-          }
-        }
-      }
-      if (parts.isEmpty()) {
-        throw new RoostException(
-            ErrorCode.INVALID, folder + " is a folder without part-* files. " + hint);
-      }
-      // part-100000 follows part-99999.
-      parts.sort(Comparator.comparingInt(String::length));
-      return parts;
     }
   }
 }

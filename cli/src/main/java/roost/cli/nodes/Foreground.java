@@ -7,7 +7,7 @@ public final class Foreground {
 
   private Foreground() {}
 
-  static void announce(String name) {
+  public static void announce(String name) {
     System.err.println(name + READY);
   }
 }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 import roost.cli.Terminal;
 
 /** Where a node logs. SLF4J hands every library's records to the JDK's logging. */
-final class LogOptions {
+public final class LogOptions {
   private static final int FILE_BYTES = 10 << 20;
   private static final int FILES = 5;
 
@@ -36,11 +36,12 @@ final class LogOptions {
   /** The JDK forgets the level of a logger that no one holds. */
   private final List<Logger> held = new ArrayList<>();
 
-  void start(String node) throws IOException {
+  public void start(String node) throws IOException {
     LogManager.getLogManager().reset();
     Logger root = Logger.getLogger("");
     root.addHandler(handler(node));
     setLevel("org.apache.ratis", Level.WARNING);
+    setLevel("org.eclipse.jetty", Level.WARNING);
     String debugged = System.getProperty("roost.debug");
     if (debugged != null) {
       setLevel(debugged, Level.FINE);

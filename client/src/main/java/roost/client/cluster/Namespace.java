@@ -103,6 +103,23 @@ public record Namespace(MetaClient meta) {
     }
   }
 
+  /** Some of a folder's entries, with extents, from a name on. None if the path is no folder. */
+  public List<Entry> page(String path, String from, int most) throws IOException {
+    ListRequest.Builder request = ListRequest.newBuilder().setPath(path).setWithExtents(true);
+    List<Entry> page = new ArrayList<>();
+    try (var entries = new EntryStream(meta, request.setFrom(from).setMostEntries(most).build())) {
+      for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+        page.add(entry);
+      }
+    } catch (RoostException e) {
+      if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.INVALID) {
+        throw e;
+      }
+      return List.of();
+    }
+    return page;
+  }
+
   public EntryStream list(String path, boolean recursive, boolean withExtents) throws IOException {
     ListRequest.Builder request = ListRequest.newBuilder().setPath(path);
     return new EntryStream(

@@ -123,7 +123,12 @@ final class ReadService {
     FilePath path = FilePath.parse(request.getPath());
     try (View.Snapshot snapshot = log.readLatest()) {
       Pager pager = new Pager(snapshot, request, exchange);
-      Tree.current(snapshot).walk(path, request.getRecursive(), pager);
+      Tree tree = Tree.current(snapshot);
+      if (request.getMostEntries() > 0) {
+        tree.page(path, request.getFrom(), request.getMostEntries(), pager);
+      } else {
+        tree.walk(path, request.getRecursive(), pager);
+      }
       exchange.send(pager.page.setLast(true).build());
     }
   }

@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.List;
 import org.jfree.chart.ChartUtils;
+import roost.scan.text.PValues;
 
 /** Draws one phenotype's table. Memory doesn't grow with the number of rows. */
 public final class ScanPlots {
@@ -40,19 +41,11 @@ public final class ScanPlots {
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       String[] cells = line.split("\t", source.pColumn + 2);
       if (!line.startsWith("#") && !cells[source.pColumn].equals("NA")) {
-        double score = minusLog10(cells[source.pColumn]);
+        double score = PValues.minusLog10(cells[source.pColumn]);
         manhattan.add(cells[0], Long.parseLong(cells[1]), score);
         quantiles.add(score);
       }
     }
-  }
-
-  /** The exponent is parsed apart, since the number may be too small for a double. */
-  static double minusLog10(String p) {
-    int e = p.indexOf('e');
-    return e < 0
-        ? -Math.log10(Double.parseDouble(p))
-        : -Math.log10(Double.parseDouble(p.substring(0, e))) - Long.parseLong(p.substring(e + 1));
   }
 
   /** Writes NAME.manhattan.png and NAME.qq.png into a folder, and returns their paths. */

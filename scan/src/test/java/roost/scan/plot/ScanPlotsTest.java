@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.scan.text.PValues;
 
 class ScanPlotsTest {
   @ParameterizedTest
@@ -36,7 +37,7 @@ class ScanPlotsTest {
 
   @Test
   void readsAPValueTooSmallForADouble() {
-    assertThat(ScanPlots.minusLog10("2e-862")).isCloseTo(861.69897, within(1e-5));
+    assertThat(PValues.minusLog10("2e-862")).isCloseTo(861.69897, within(1e-5));
   }
 
   @Test

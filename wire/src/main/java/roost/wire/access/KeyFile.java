@@ -73,7 +73,7 @@ public final class KeyFile {
     return printed;
   }
 
-  static SSLContext load(Path file) throws IOException {
+  public static SSLContext load(Path file) throws IOException {
     try {
       KeyStore store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
       KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");

@@ -1,4 +1,4 @@
-package roost.cohort;
+package roost.formats;
 
 import com.fulcrumgenomics.jlibdeflate.LibdeflateCompressor;
 import java.io.ByteArrayOutputStream;
@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.zip.CRC32;
 
 /** Compresses as bgzip does: gzip members that state their size, then an empty one. */
-final class Bgzf {
+public final class Bgzf {
   private static final byte[] HEADER = HexFormat.of().parseHex("1f8b08040000000000ff060042430200");
 
   /** Readers know the last block by its exact bytes. */
@@ -20,7 +20,7 @@ final class Bgzf {
   private Bgzf() {}
 
   /** Compresses the remaining text, which is a file or a slice of one. */
-  static byte[] compress(ByteBuffer text, boolean endsFile) {
+  public static byte[] compress(ByteBuffer text, boolean endsFile) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     ByteBuffer block = ByteBuffer.allocate(1 << 16).order(ByteOrder.LITTLE_ENDIAN);
     try (LibdeflateCompressor deflater = new LibdeflateCompressor(LEVEL)) {

@@ -1,0 +1,69 @@
+package roost.cli.s3;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import roost.cli.ConfOption;
+import roost.s3.S3Keys;
+
+/** {@code roost s3 env}. */
+@Command(
+    name = "env",
+    description = {
+      "Print shell lines that point htslib, rclone (as 'roost:') and Amazon's libraries at an"
+          + " endpoint. Their keys come from your credential, and can only read."
+    },
+    footer = {"%nExample:", "  eval \"$(roost s3 env https://host42:7300 --trust s3.p12.crt)\""})
+final class S3EnvCommand implements Callable<Integer> {
+  @Mixin ConfOption conf = new ConfOption();
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "URL",
+      description = "The endpoint. Default: http://" + S3Command.USUAL_ADDRESS + ".")
+  String url = "http://" + S3Command.USUAL_ADDRESS;
+
+  @Option(
+      names = "--trust",
+      paramLabel = "FILE",
+      description = "The endpoint's certificate, if it is self-signed.")
+  @Nullable Path certificate;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!url.matches("https?://[^/]+/?")) {
+      throw new IllegalArgumentException("'" + url + "' is not of the form https://host:port");
+    }
+    String host = URI.create(url).getRawAuthority();
+    S3Keys keys = S3Keys.of(conf.config().credential());
+    if (certificate != null) {
+      String file = certificate.toRealPath().toString();
+      // boto3 reads this too. With AWS_CA_BUNDLE set, rclone 1.60 does not start.
+      export("REQUESTS_CA_BUNDLE", file);
+      export("CURL_CA_BUNDLE", file);
+      export("RCLONE_CA_CERT", file);
+    }
+    export("AWS_ACCESS_KEY_ID", keys.id());
+    export("AWS_SECRET_ACCESS_KEY", keys.secret());
+    export("AWS_ENDPOINT_URL", url);
+    export("AWS_EC2_METADATA_DISABLED", "true");
+    export("HTS_S3_HOST", host);
+    export("HTS_S3_ADDRESS_STYLE", "path");
+    export("RCLONE_CONFIG_ROOST_TYPE", "s3");
+    export("RCLONE_CONFIG_ROOST_PROVIDER", "Other");
+    export("RCLONE_CONFIG_ROOST_ENDPOINT", url);
+    export("RCLONE_CONFIG_ROOST_ACCESS_KEY_ID", keys.id());
+    export("RCLONE_CONFIG_ROOST_SECRET_ACCESS_KEY", keys.secret());
+    return 0;
+  }
+
+  private static void export(String name, String value) {
+    System.out.println("export " + name + "='" + value.replace("'", "'\\''") + "'");
+  }
+}

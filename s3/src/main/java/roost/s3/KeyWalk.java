@@ -1,0 +1,139 @@
+package roost.s3;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.Entry;
+
+/**
+ * One page of a listing, in S3's order, at a cost that does not grow with the pages before it.
+ *
+ * <p>Roost sorts a folder by its name, and S3 by its name and a slash. So the folder {@code a}
+ * waits until {@code a-1} and {@code a.vcf} have passed.
+ */
+final class KeyWalk {
+  private static final int FEWEST_ENTRIES_PER_CALL = 32;
+
+  /** The namespace. */
+  interface Folders {
+    /** A folder's entries from a name on, in name order. None if the path is no folder. */
+    List<Entry> page(String path, String from, int most) throws IOException;
+  }
+
+  /** An object, or without a file a common prefix. */
+  record Item(String key, @Nullable Entry file) {}
+
+  private final Folders folders;
+  private final String prefix;
+  private final String delimiter;
+  private final String after;
+  private final int most;
+  private final List<Item> items = new ArrayList<>();
+
+  private KeyWalk(Folders folders, String prefix, String delimiter, String after, int most) {
+    this.folders = folders;
+    this.prefix = prefix;
+    this.delimiter = delimiter;
+    this.after = after;
+    this.most = most;
+  }
+
+  /** The first items that sort above {@code after}. Any of the three texts may be empty. */
+  static List<Item> list(Folders folders, String prefix, String delimiter, String after, int most)
+      throws IOException {
+    KeyWalk walk = new KeyWalk(folders, prefix, delimiter, after, most);
+    int slash = prefix.lastIndexOf('/');
+    if (slash < 0 || Stored.isPath(prefix.substring(0, slash))) {
+      walk.walk(prefix.substring(0, slash + 1), prefix.substring(slash + 1));
+    }
+    return walk.items;
+  }
+
+  /** Visits the names that start with {@code stem}. A folder's key ends with its slash. */
+  private void walk(String folder, String stem) throws IOException {
+    if (!after.startsWith(folder) && Stored.compare(folder, after) < 0) {
+      return;
+    }
+    String reached = reachedIn(folder);
+    Deque<String> waiting = waitingAt(folder, stem, reached);
+    String from = Stored.compare(reached, stem) > 0 ? reached : stem;
+    int pageSize = Math.max(most, FEWEST_ENTRIES_PER_CALL);
+    for (boolean more = true; more && !isFull(); ) {
+      List<Entry> page = folders.page("/" + folder, from, pageSize);
+      more = page.size() == pageSize;
+      for (Entry entry : page) {
+        String key = keyOf(entry);
+        if (!key.startsWith(stem, folder.length())) {
+          more = false;
+          break;
+        }
+        while (!waiting.isEmpty() && Stored.compare(waiting.element(), key) < 0) {
+          visit(waiting.pop(), null);
+        }
+        if (entry.getFolder()) {
+          waiting.push(key + "/");
+        } else {
+          visit(key, entry);
+        }
+        from = key.substring(folder.length()) + '\1';
+      }
+    }
+    while (!waiting.isEmpty()) {
+      visit(waiting.pop(), null);
+    }
+  }
+
+  /** The name in this folder that earlier pages got to, with its slash if they went into it. */
+  private String reachedIn(String folder) {
+    if (!after.startsWith(folder)) {
+      return "";
+    }
+    int slash = after.indexOf('/', folder.length());
+    return after.substring(folder.length(), slash < 0 ? after.length() : slash + 1);
+  }
+
+  /** The folders whose names come before that one, though their keys don't. */
+  private Deque<String> waitingAt(String folder, String stem, String reached) throws IOException {
+    Deque<String> waiting = new ArrayDeque<>();
+    for (int end = 1; end < reached.length(); end++) {
+      String name = reached.substring(0, end);
+      if (reached.charAt(end) <= '/' && name.startsWith(stem)) {
+        for (Entry entry : folders.page("/" + folder, name, 1)) {
+          if (entry.getFolder() && keyOf(entry).equals(folder + name)) {
+            waiting.push(folder + name + "/");
+          }
+        }
+      }
+    }
+    return waiting;
+  }
+
+  private void visit(String key, @Nullable Entry file) throws IOException {
+    int cut = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
+    if (cut >= 0) {
+      add(new Item(key.substring(0, cut + delimiter.length()), null));
+    } else if (file != null) {
+      add(new Item(key, file));
+    } else if (!isFull()) {
+      walk(key, "");
+    }
+  }
+
+  private void add(Item item) {
+    if (!isFull()
+        && Stored.compare(item.key(), items.isEmpty() ? after : items.getLast().key()) > 0) {
+      items.add(item);
+    }
+  }
+
+  private boolean isFull() {
+    return items.size() == most;
+  }
+
+  private static String keyOf(Entry entry) {
+    return entry.getPath().substring(1);
+  }
+}

@@ -1,0 +1,60 @@
+package roost.s3;
+
+import java.io.IOException;
+import roost.wire.RoostException;
+
+/** An answer that is an error, with the code by which S3's clients know it. */
+final class Refusal extends IOException {
+  private static final long serialVersionUID = 1;
+
+  enum Code {
+    InvalidArgument(400),
+    AuthorizationHeaderMalformed(400),
+    AccessDenied(403),
+    InvalidAccessKeyId(403),
+    SignatureDoesNotMatch(403),
+    RequestTimeTooSkewed(403),
+    NoSuchBucket(404),
+    NoSuchKey(404),
+    PreconditionFailed(412),
+    InvalidRange(416),
+    InternalError(500),
+    NotImplemented(501),
+    ServiceUnavailable(503);
+
+    final int status;
+
+    Code(int status) {
+      this.status = status;
+    }
+  }
+
+  final Code code;
+
+  Refusal(Code code, String message) {
+    super(message);
+    this.code = code;
+  }
+
+  static Refusal of(IOException failure) {
+    return switch (failure) {
+      case Refusal refusal -> refusal;
+      case RoostException e -> new Refusal(codeOf(e), e.failure().getMessage());
+      default -> new Refusal(Code.InternalError, failure.toString());
+    };
+  }
+
+  private static Code codeOf(RoostException failure) {
+    return switch (failure.code()) {
+      case NOT_FOUND -> Code.NoSuchKey;
+      case INVALID -> Code.InvalidArgument;
+      case DENIED -> Code.AccessDenied;
+      case UNAVAILABLE, UNREACHABLE, NOT_LEADER, CONNECTION_LOST -> Code.ServiceUnavailable;
+      default -> Code.InternalError;
+    };
+  }
+
+  Xml xml() {
+    return Xml.bare("Error").add("Code", code).add("Message", String.valueOf(getMessage()));
+  }
+}

@@ -1,0 +1,115 @@
+package roost.scan.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import roost.scan.export.TableExport.Part;
+import roost.scan.export.TableExport.Tally;
+
+class TableExportTest {
+  private static final String HEADER =
+      "#CHROM POS ID REF ALT A1 OBS_CT BETA SE Z_STAT P A1_FREQ MAC NOTE\n";
+
+  private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+
+  @Test
+  void theScansOwnTableIsKeptByteForByte() throws IOException {
+    StringBuilder many = new StringBuilder();
+    for (int position = 1; position <= 500_000; position++) {
+      many.append(row("2", position));
+    }
+    String odd = "KI27é 5 . A <DEL> <DEL> 0 NA NA NA NA NA 0 NO_CALLS\n";
+    Tally tally = TableExport.asScanned(parts(HEADER, "", many.toString(), odd), out);
+    assertThat(text().equals(HEADER + many + odd)).isTrue();
+    assertThat(tally).isEqualTo(new Tally(500_001, Map.of()));
+  }
+
+  @Test
+  void ssfHasItsColumnsAndCountsWhatItCannotHold() throws IOException {
+    String rows =
+        """
+        1 0 . A G G 90 0.5 0.25 2 0.01 0.125 22 .
+        1 10 rs7 AT A A 90 -1.5 0.02 -63 2e-862 0.75 45 .
+        1 11 rs7;rs8 C T T 91 0 0.1 0 1 0.5 91 .
+        1 12 . C T T 90 NA NA NA NA 0 0 CONSTANT
+        1 13 . C * * 90 0.5 0.25 2 0.01 0.125 22 .
+        1 14 . N A A 90 0.5 0.25 2 0.01 0.125 22 .
+        MT 3 . A G G 90 0.5 0.25 2 0.999999 0.125 22 .
+        27 3 . A G G 90 0.5 0.25 2 0.01 0.125 22 .
+        """;
+    Tally tally = TableExport.asSsf(parts(HEADER + rows), out);
+    assertThat(text())
+        .isEqualTo(
+            """
+            chromosome base_pair_location effect_allele other_allele beta standard_error \
+            effect_allele_frequency neg_log_10_p_value rsid variant_id n ref_allele
+            1 10 A AT -1.5 0.02 0.75 861.69897 rs7 1_10_AT_A 90 OA
+            1 11 T C 0 0.1 0.5 0 #NA 1_11_C_T 91 OA
+            25 3 G A 0.5 0.25 0.125 0.0000004 #NA 25_3_A_G 90 OA
+            """);
+    assertThat(tally.rows()).isEqualTo(3);
+    assertThat(tally.leftOut())
+        .isEqualTo(
+            Map.of(
+                "the statistics are NA", 1L,
+                "the position is not on 1 to 22, X, Y or MT", 2L,
+                "an allele is not made of A, C, G and T", 2L));
+  }
+
+  @Test
+  void pseudoAutosomalRowsJoinXInOrder() throws IOException {
+    assertThat(
+            sites(
+                row("22", 9) + row("X", 50),
+                row("X", 700) + row("Y", 1),
+                "",
+                row("XY", 4) + row("XY", 60),
+                row("XY", 8000) + row("MT", 2)))
+        .containsExactly("22 9", "23 4", "23 50", "23 60", "23 700", "23 8000", "24 1", "25 2");
+    assertThat(sites(row("Y", 1) + row("XY", 4))).containsExactly("23 4", "24 1");
+    assertThat(sites(row("XY", 4), row("XY", 5))).containsExactly("23 4", "23 5");
+    assertThat(sites(row("X", 4))).containsExactly("23 4");
+    assertThat(sites("")).isEmpty();
+  }
+
+  @Test
+  void anotherTableIsRefused() {
+    assertThatThrownBy(() -> TableExport.asScanned(parts("word 3\n"), out))
+        .hasMessageContaining("a scan's header");
+    assertThatThrownBy(() -> TableExport.asSsf(parts("#CHROM POS ID REF ALT\n"), out))
+        .hasMessageContaining("no column OBS_CT");
+    assertThatThrownBy(() -> TableExport.asSsf(parts(HEADER + "1 5 rs1\n"), out))
+        .hasMessageContaining("lacks the header's 14 columns");
+  }
+
+  private List<String> sites(String... rows) throws IOException {
+    out.reset();
+    rows[0] = HEADER + rows[0];
+    TableExport.asSsf(parts(rows), out);
+    return text().lines().skip(1).map(line -> line.replaceFirst(" G A .*", "")).toList();
+  }
+
+  private static String row(String contig, int position) {
+    return contig + " " + position + " . A G G 90 0.5 0.25 2 0.01 0.125 22 .\n";
+  }
+
+  private static List<Part> parts(String... texts) {
+    return Stream.of(texts)
+        .<Part>map(text -> () -> new ByteArrayInputStream(text.replace(' ', '\t').getBytes(UTF_8)))
+        .toList();
+  }
+
+  private String text() throws IOException {
+    byte[] plain = new GZIPInputStream(new ByteArrayInputStream(out.toByteArray())).readAllBytes();
+    return new String(plain, UTF_8).replace('\t', ' ');
+  }
+}

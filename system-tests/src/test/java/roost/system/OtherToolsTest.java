@@ -1,0 +1,219 @@
+package roost.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.cli.nodes.Foreground;
+
+/** The real bcftools, rclone, boto3 and tabix, on the S3 endpoint and on exported tables. */
+class OtherToolsTest {
+  private static final List<String> ODD_NAMES =
+      List.of(
+          "a/x",
+          "a-1/x",
+          "a.vcf",
+          "a0",
+          "a b+c",
+          "100%",
+          "%2F",
+          "q?x=1&y#z",
+          "<b>'\";",
+          "~*\\=,",
+          "tab\tand\r\nline",
+          "\1",
+          "é",
+          "\uFF21",
+          "😀",
+          " ",
+          "...");
+
+  @TempDir static Path scratch;
+  private static TestCluster cluster;
+  private static final List<Process> endpoints = new ArrayList<>();
+  private static String asAnn;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.start(scratch, "--racks=1", "--workers-per-rack=3", "--block-size=16m");
+    cluster.ok("credential", "ann", scratch.resolve("ann.conf"));
+    cluster.ok("credential", "bob", scratch.resolve("bob.conf"));
+    byte[] big = new byte[40_000_003];
+    new Random(1).nextBytes(big);
+    Files.write(Files.createDirectory(scratch.resolve("tree")).resolve("big"), big);
+    // The shell makes them, since this JVM's locale may not be able to.
+    StringBuilder script = new StringBuilder("mkdir -p tree/many tree/odd/{a,a-1}\n");
+    for (String name : ODD_NAMES) {
+      String quoted = "'tree/odd/" + name.replace("'", "'\\''") + "'";
+      script.append("echo %1$s > %1$s\n".formatted(quoted));
+    }
+    shell(
+        script
+            + """
+            touch tree/odd/empty
+            for i in {1000..2099}; do echo $i > tree/many/$i; done
+            roost put tree /tree
+            roost generate cohort --shape regions --bytes 3m --files 2 --samples 300 \\
+              --case-control 1 --case-rate 0.3
+            bcftools view -Oz -o indexed.vcf.gz "$(find cohort/vcf -type f -printf '%s %p\\n' |
+              sort -n | tail -1 | cut -d' ' -f2)"
+            tabix indexed.vcf.gz
+            for file in indexed.vcf.gz* cohort; do roost put $file /$file; done
+            """);
+    // Too small a heap for stalled clients to keep what was read ahead for them.
+    asAnn = "eval \"$(roost s3 env --conf ann.conf %s)\"\n".formatted(serve("-J-Xmx256m s3"));
+  }
+
+  @AfterAll
+  static void stop() {
+    endpoints.forEach(Process::destroyForcibly);
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lists", "reads", "refusals", "stalls"})
+  void boto3(String check) throws Exception {
+    shell(asAnn + boto3Check(check));
+  }
+
+  @Test
+  void bcftoolsReadsARegion() throws Exception {
+    assertThat(shell(asAnn + regionQuery("s3+http")).lines()).hasSize(1);
+  }
+
+  @Test
+  void rcloneCopiesAndChecks() throws Exception {
+    String refused =
+        shell(
+            asAnn
+                + """
+                # rclone spells control characters in its own way, and pauses between requests.
+                skip=(--exclude '*line' --exclude '␁' --exclude '1???')
+                rclone lsf roost:roost/tree/many | cmp - <(ls tree/many)
+                rclone copy "${skip[@]}" roost:roost/tree copied
+                diff -r -x '*line' -x $'\\1' -x '1???' tree copied
+                rclone check "${skip[@]}" roost:roost/tree copied
+                rclone check "${skip[@]}" --download --s3-list-version 2 --fast-list roost:roost/tree copied
+                ! rclone copy --retries 1 ann.conf roost:roost/new 2>&1
+                """);
+    assertThat(refused).contains("AccessDenied", "roost put");
+  }
+
+  @Test
+  void allThreeTrustANewKey() throws Exception {
+    String url = serve("s3 --conf ann.conf --node r1w1 --tls-key s3.p12");
+    assertThat(url).startsWith("https://");
+    String env = "eval \"$(roost s3 env %s --trust s3.p12.crt --conf %%s.conf)\"\n".formatted(url);
+    shell(
+        env.formatted("ann")
+            + regionQuery("s3")
+            + boto3Check("reads")
+            + "rclone cat roost:roost/tree/big | cmp - tree/big");
+    assertThat(shell(env.formatted("bob") + "! rclone lsf roost:roost 2>&1"))
+        .contains("InvalidAccessKeyId");
+  }
+
+  @Test
+  void anUnsignedRequestIsRefused() throws Exception {
+    String unsigned = "unset RCLONE_CONFIG_ROOST_{ACCESS_KEY_ID,SECRET_ACCESS_KEY}\n";
+    assertThat(shell(asAnn + unsigned + "! rclone lsf roost:roost/tree 2>&1"))
+        .contains("AccessDenied", "roost s3 env");
+  }
+
+  @Test
+  void tabixIndexesBothFormsOfAnExport() throws Exception {
+    shell(
+        """
+        roost scan --input /cohort/vcf --pheno /cohort/pheno.tsv --pheno-name PHENO1,CASE1 \\
+          --reduces 3 --output /results
+        for name in PHENO1 CASE1; do
+          roost cat /results/$name > table
+          roost export /results/$name $name.gz
+          roost export --ssf /results/$name $name.ssf.gz
+          zcat $name.gz | cmp - table
+          tabix -S1 -s1 -b2 -e2 $name.gz
+          tabix -S1 -s1 -b2 -e2 $name.ssf.gz
+          read -r contig position _ < <(grep -vw NA table | sed -n 100p)
+          awk -v c=$contig -v p=$position '$1 == c && $2 >= p' table > rows
+          tabix $name.gz $contig:$position | cmp - rows
+          tabix $name.ssf.gz $contig:$position | cut -f 2,3,5 | cmp - <(grep -vw NA rows | cut -f 2,6,8)
+        done
+        """);
+    Path taken = scratch.resolve("CASE1.gz");
+    assertThat(cluster.roost("export", "/results/PHENO1", taken).exitCode()).isEqualTo(4);
+    assertThat(cluster.roost("export", "/results", scratch.resolve("both.gz")).err())
+        .contains("such as /results/PHENO1");
+    assertThat(scratch).isDirectoryNotContaining("glob:**/{both.gz,.roost-*}");
+  }
+
+  /** Compares a region from the middle of the file, and prints it. */
+  private static String regionQuery(String scheme) {
+    return """
+    bcftools query -f '%CHROM %POS\\n' indexed.vcf.gz > sites
+    region=$(awk -v n=$(wc -l < sites) 'NR == int(n / 2) {print $1 ":" $2 "-" $2 + 100000}' sites)
+    bcftools view -H -r $region indexed.vcf.gz > wanted
+    test -s wanted
+    (cd "$(mktemp -d -p .)"; bcftools view -H -r $region SCHEME://roost/indexed.vcf.gz) | cmp - wanted
+    echo $region
+    """
+        .replace("SCHEME", scheme);
+  }
+
+  private static String boto3Check(String check) {
+    Path checks = TestCluster.CHECKOUT.resolve("system-tests/src/test/resources/s3/checks.py");
+    return "/usr/bin/python3 '%s' %s\n".formatted(checks, check);
+  }
+
+  /** Starts an endpoint on a free port of the loopback, and returns its URL. */
+  private static String serve(String arguments) throws Exception {
+    Path log = Files.createTempFile(scratch, "endpoint", "");
+    Process endpoint =
+        bash("exec roost " + arguments + " --address 127.0.0.1:0")
+            .redirectError(log.toFile())
+            .start();
+    endpoints.add(endpoint);
+    while (!Files.readString(log).contains(Foreground.READY)) {
+      assertThat(endpoint.waitFor(50, TimeUnit.MILLISECONDS)).as(Files.readString(log)).isFalse();
+    }
+    return Files.readString(log).replaceFirst("(?s).*(https?://\\S+).*", "$1");
+  }
+
+  private static String shell(String script) throws Exception {
+    Path out = Files.createTempFile(scratch, "out", "");
+    Path err = Files.createTempFile(scratch, "err", "");
+    Process shell = bash(script).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+    if (!shell.waitFor(10, TimeUnit.MINUTES)) {
+      shell.descendants().forEach(ProcessHandle::destroyForcibly);
+    }
+    assertThat(shell.waitFor())
+        .as("%s%n%s%s", script, Files.readString(out), Files.readString(err))
+        .isZero();
+    return Files.readString(out);
+  }
+
+  /** No proxy, profile or credential of the machine reaches a client, and none looks for any. */
+  private static ProcessBuilder bash(String script) throws IOException {
+    Path file = Files.writeString(Files.createTempFile(scratch, "script", ""), script);
+    ProcessBuilder builder = new ProcessBuilder("bash", "-euo", "pipefail", file.toString());
+    Map<String, String> environment = builder.directory(scratch.toFile()).environment();
+    environment.keySet().retainAll(List.of("JAVA_HOME"));
+    environment.put("PATH", TestCluster.CHECKOUT.resolve("bin") + ":" + System.getenv("PATH"));
+    environment.put("HOME", scratch.toString());
+    environment.put("LC_ALL", "C.UTF-8");
+    environment.put("AWS_EC2_METADATA_DISABLED", "true");
+    environment.put("ROOST_CONF", cluster.dir().resolve("client.conf").toString());
+    return builder;
+  }
+}
