@@ -66,3 +66,4 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Jobs and full disks](full-disks.md)
 - [How many reduces](default-reduces.md)
 - [The sample weighs output, not input](weighted-sample.md)
+- [An S3 endpoint, and exported tables](s3.md)
