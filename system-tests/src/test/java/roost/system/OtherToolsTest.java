@@ -99,13 +99,13 @@ class OtherToolsTest {
         shell(
             asAnn
                 + """
-                # rclone spells control characters in its own way, and pauses between requests.
-                skip=(--exclude '*line' --exclude '␁' --exclude '1???')
+                # rclone spells control characters in its own way.
+                skip=(--exclude '*line' --exclude '␁')
                 rclone lsf roost:roost/tree/many | cmp - <(ls tree/many)
                 rclone copy "${skip[@]}" roost:roost/tree copied
-                diff -r -x '*line' -x $'\\1' -x '1???' tree copied
+                diff -r -x '*line' -x $'\\1' tree copied
                 rclone check "${skip[@]}" roost:roost/tree copied
-                rclone check "${skip[@]}" --download --s3-list-version 2 --fast-list roost:roost/tree copied
+                rclone check "${skip[@]}" --download --s3-list-version 1 --fast-list roost:roost/tree copied
                 ! rclone copy --retries 1 ann.conf roost:roost/new 2>&1
                 """);
     assertThat(refused).contains("AccessDenied", "roost put");

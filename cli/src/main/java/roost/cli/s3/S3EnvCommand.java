@@ -58,6 +58,9 @@ final class S3EnvCommand implements Callable<Integer> {
     export("RCLONE_CONFIG_ROOST_TYPE", "s3");
     export("RCLONE_CONFIG_ROOST_PROVIDER", "Other");
     export("RCLONE_CONFIG_ROOST_ENDPOINT", url);
+    export("RCLONE_CONFIG_ROOST_LIST_VERSION", "2");
+    // XML has no way to write a control character, and rclone retries such a listing for a minute.
+    export("RCLONE_CONFIG_ROOST_LIST_URL_ENCODE", "true");
     export("RCLONE_CONFIG_ROOST_ACCESS_KEY_ID", keys.id());
     export("RCLONE_CONFIG_ROOST_SECRET_ACCESS_KEY", keys.secret());
     return 0;
