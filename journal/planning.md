@@ -40,7 +40,24 @@ a task's end, a bucket's end or a sample's window falls inside it, so the plan i
 Considered and not built: a plan that holds only ranges of names, and reads the files again at each launch. It would need no scratch file,
 but it would put 30 million more reads into the map phase, and a task's cost would still need the first pass.
 
-**Floors on the defaults.** Three maps for each group and a reduce for every four would give one 2 GB file three maps and one reduce. So
+**No message for each file.** The walk parsed each link, made a string and a `NamedFile`, and packed those into a run again. It now reads a link's few numbers in place
+and packs the run directly. A profile also showed what had not been guessed: with runs as long as a tree's put makes them, 2,000 files, most hold a task's end, and each such run was
+taken apart into single files. Now only the file at the end is taken out. The plans' fingerprints are the same.
+
+These are for 10 million made-up files in RocksDB and 4,800 groups, with the planner alone on 4 cores of an idle AMD EPYC. Each is the median and the range of three processes.
+
+| Files in a run | Plan in the process | Before, s | After, s | Of which the walk | Allocated, GB |
+|---|---|---|---|---|---|
+| 2,000 | First | 8.5 (8.0 to 9.1) | 4.5 (4.4 to 5.6) | 5.0, then 3.1 | 23, then 7 |
+| 2,000 | Second | 7.0 (6.8 to 8.0) | 3.6 (3.5 to 4.4) | 3.8, then 2.5 | The same |
+| 20 | First | 5.9 (5.5 to 7.2) | 4.9 (4.3 to 5.5) | 4.8, then 4.0 | 13, then 6 |
+| 20 | Second | 4.5 (4.2 to 4.6) | 3.2 (3.1 to 4.0) | 3.9, then 2.7 | The same |
+
+The walk's column is the first change by itself, and the rest of the gain is the second. By extrapolation 30 million files take 10 to 15 s on 4 cores, against a target of 5 s for the
+first map. Starting maps early can't help a scan, whose boundaries need a sample of the whole input. What is left is to keep each folder's runs between nights, which needs a record of
+when a folder last changed. That was not built.
+
+**Floors on the defaults.** Three maps for each group and a reduce for every two would give one 2 GB file three maps and one reduce. So
 the defaults are at least 96 and 12, where the input is large enough. These numbers are a judgement, not measured.
 
 **The sample** is drawn by bytes from windows of 64 KiB. A plain gzip file yields keys only from its first window, so an input of large
