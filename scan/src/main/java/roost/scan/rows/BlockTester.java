@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,6 @@ import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;
-import roost.scan.sums.SampleLists;
 import roost.scan.sums.SharedBlock;
 import roost.scan.sums.Summers;
 import roost.scan.sums.WeightedBlock;
@@ -24,6 +24,7 @@ import roost.scan.sums.WeightedBlock;
 final class BlockTester {
   private final List<TraitGroup> groups;
   private final Design design;
+  private final BitSet lackingAny;
   private final LinearTest linear;
   private final CaseControlTest caseControl;
   private final Summers summers = new Summers();
@@ -32,12 +33,13 @@ final class BlockTester {
   private final double[] samples;
   private final double[] carriers;
 
-  BlockTester(List<TraitGroup> groups, SampleLists lists, Budget budget) {
+  BlockTester(List<TraitGroup> groups, Study study) {
+    lackingAny = study.lackingAny();
     this.groups = groups;
     design = groups.getFirst().design();
     Layout layout = design.layout();
     linear = new LinearTest(design);
-    caseControl = new CaseControlTest(design, lists, budget.fits());
+    caseControl = new CaseControlTest(design, study.lists(), study.budget().fits());
 
     samples = Layout.allocate(layout.sampleSums());
     carriers = Layout.allocate(layout.carrierSums());
@@ -57,7 +59,7 @@ final class BlockTester {
               group.method() == Method.SHARED_LINEAR,
               shared ->
                   shared
-                      ? new SharedBlock(design, calls)
+                      ? new SharedBlock(design, calls, lackingAny)
                       : new WeightedBlock(design, calls, summers)),
           group.traits().stream().map(trait -> parts.get(trait.index())).toList());
       progress.run();

@@ -12,123 +12,141 @@ import roost.scan.sums.SampleLists;
 import roost.scan.text.ByteReader;
 
 /**
- * Joins a variant's pieces. They are scattered over bitmaps of the slots, which sorts them whatever
- * their order. Columns without a slot all land one past the last.
+ * Joins a variant's pieces. Mostly each list has a range of slots to itself, in the order of its
+ * columns, and the pieces are laid end to end. Otherwise they are sorted through a bitmap.
  */
 final class CallsBuilder {
   private static final int BOTH_COPIES = 2 * UNITS_PER_COPY;
 
   private final SampleLists lists;
-  private final int slots;
   private final Piece piece = new Piece();
+  private final SlotList missing;
+  private final SlotList carriers;
   private final IndexList listed = new IndexList();
-  private final long[] missing;
-  private final long[] carriers;
-  private final char[] units;
+  private final long[] bitmap;
+  private final char[] unitsBySlot;
   private BitSet present = new BitSet();
-  private int covered;
+  private boolean listTwice;
+
+  /** The units of ALT, less those of REF. */
+  private long excess;
 
   CallsBuilder(SampleLists lists) {
     this.lists = lists;
-    slots = lists.slots();
-    missing = new long[Genotypes.wordsFor(slots + 1)];
-    carriers = new long[missing.length];
-    units = new char[slots + 1];
+    missing = new SlotList(lists.size(), lists.slots());
+    carriers = new SlotList(lists.size(), lists.slots());
+    bitmap = new long[Genotypes.wordsFor(lists.slots())];
+    unitsBySlot = new char[lists.slots()];
   }
 
   /**
    * Reads a piece.
    *
+   * @param place of its sample list, among those that the study was given
    * @param flipped whether its REF is the variant's ALT
    */
-  void add(int list, ByteReader in, boolean flipped) {
+  void add(int place, ByteReader in, boolean flipped) {
+    int list = lists.numberOf(place);
     int[] slotOf = lists.slotOfColumn(list);
     piece.read(in, slotOf.length);
+    listTwice |= present.get(list);
     present.set(list);
-    covered += lists.slotCount(list);
-    int[] columns = piece.missing().indexes();
-    for (int i = 0; i < piece.missing().size(); i++) {
-      set(missing, slotOf[columns[i]]);
-    }
-    if (flipped) {
-      addFlipped(slotOf);
-      return;
-    }
-    columns = piece.carriers().indexes();
-    char[] amounts = piece.units();
-    for (int i = 0; i < piece.carriers().size(); i++) {
-      addCarrier(slotOf[columns[i]], amounts[i]);
-    }
+    int before = missing.size;
+    missing.add(list, piece.missing(), slotOf);
+    int called = lists.slotCount(list) - (missing.size - before);
+    IndexList columns = piece.carriers();
+    long units =
+        flipped
+            ? addFlipped(list, slotOf)
+            : carriers.add(list, columns.indexes(), piece.units(), columns.size(), slotOf);
+    excess += 2 * units - (long) called * BOTH_COPIES;
   }
 
-  private void addFlipped(int[] slotOf) {
-    int[] amounts = new int[slotOf.length];
-    Arrays.fill(amounts, BOTH_COPIES);
+  private long addFlipped(int list, int[] slotOf) {
+    char[] amounts = new char[slotOf.length];
+    Arrays.fill(amounts, (char) BOTH_COPIES);
     for (int i = 0; i < piece.missing().size(); i++) {
       amounts[piece.missing().indexes()[i]] = 0;
     }
     for (int i = 0; i < piece.carriers().size(); i++) {
-      amounts[piece.carriers().indexes()[i]] -= piece.units()[i];
+      amounts[piece.carriers().indexes()[i]] = (char) (BOTH_COPIES - piece.units()[i]);
     }
+    int[] columns = new int[slotOf.length];
+    int count = 0;
     for (int column = 0; column < amounts.length; column++) {
       if (amounts[column] > 0) {
-        addCarrier(slotOf[column], amounts[column]);
+        amounts[count] = amounts[column];
+        columns[count++] = column;
       }
     }
-  }
-
-  /** Adds, since a sample that no phenotype uses may be in two pieces, in either order. */
-  private void addCarrier(int slot, int amount) {
-    set(carriers, slot);
-    units[slot] = (char) (units[slot] + amount);
-  }
-
-  private static void set(long[] set, int slot) {
-    set[slot >>> 6] |= 1L << slot;
+    return carriers.add(list, columns, amounts, count, slotOf);
   }
 
   /** Returns the variant of the pieces so far, and starts afresh. */
   Calls build() {
-    int[] uncalled = take(missing);
-    int[] carrying = take(carriers);
-    long total = 0;
-    for (int slot : carrying) {
-      total += units[slot];
-    }
-    boolean countsRef = total > (long) (covered - uncalled.length) * UNITS_PER_COPY;
-    if (countsRef) {
-      carrying = turnRound(uncalled);
-    }
-    char[] amounts = new char[carrying.length];
-    for (int i = 0; i < carrying.length; i++) {
-      amounts[i] = units[carrying[i]];
-      units[carrying[i]] = 0;
-    }
-    Calls calls = new Calls(present, uncalled, carrying, amounts, countsRef);
+    Calls calls = excess > 0 || listTwice || !lists.areInOrder(present) ? sorted() : joined();
     present = new BitSet(lists.size());
-    covered = 0;
+    listTwice = false;
+    excess = 0;
+    missing.size = 0;
+    carriers.size = 0;
     return calls;
   }
 
-  /** Counts the other allele, and returns its carriers. */
-  private int[] turnRound(int[] uncalled) {
+  private Calls joined() {
+    Calls calls =
+        new Calls(
+            present, new int[missing.size], new int[carriers.size], new char[carriers.size], false);
+    missing.join(present, missing.slots, calls.missing());
+    carriers.join(present, carriers.slots, calls.carriers());
+    carriers.join(present, carriers.units, calls.units());
+    return calls;
+  }
+
+  private Calls sorted() {
+    mark(missing);
+    int[] uncalled = takeMarked();
+    for (int i = 0; i < carriers.size; i++) {
+      // Adds, since a sample that no phenotype uses may be in two pieces, in either order.
+      int slot = carriers.slots[i];
+      unitsBySlot[slot] = (char) (unitsBySlot[slot] + carriers.units[i]);
+    }
+    if (excess > 0) {
+      turnRound(uncalled);
+    } else {
+      mark(carriers);
+    }
+    int[] carrying = takeMarked();
+    char[] units = new char[carrying.length];
+    for (int i = 0; i < carrying.length; i++) {
+      units[i] = unitsBySlot[carrying[i]];
+      unitsBySlot[carrying[i]] = 0;
+    }
+    return new Calls(present, uncalled, carrying, units, excess > 0);
+  }
+
+  private void mark(SlotList list) {
+    for (int i = 0; i < list.size; i++) {
+      bitmap[list.slots[i] >>> 6] |= 1L << list.slots[i];
+    }
+  }
+
+  /** Counts REF, as the rarer allele, and marks its carriers. */
+  private void turnRound(int[] uncalled) {
     BitSet called = lists.slotsOf(present);
     for (int slot : uncalled) {
       called.clear(slot);
-      units[slot] = 0;
+      unitsBySlot[slot] = 0;
     }
     for (int slot = called.nextSetBit(0); slot >= 0; slot = called.nextSetBit(slot + 1)) {
-      units[slot] = (char) (BOTH_COPIES - units[slot]);
-      carriers[slot >>> 6] |= (long) (-units[slot] >>> 31) << slot;
+      unitsBySlot[slot] = (char) (BOTH_COPIES - unitsBySlot[slot]);
+      bitmap[slot >>> 6] |= (long) (-unitsBySlot[slot] >>> 31) << slot;
     }
-    return take(carriers);
   }
 
-  /** Lists a set of slots, and empties it. */
-  private int[] take(long[] set) {
-    set[slots >>> 6] &= ~(1L << slots);
-    listed.setTo(set, set.length);
-    Arrays.fill(set, 0);
+  private int[] takeMarked() {
+    listed.setTo(bitmap, bitmap.length);
+    Arrays.fill(bitmap, 0);
     return Arrays.copyOf(listed.indexes(), listed.size());
   }
 }

@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import roost.scan.stats.Equations;
 import roost.scan.stats.LogisticFit;
@@ -18,6 +19,7 @@ final class NullModel {
 
   private final Trait trait;
   private final Design design;
+  private final BitSet lacking = new BitSet();
   private final double[] residuals;
 
   NullModel(int index, Phenotype phenotype, Slots slots, Design shared) {
@@ -38,12 +40,13 @@ final class NullModel {
   }
 
   /** Lists the slots that have a value, and gives the others 0. */
-  private static int[] takeUsable(double[] values) {
+  private int[] takeUsable(double[] values) {
     int[] usable = new int[values.length];
     int count = 0;
     for (int slot = 0; slot < values.length; slot++) {
       if (Double.isNaN(values[slot])) {
         values[slot] = 0;
+        lacking.set(slot);
       } else {
         usable[count++] = slot;
       }
@@ -100,6 +103,10 @@ final class NullModel {
 
   Trait trait() {
     return trait;
+  }
+
+  BitSet lacking() {
+    return lacking;
   }
 
   Design design() {

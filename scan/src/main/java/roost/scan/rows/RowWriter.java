@@ -53,7 +53,7 @@ public final class RowWriter {
     maxBlockVariants = Math.clamp(budget.sums() / sumBytes, 1, MAX_BLOCK_VARIANTS);
     study.groups().stream()
         .collect(Collectors.groupingBy(TraitGroup::design, LinkedHashMap::new, Collectors.toList()))
-        .forEach((_, groups) -> testers.add(new BlockTester(groups, study.lists(), budget)));
+        .forEach((_, groups) -> testers.add(new BlockTester(groups, study)));
     RowText text = new RowText();
     for (Trait trait : traits) {
       Part part =

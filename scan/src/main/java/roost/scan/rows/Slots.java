@@ -1,7 +1,9 @@
 package roost.scan.rows;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import roost.scan.table.Table;
 
 /**
  * Numbers the table's rows that are genotyped and have every covariate: by their level, and then as
- * the table has them. No phenotype, and no order of files or columns, plays a part.
+ * the sample lists have them. No phenotype, and no order of files, plays a part.
  */
 final class Slots {
   /** With fewer levels, indicators cost less than an intercept for each. */
@@ -28,21 +30,14 @@ final class Slots {
   Slots(Table table, List<int[]> sampleLists) {
     covariates = table.covariates();
     chosen = new BitSet(table.rows());
-    for (int[] list : sampleLists) {
-      for (int row : list) {
-        if (row != Table.NO_ROW) {
-          chosen.set(row);
-        }
-      }
-    }
-    chosen.and(covariates.complete());
+    int[] met = rowsAsMet(sampleLists);
     Covariates.Factor factor = absorbed(covariates);
     int[] levelOfRow = factor == null ? new int[table.rows()] : factor.levelOfRow();
     rows =
-        chosen.stream()
-            .mapToLong(row -> (long) levelOfRow[row] << Integer.SIZE | row)
+        IntStream.range(0, met.length)
+            .mapToLong(i -> (long) levelOfRow[met[i]] << Integer.SIZE | i)
             .sorted()
-            .mapToInt(key -> (int) key)
+            .mapToInt(key -> met[(int) key])
             .toArray();
     levels = new char[rows.length];
     for (int slot = 1; slot < rows.length; slot++) {
@@ -50,6 +45,23 @@ final class Slots {
       levels[slot] = (char) (levels[slot - 1] + (same ? 0 : 1));
     }
     lists = new SampleLists(rows.length, slotsByColumn(sampleLists, table.rows()));
+  }
+
+  /** Chooses the rows. Long lists come first, so that a part of one doesn't break up its order. */
+  private int[] rowsAsMet(List<int[]> sampleLists) {
+    List<int[]> ordered = new ArrayList<>(sampleLists);
+    ordered.sort(
+        Comparator.<int[]>comparingInt(list -> -list.length).thenComparing(Arrays::compare));
+    IntStream.Builder met = IntStream.builder();
+    for (int[] list : ordered) {
+      for (int row : list) {
+        if (row != Table.NO_ROW && covariates.complete().get(row) && !chosen.get(row)) {
+          chosen.set(row);
+          met.add(row);
+        }
+      }
+    }
+    return met.build().toArray();
   }
 
   private List<int[]> slotsByColumn(List<int[]> sampleLists, int tableRows) {

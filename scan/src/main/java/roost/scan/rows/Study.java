@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,7 @@ public final class Study {
   private final Budget budget;
   private final SampleLists lists;
   private final List<TraitGroup> groups = new ArrayList<>();
+  private final BitSet lackingAny = new BitSet();
   private final PanelStore store;
   private final AtomicLong listSumsRoom;
   private long designRoom;
@@ -114,6 +116,9 @@ public final class Study {
     int width = Panel.widthFor(models.size());
     double[] residuals =
         Panel.interleave(models.stream().map(NullModel::residuals).toList(), lists.slots());
+    if (method == Method.SHARED_LINEAR) {
+      models.forEach(model -> lackingAny.or(model.lacking()));
+    }
     Design design = models.getFirst().design();
     groups.add(
         new TraitGroup(
@@ -122,6 +127,11 @@ public final class Study {
             design,
             store.add(residuals),
             new ListSums(lists, design.layout(), width, listSumsRoom)));
+  }
+
+  /** The slots that lack one of the phenotypes whose sums are shared. Not to be changed. */
+  BitSet lackingAny() {
+    return lackingAny;
   }
 
   Budget budget() {

@@ -155,10 +155,12 @@ final class Products {
   static void addScaled(
       Rows rows, int columns, double[] factors, int from, int to, double[] sums, int at) {
     int j = 0;
-    for (; j + 2 * LANES < columns; j += 4 * LANES) {
+    for (; j + 3 * LANES < columns; j += 4 * LANES) {
       addFourVectors(rows, j, columns - j, factors, from, to, sums, at + j);
     }
-    if (j < columns) {
+    if (j + 2 * LANES < columns) {
+      addThreeVectors(rows, j, columns - j, factors, from, to, sums, at + j);
+    } else if (j < columns) {
       addTwoVectors(rows, j, columns - j, factors, from, to, sums, at + j);
     }
   }
@@ -177,6 +179,25 @@ final class Products {
     }
     a.intoArray(sums, at, DOUBLES.indexInRange(0, wanted));
     b.intoArray(sums, at + LANES, DOUBLES.indexInRange(LANES, wanted));
+  }
+
+  private static void addThreeVectors(
+      Rows rows, int first, int wanted, double[] factors, int from, int to, double[] sums, int at) {
+    DoubleVector a = load(sums, at);
+    DoubleVector b = load(sums, at + LANES);
+    DoubleVector c = load(sums, at + 2 * LANES);
+    double[] x = rows.values;
+    int[] starts = rows.starts;
+    for (int i = from; i < to; i++) {
+      int j = starts[i] + first;
+      DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors[i]);
+      a = load(x, j).fma(factor, a);
+      b = load(x, j + LANES).fma(factor, b);
+      c = load(x, j + 2 * LANES).fma(factor, c);
+    }
+    a.intoArray(sums, at, DOUBLES.indexInRange(0, wanted));
+    b.intoArray(sums, at + LANES, DOUBLES.indexInRange(LANES, wanted));
+    c.intoArray(sums, at + 2 * LANES, DOUBLES.indexInRange(2 * LANES, wanted));
   }
 
   private static void addFourVectors(

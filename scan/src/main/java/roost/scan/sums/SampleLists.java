@@ -2,24 +2,56 @@ package roost.scan.sums;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** The slots of the input's sample lists. Immutable. */
+/** The slots of the input's sample lists, which it numbers by their least slots. Immutable. */
 public final class SampleLists {
+  /** What is known of a list's slots. */
+  private record Span(int count, int least, int greatest, boolean ascending) {
+    static Span of(int[] slotOfColumn, int none) {
+      int count = 0;
+      int least = none;
+      int greatest = -1;
+      boolean ascending = true;
+      for (int slot : slotOfColumn) {
+        if (slot != none) {
+          count++;
+          ascending &= slot > greatest;
+          least = Math.min(least, slot);
+          greatest = Math.max(greatest, slot);
+        }
+      }
+      return new Span(count, least, greatest, ascending);
+    }
+  }
+
   private final int slots;
+  private final int[] numbers;
   private final int[][] lists;
-  private final int[] counts;
+  private final Span[] spans;
 
   /** Takes the slot of each column of each list. A column without one has {@code slots}. */
-  public SampleLists(int slots, List<int[]> lists) {
+  public SampleLists(int slots, List<int[]> given) {
     this.slots = slots;
-    this.lists = lists.toArray(int[][]::new);
-    counts = new int[lists.size()];
-    for (int list = 0; list < counts.length; list++) {
-      for (int slot : this.lists[list]) {
-        counts[list] += slot < slots ? 1 : 0;
-      }
+    List<Span> found = given.stream().map(list -> Span.of(list, slots)).toList();
+    List<Integer> order =
+        IntStream.range(0, given.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(i -> found.get(i).least()))
+            .toList();
+    lists = order.stream().map(given::get).toArray(int[][]::new);
+    spans = order.stream().map(found::get).toArray(Span[]::new);
+    numbers = new int[order.size()];
+    for (int number = 0; number < numbers.length; number++) {
+      numbers[order.get(number)] = number;
     }
+  }
+
+  /** The number of the list that was given at this place. */
+  public int numberOf(int place) {
+    return numbers[place];
   }
 
   public int slots() {
@@ -36,7 +68,19 @@ public final class SampleLists {
   }
 
   public int slotCount(int list) {
-    return counts[list];
+    return spans[list].count();
+  }
+
+  /** Whether the slots of some lists ascend, taken list by list and column by column. */
+  public boolean areInOrder(BitSet chosen) {
+    int reached = -1;
+    for (int list = chosen.nextSetBit(0); list >= 0; list = chosen.nextSetBit(list + 1)) {
+      if (!spans[list].ascending() || spans[list].least() <= reached) {
+        return false;
+      }
+      reached = Math.max(reached, spans[list].greatest());
+    }
+    return true;
   }
 
   /** The slots of one list, in order. */

@@ -1,6 +1,7 @@
 package roost.scan.sums;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -17,9 +18,16 @@ public final class SharedBlock implements BlockSums {
 
   private final double[][] allCarriers;
 
-  public SharedBlock(Design design, List<Calls> block) {
+  /** Takes the slots that lack any of the phenotypes that it will meet. */
+  public SharedBlock(Design design, List<Calls> block, BitSet lackingAny) {
     layout = design.layout();
-    lacking = new LackingSums(design, block);
+    boolean few = 2 * lackingAny.cardinality() < design.slots();
+    lacking =
+        new LackingSums(
+            design,
+            few
+                ? block.stream().map(new SlotFilter(lackingAny, design.slots())::apply).toList()
+                : block);
     residuals = new ResidualSums(design, block);
     PlainSums plain = new PlainSums(design);
     double[][] own = new double[block.size()][];

@@ -28,6 +28,9 @@ final class Cohort {
 
   final List<double[]> variants = new ArrayList<>();
 
+  /** The batches as they were when each variant was added. */
+  final List<List<int[]>> batchesOf = new ArrayList<>();
+
   Cohort(int samples, long seed) {
     this.samples = samples;
     random = new Random(seed);
@@ -61,6 +64,12 @@ final class Cohort {
     }
   }
 
+  /** Gives later variants other batches. */
+  void regroup(int... ends) {
+    batches.clear();
+    batches(ends);
+  }
+
   double sometimesMissing(double share, double value) {
     return random.nextDouble() < share ? Double.NaN : value;
   }
@@ -84,6 +93,7 @@ final class Cohort {
     batches.forEach(
         batch -> Arrays.stream(batch).forEach(row -> g[row] = copies.applyAsDouble(row)));
     variants.add(g);
+    batchesOf.add(List.copyOf(batches));
   }
 
   Table table(Path folder, List<String> chosen) throws IOException {

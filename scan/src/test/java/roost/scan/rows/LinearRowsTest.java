@@ -60,6 +60,19 @@ class LinearRowsTest {
   }
 
   @Test
+  void theSameSamplesInSeveralOrdersAndGroupings() throws IOException {
+    cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    phenotypes(0.03);
+    cohort.batches(600, 1500);
+    variants(10, _ -> true);
+    cohort.regroup(600, 1500);
+    variants(10, _ -> true);
+    cohort.regroup(100, 700, 1200);
+    variants(10, _ -> true);
+    assertRowsMatch();
+  }
+
+  @Test
   void aYearAndItsSquare() throws IOException {
     double[] year = cohort.covariate("YEAR", _ -> 1940 + cohort.random.nextInt(30));
     cohort.covariate("SQUARE", i -> year[i] * year[i]);

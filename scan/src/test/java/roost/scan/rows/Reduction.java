@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import roost.api.Bytes;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
@@ -69,7 +68,8 @@ final class Reduction {
 
   Reduction run() throws IOException {
     Random random = new Random(seed);
-    List<int[]> lists = new ArrayList<>(cohort.batches);
+    List<int[]> lists =
+        new ArrayList<>(cohort.batchesOf.stream().flatMap(List::stream).distinct().toList());
     Collections.shuffle(lists, random);
     task = new MemoryTask(folder);
     Table table = cohort.table(folder, phenotypes);
@@ -81,7 +81,7 @@ final class Reduction {
     for (int reducer = 0; reducer < reducers; reducer++) {
       RowWriter writer = new RowWriter(study, filters, task.context(reducer));
       for (int i = count * reducer / reducers; i < count * (reducer + 1) / reducers; i++) {
-        addPieces(cohort.variants.get(i), lists, random, writer);
+        addPieces(i, lists, random, writer);
         writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), halved);
       }
       ByteWriter note = new ByteWriter();
@@ -91,8 +91,10 @@ final class Reduction {
     return this;
   }
 
-  private static void addPieces(double[] g, List<int[]> lists, Random random, RowWriter writer) {
-    List<Integer> order = new ArrayList<>(IntStream.range(0, lists.size()).boxed().toList());
+  private void addPieces(int variant, List<int[]> lists, Random random, RowWriter writer) {
+    double[] g = cohort.variants.get(variant);
+    List<Integer> order =
+        new ArrayList<>(cohort.batchesOf.get(variant).stream().map(lists::indexOf).toList());
     Collections.shuffle(order, random);
     for (int list : order) {
       boolean flipped = random.nextInt(8) == 0;
