@@ -1,17 +1,17 @@
 package roost.scan.rows;
 
 import java.io.IOException;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import roost.scan.stats.CaseControlTest;
 import roost.scan.stats.LinearTest;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Subject;
+import roost.scan.sums.Block;
 import roost.scan.sums.BlockSums;
-import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
@@ -24,7 +24,7 @@ import roost.scan.sums.WeightedBlock;
 final class BlockTester {
   private final List<TraitGroup> groups;
   private final Design design;
-  private final BitSet lackingAny;
+  private final Map<Method, BlockSums> sumsByMethod = new EnumMap<>(Method.class);
   private final LinearTest linear;
   private final CaseControlTest caseControl;
   private final Summers summers = new Summers();
@@ -34,13 +34,21 @@ final class BlockTester {
   private final double[] carriers;
 
   BlockTester(List<TraitGroup> groups, Study study) {
-    lackingAny = study.lackingAny();
+
     this.groups = groups;
     design = groups.getFirst().design();
     Layout layout = design.layout();
     linear = new LinearTest(design);
     caseControl = new CaseControlTest(design, study.lists(), study.budget().fits());
 
+    for (TraitGroup group : groups) {
+      sumsByMethod.computeIfAbsent(
+          group.method(),
+          method ->
+              method == Method.SHARED_LINEAR
+                  ? new SharedBlock(design, study.lackingAny())
+                  : new WeightedBlock(design, summers));
+    }
     samples = Layout.allocate(layout.sampleSums());
     carriers = Layout.allocate(layout.carrierSums());
   }
@@ -48,27 +56,21 @@ final class BlockTester {
   /** Hands each row to its phenotype's part, and reports progress after each panel. */
   void test(List<Variant> block, PanelStore.Buffer buffer, List<Part> parts, Runnable progress)
       throws IOException {
-    List<Calls> calls = block.stream().map(Variant::calls).toList();
-    Map<Boolean, BlockSums> sums = new HashMap<>();
+    Block lists = Block.of(block.stream().map(Variant::calls).toList());
+    sumsByMethod.values().forEach(sums -> sums.take(lists));
     for (TraitGroup group : groups) {
       test(
           block,
           group,
           group.panel(buffer),
-          sums.computeIfAbsent(
-              group.method() == Method.SHARED_LINEAR,
-              shared ->
-                  shared
-                      ? new SharedBlock(design, calls, lackingAny)
-                      : new WeightedBlock(design, calls, summers)),
           group.traits().stream().map(trait -> parts.get(trait.index())).toList());
       progress.run();
     }
   }
 
-  private void test(
-      List<Variant> block, TraitGroup group, Panel panel, BlockSums sums, List<Part> lanes)
+  private void test(List<Variant> block, TraitGroup group, Panel panel, List<Part> lanes)
       throws IOException {
+    BlockSums sums = Objects.requireNonNull(sumsByMethod.get(group.method()));
     sums.start(panel, lanes.size());
     ListSums.Totals totals = group.listSums().start();
     int length = design.layout().sampleSums();

@@ -8,7 +8,9 @@ import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.IndexList;
 import roost.scan.genotype.Piece;
 import roost.scan.sums.Calls;
+import roost.scan.sums.Listed;
 import roost.scan.sums.SampleLists;
+import roost.scan.sums.Slabs;
 import roost.scan.text.ByteReader;
 
 /**
@@ -19,6 +21,7 @@ final class CallsBuilder {
   private static final int BOTH_COPIES = 2 * UNITS_PER_COPY;
 
   private final SampleLists lists;
+  private final Slabs slabs;
   private final Piece piece = new Piece();
   private final SlotList missing;
   private final SlotList carriers;
@@ -28,13 +31,13 @@ final class CallsBuilder {
   private BitSet present = new BitSet();
   private boolean listTwice;
 
-  /** The units of ALT, less those of REF. */
-  private long excess;
+  private int covered;
 
-  CallsBuilder(SampleLists lists) {
+  CallsBuilder(SampleLists lists, Slabs slabs) {
+    this.slabs = slabs;
     this.lists = lists;
-    missing = new SlotList(lists.size(), lists.slots());
-    carriers = new SlotList(lists.size(), lists.slots());
+    missing = new SlotList(lists, false);
+    carriers = new SlotList(lists, true);
     bitmap = new long[Genotypes.wordsFor(lists.slots())];
     unitsBySlot = new char[lists.slots()];
   }
@@ -47,23 +50,21 @@ final class CallsBuilder {
    */
   void add(int place, ByteReader in, boolean flipped) {
     int list = lists.numberOf(place);
-    int[] slotOf = lists.slotOfColumn(list);
-    piece.read(in, slotOf.length);
+    int samples = lists.slotOfColumn(list).length;
+    piece.read(in, samples);
     listTwice |= present.get(list);
     present.set(list);
-    int before = missing.size;
-    missing.add(list, piece.missing(), slotOf);
-    int called = lists.slotCount(list) - (missing.size - before);
-    IndexList columns = piece.carriers();
-    long units =
-        flipped
-            ? addFlipped(list, slotOf)
-            : carriers.add(list, columns.indexes(), piece.units(), columns.size(), slotOf);
-    excess += 2 * units - (long) called * BOTH_COPIES;
+    covered += lists.slotCount(list);
+    missing.add(list, piece.missing().indexes(), piece.units(), piece.missing().size());
+    if (flipped) {
+      addFlipped(list, samples);
+    } else {
+      carriers.add(list, piece.carriers().indexes(), piece.units(), piece.carriers().size());
+    }
   }
 
-  private long addFlipped(int list, int[] slotOf) {
-    char[] amounts = new char[slotOf.length];
+  private void addFlipped(int list, int samples) {
+    char[] amounts = new char[samples];
     Arrays.fill(amounts, (char) BOTH_COPIES);
     for (int i = 0; i < piece.missing().size(); i++) {
       amounts[piece.missing().indexes()[i]] = 0;
@@ -71,7 +72,7 @@ final class CallsBuilder {
     for (int i = 0; i < piece.carriers().size(); i++) {
       amounts[piece.carriers().indexes()[i]] = (char) (BOTH_COPIES - piece.units()[i]);
     }
-    int[] columns = new int[slotOf.length];
+    int[] columns = new int[samples];
     int count = 0;
     for (int column = 0; column < amounts.length; column++) {
       if (amounts[column] > 0) {
@@ -79,50 +80,47 @@ final class CallsBuilder {
         columns[count++] = column;
       }
     }
-    return carriers.add(list, columns, amounts, count, slotOf);
+    carriers.add(list, columns, amounts, count);
   }
 
   /** Returns the variant of the pieces so far, and starts afresh. */
   Calls build() {
-    Calls calls = excess > 0 || listTwice || !lists.areInOrder(present) ? sorted() : joined();
+    long called = (long) covered - missing.size;
+    // Under half as many carriers as samples can't have most of the alleles.
+    boolean countsRef =
+        2L * carriers.size > called && carriers.totalUnits() > called * UNITS_PER_COPY;
+    Calls calls =
+        countsRef || listTwice || !lists.areInOrder(present)
+            ? sorted(countsRef)
+            : new Calls(
+                present, missing.join(present, slabs), carriers.join(present, slabs), false);
     present = new BitSet(lists.size());
     listTwice = false;
-    excess = 0;
+    covered = 0;
     missing.size = 0;
     carriers.size = 0;
     return calls;
   }
 
-  private Calls joined() {
-    Calls calls =
-        new Calls(
-            present, new int[missing.size], new int[carriers.size], new char[carriers.size], false);
-    missing.join(present, missing.slots, calls.missing());
-    carriers.join(present, carriers.slots, calls.carriers());
-    carriers.join(present, carriers.units, calls.units());
-    return calls;
-  }
-
-  private Calls sorted() {
+  private Calls sorted(boolean countsRef) {
     mark(missing);
-    int[] uncalled = takeMarked();
+    Listed uncalled = takeMarked();
     for (int i = 0; i < carriers.size; i++) {
       // Adds, since a sample that no phenotype uses may be in two pieces, in either order.
       int slot = carriers.slots[i];
       unitsBySlot[slot] = (char) (unitsBySlot[slot] + carriers.units[i]);
     }
-    if (excess > 0) {
-      turnRound(uncalled);
+    if (countsRef) {
+      turnRound(uncalled.toArray());
     } else {
       mark(carriers);
     }
-    int[] carrying = takeMarked();
-    char[] units = new char[carrying.length];
-    for (int i = 0; i < carrying.length; i++) {
-      units[i] = unitsBySlot[carrying[i]];
-      unitsBySlot[carrying[i]] = 0;
+    Listed carrying = takeMarked();
+    for (int i = carrying.from(); i < carrying.to(); i++) {
+      carrying.units()[i] = unitsBySlot[carrying.slots()[i]];
+      unitsBySlot[carrying.slots()[i]] = 0;
     }
-    return new Calls(present, uncalled, carrying, units, excess > 0);
+    return new Calls(present, uncalled, carrying, countsRef);
   }
 
   private void mark(SlotList list) {
@@ -144,9 +142,11 @@ final class CallsBuilder {
     }
   }
 
-  private int[] takeMarked() {
+  private Listed takeMarked() {
     listed.setTo(bitmap, bitmap.length);
     Arrays.fill(bitmap, 0);
-    return Arrays.copyOf(listed.indexes(), listed.size());
+    Listed marked = slabs.take(listed.size());
+    System.arraycopy(listed.indexes(), 0, marked.slots(), marked.from(), listed.size());
+    return marked;
   }
 }

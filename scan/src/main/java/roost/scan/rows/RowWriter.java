@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.sums.BlockSums;
+import roost.scan.sums.Slabs;
 import roost.scan.text.ByteReader;
 
 /**
@@ -27,6 +28,7 @@ public final class RowWriter {
 
   private final RowTally tally;
   private final List<Part> parts = new ArrayList<>();
+  private final Slabs slabs = new Slabs();
   private final CallsBuilder calls;
   private final List<BlockTester> testers = new ArrayList<>();
   private final PanelStore.Buffer buffer = new PanelStore.Buffer();
@@ -43,7 +45,7 @@ public final class RowWriter {
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
-    calls = new CallsBuilder(study.lists());
+    calls = new CallsBuilder(study.lists(), slabs);
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
     long sumBytes =
         study.groups().stream()
@@ -118,6 +120,7 @@ public final class RowWriter {
     }
     tested += block.size();
     block.clear();
+    slabs.clear();
     blockBytes = 0;
   }
 

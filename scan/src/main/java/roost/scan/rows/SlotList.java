@@ -2,77 +2,90 @@ package roost.scan.rows;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import roost.scan.genotype.IndexList;
+import roost.scan.sums.Listed;
+import roost.scan.sums.SampleLists;
+import roost.scan.sums.Slabs;
 
-/** Slots with their units, as one variant's pieces bring them: a stretch for each piece. */
+/** Slots as one variant's pieces bring them: a stretch for each piece. */
 final class SlotList {
   int[] slots = {};
   char[] units = {};
   int size;
 
-  private final int none;
+  private final SampleLists lists;
+  private final boolean hasUnits;
 
   /** Where each sample list's stretch starts and ends. */
   private final int[] starts;
 
   private final int[] ends;
 
-  /** Columns whose slot is {@code none} are dropped. */
-  SlotList(int lists, int none) {
-    this.none = none;
-    starts = new int[lists];
-    ends = new int[lists];
+  SlotList(SampleLists lists, boolean hasUnits) {
+    this.lists = lists;
+    this.hasUnits = hasUnits;
+    starts = new int[lists.size()];
+    ends = new int[lists.size()];
   }
 
-  private void reserve(int more) {
-    if (size + more > slots.length) {
-      slots = Arrays.copyOf(slots, 2 * (size + more));
+  /** Adds some columns of a list, but for those without a slot. */
+  void add(int list, int[] columns, char[] amounts, int count) {
+    if (size + count > slots.length) {
+      slots = Arrays.copyOf(slots, 2 * (size + count));
       units = Arrays.copyOf(units, slots.length);
     }
-  }
-
-  /** Adds a stretch without units. */
-  void add(int list, IndexList columns, int[] slotOf) {
-    reserve(columns.size());
-    int[] indexes = columns.indexes();
-    int end = size;
-    for (int i = 0; i < columns.size(); i++) {
-      int slot = slotOf[indexes[i]];
-      slots[end] = slot;
-      end += (slot - none) >>> 31;
+    starts[list] = size;
+    if (lists.isRange(list)) {
+      addRange(lists.slotOfColumn(list)[0], columns, amounts, count);
+    } else {
+      addEach(lists.slotOfColumn(list), columns, amounts, count);
     }
-    close(list, end);
+    ends[list] = size;
   }
 
-  /** Adds a stretch, and returns the total of its units. */
-  long add(int list, int[] columns, char[] amounts, int count, int[] slotOf) {
-    reserve(count);
+  private void addRange(int first, int[] columns, char[] amounts, int count) {
+    for (int i = 0; i < count; i++) {
+      slots[size + i] = first + columns[i];
+    }
+    if (hasUnits) {
+      System.arraycopy(amounts, 0, units, size, count);
+    }
+    size += count;
+  }
+
+  private void addEach(int[] slotOf, int[] columns, char[] amounts, int count) {
+    int none = lists.slots();
     int end = size;
-    long total = 0;
     for (int i = 0; i < count; i++) {
       int slot = slotOf[columns[i]];
-      int kept = (slot - none) >> 31;
       slots[end] = slot;
-      units[end] = amounts[i];
-      total += amounts[i] & kept;
-      end -= kept;
+      if (hasUnits) {
+        units[end] = amounts[i];
+      }
+      end += (slot - none) >>> 31;
     }
-    close(list, end);
-    return total;
-  }
-
-  private void close(int list, int end) {
-    starts[list] = size;
-    ends[list] = end;
     size = end;
   }
 
-  /** Joins the stretches of some lists, in their order, from one of its two arrays. */
-  void join(BitSet lists, Object from, Object into) {
-    int at = 0;
-    for (int list = lists.nextSetBit(0); list >= 0; list = lists.nextSetBit(list + 1)) {
-      System.arraycopy(from, starts[list], into, at, ends[list] - starts[list]);
-      at += ends[list] - starts[list];
+  long totalUnits() {
+    long total = 0;
+    for (int i = 0; i < size; i++) {
+      total += units[i];
     }
+    return total;
+  }
+
+  /** Joins the stretches of some lists, in their order. */
+  Listed join(BitSet chosen, Slabs slabs) {
+    Listed joined = slabs.take(size);
+    int at = joined.from();
+    for (int list = chosen.nextSetBit(0); list >= 0; list = chosen.nextSetBit(list + 1)) {
+      int count = ends[list] - starts[list];
+      System.arraycopy(slots, starts[list], joined.slots(), at, count);
+      if (hasUnits) {
+        System.arraycopy(units, starts[list], joined.units(), at, count);
+      }
+      at += count;
+    }
+    return joined;
   }
 }

@@ -4,9 +4,9 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import static roost.scan.stats.Score.FEW_SAMPLES;
 
 import roost.scan.stats.Result.Outcome;
-import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
+import roost.scan.sums.Listed;
 import roost.scan.sums.SampleLists;
 
 /**
@@ -64,7 +64,7 @@ public final class CaseControlTest {
     if (near && approximate(subject, result)) {
       return Outcome.TESTED;
     }
-    boolean lacksLists = samples + subject.calls().missing().length < usable;
+    boolean lacksLists = samples + subject.calls().missing().size() < usable;
     if (!near && lacksLists) {
       Subject nearer = refits.onLists(phenotype, subject);
       if (score.set(nearer) && untestable() == Outcome.TESTED && approximate(nearer, result)) {
@@ -175,7 +175,7 @@ public final class CaseControlTest {
     if (isCentral() && called.length > FEW_SAMPLES) {
       return Outcome.TESTED;
     }
-    double[] copies = copiesOf(called, subject.calls());
+    double[] copies = copiesOf(called, subject.calls().carriers());
     score.listAll(fitted, called, copies);
     result.log10P = log10PFromCarriers();
     if (called.length <= FEW_SAMPLES || !setEffect(result)) {
@@ -184,15 +184,15 @@ public final class CaseControlTest {
     return Outcome.TESTED;
   }
 
-  private static double[] copiesOf(int[] called, Calls calls) {
+  private static double[] copiesOf(int[] called, Listed carriers) {
     double[] copies = new double[called.length];
-    int[] carriers = calls.carriers();
-    for (int i = 0, carrier = 0; i < called.length; i++) {
-      while (carrier < carriers.length && carriers[carrier] < called[i]) {
+    int[] slots = carriers.slots();
+    for (int i = 0, carrier = carriers.from(); i < called.length; i++) {
+      while (carrier < carriers.to() && slots[carrier] < called[i]) {
         carrier++;
       }
-      if (carrier < carriers.length && carriers[carrier] == called[i]) {
-        copies[i] = (double) calls.units()[carrier] / UNITS_PER_COPY;
+      if (carrier < carriers.to() && slots[carrier] == called[i]) {
+        copies[i] = (double) carriers.units()[carrier] / UNITS_PER_COPY;
       }
     }
     return copies;

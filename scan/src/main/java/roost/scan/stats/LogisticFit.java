@@ -3,6 +3,7 @@ package roost.scan.stats;
 import java.util.Arrays;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
+import roost.scan.sums.Listed;
 import roost.scan.sums.NarrowSums;
 import roost.scan.sums.Panel;
 
@@ -51,7 +52,7 @@ public final class LogisticFit {
       if (settled) {
         summer.addResiduals(slots, i -> outcomes[slots[i]], sums);
       } else {
-        summer.addSamples(panel, slots, sums);
+        summer.addSamples(panel, Listed.of(slots), sums);
         equations.factor(sums);
       }
       equations.whiten(sums, layout::residuals, whitened);

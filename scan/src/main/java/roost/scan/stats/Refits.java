@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
+import roost.scan.sums.Listed;
 import roost.scan.sums.NarrowSums;
 import roost.scan.sums.Panel;
 import roost.scan.sums.SampleLists;
@@ -60,7 +61,7 @@ final class Refits {
   /** The usable samples that have a call. */
   int[] called(Subject subject) {
     BitSet slots = lists.slotsOf(subject.calls().lists());
-    for (int slot : subject.calls().missing()) {
+    for (int slot : subject.calls().missing().toArray()) {
       slots.clear(slot);
     }
     return usable(subject, slots);
@@ -84,13 +85,13 @@ final class Refits {
     }
     LogisticFit model = LogisticFit.fit(design, slots, residuals);
     double[] sums = Layout.allocate(design.layout().sampleSums());
-    summer.addSamples(panel(), slots, sums);
+    summer.addSamples(panel(), Listed.of(slots), sums);
     return new Fit(model, sums);
   }
 
-  private void setResiduals(Fit fit, Subject subject, int[] slots) {
+  private void setResiduals(Fit fit, Subject subject, Listed slots) {
     double[] residuals = panel().residuals();
-    for (int slot : slots) {
+    for (int slot : slots.toArray()) {
       double outcome = subject.residual(slot);
       residuals[slot] = outcome == 0 ? 0 : fit.model().residual(slot, outcome);
     }
@@ -98,7 +99,8 @@ final class Refits {
 
   private Subject withCarriers(Calls calls, double[] samples) {
     double[] carriers = Layout.allocate(design.layout().carrierSums());
-    summer.addCarriers(panel(), calls, 0, calls.carriers().length, carriers, 0);
+    summer.addCarriers(
+        panel(), calls.carriers(), calls.carriers().from(), calls.carriers().to(), carriers, 0);
     return new Subject(calls, panel(), 0, samples, carriers);
   }
 

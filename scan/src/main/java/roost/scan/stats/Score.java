@@ -2,9 +2,9 @@ package roost.scan.stats;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
-import roost.scan.sums.Calls;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
+import roost.scan.sums.Listed;
 import roost.scan.sums.Panel;
 
 /**
@@ -146,7 +146,7 @@ final class Score {
     adjusted.equations.solve(adjusted.genotype, regression);
     terms.clear();
     few.clear();
-    Calls calls = subject.calls();
+    Listed carriers = subject.calls().carriers();
     double restWeight = weight;
     double restFirst = 0;
     double restSecond = adjusted.variance;
@@ -155,23 +155,20 @@ final class Score {
     double scoreError = 0;
     double varianceError = 0;
     variance = 0;
-    for (int i = 0; i < calls.carriers().length; i++) {
-      if (i % PREFETCHED == 0) {
+    for (int i = carriers.from(); i < carriers.to(); i++) {
+      if ((i - carriers.from()) % PREFETCHED == 0) {
         fetched =
             subject
                 .panel()
                 .prefetch(
-                    calls.carriers(),
-                    i,
-                    Math.min(i + PREFETCHED, calls.carriers().length),
-                    subject.lane());
+                    carriers.slots(), i, Math.min(i + PREFETCHED, carriers.to()), subject.lane());
       }
-      int slot = calls.carriers()[i];
+      int slot = carriers.slots()[i];
       double residual = subject.residual(slot);
       if (residual == 0) {
         continue;
       }
-      double copies = (double) calls.units()[i] / UNITS_PER_COPY;
+      double copies = (double) carriers.units()[i] / UNITS_PER_COPY;
       double a = copies - design.predict(slot, regression);
       double move = design.predict(slot, step);
       double before = Panel.chance(residual);

@@ -1,45 +1,41 @@
 package roost.scan.sums;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 
 /** A block's lists of slots, turned round: for each slot, the variants that list it, in order. */
 final class BySlot {
+  private final Design design;
+
   /** Where each slot's entries start. */
   final int[] starts;
 
-  /** Each has a variant above, and its units below. */
-  final int[] entries;
+  /** Each has a variant above, and a carrier's units below. */
+  int[] entries = {};
 
   /** Keeps the compiler from dropping the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
   private int fetched;
 
-  private BySlot(Design design, List<Calls> variants, Function<Calls, int[]> list, boolean units) {
-    // Counted two places on, and then used one place on, so that each ends as its slot's start.
+  BySlot(Design design) {
+    this.design = design;
     starts = new int[design.slots() + 2];
-    Tiles.visit(
-        design, 1, variants, list, (_, calls, from, to) -> count(list.apply(calls), from, to));
+  }
+
+  void take(List<Listed> lists) {
+    // Counted two places on, and then used one place on, so that each ends as its slot's start.
+    Arrays.fill(starts, 0);
+    Tiles.visit(design, 1, lists, (_, list, from, to) -> count(list.slots(), from, to));
     for (int slot = 1; slot < starts.length; slot++) {
       starts[slot] += starts[slot - 1];
     }
-    entries = new int[starts[starts.length - 1]];
+    int size = starts[starts.length - 1];
+    if (entries.length < size) {
+      entries = new int[size + size / 16];
+    }
+    // A slot's entries are written a cache line at a time.
     Tiles.visit(
-        design,
-        // A slot's entries are written a cache line at a time.
-        16,
-        variants,
-        list,
-        (variant, calls, from, to) ->
-            place(variant, list.apply(calls), units ? calls.units() : new char[0], from, to));
-  }
-
-  static BySlot carriers(Design design, List<Calls> variants) {
-    return new BySlot(design, variants, Calls::carriers, true);
-  }
-
-  static BySlot uncalled(Design design, List<Calls> variants) {
-    return new BySlot(design, variants, Calls::missing, false);
+        design, 16, lists, (i, list, from, to) -> place(i, list.slots(), list.units(), from, to));
   }
 
   private void count(int[] slots, int from, int to) {
@@ -50,8 +46,7 @@ final class BySlot {
 
   private void place(int variant, int[] slots, char[] units, int from, int to) {
     for (int i = from; i < to; i++) {
-      entries[starts[slots[i] + 1]++] =
-          variant << Character.SIZE | (units.length == 0 ? 0 : units[i]);
+      entries[starts[slots[i] + 1]++] = variant << Character.SIZE | units[i];
     }
   }
 

@@ -5,7 +5,9 @@ import static roost.scan.sums.Products.LANES;
 import static roost.scan.sums.Products.load;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import jdk.incubator.vector.DoubleVector;
 
 /**
@@ -18,16 +20,17 @@ final class LackingSums {
   private final Design design;
   private final Products.Rows rows;
   private final Layout layout;
-  private final int variants;
+  private final UnaryOperator<List<Listed>> filter;
   private final BySlot carriers;
   private final BySlot uncalled;
   private final PlainSums plain;
   private final double[] plainSums;
 
   /** Each variant's uncalled samples that lack the phenotype in hand. */
-  private final int[][] lists;
+  private int[][] lists = {};
 
-  private final int[] sizes;
+  private int[] sizes = {};
+  private int variants;
 
   /** A level's Σgx and Σg² are the sum of g(x + ge), where e is 1 just past the end of x. */
   private final double[] x;
@@ -40,20 +43,29 @@ final class LackingSums {
   /** By lane and variant, in the usual layout. */
   private double[] uncalledSums = {};
 
-  LackingSums(Design design, List<Calls> block) {
+  LackingSums(Design design, BitSet lackingAny) {
     this.design = design;
     layout = design.layout();
-    variants = block.size();
-    carriers = BySlot.carriers(design, block);
-    uncalled = BySlot.uncalled(design, block);
+    boolean few = 2 * lackingAny.cardinality() < design.slots();
+    filter = few ? new SlotFilter(lackingAny, design.slots())::apply : UnaryOperator.identity();
+    carriers = new BySlot(design);
+    uncalled = new BySlot(design);
     rows = new Products.Rows(design.rows, CHUNK);
     plain = new PlainSums(design);
-    plainSums = plain.allocate();
-    lists = new int[variants][0];
-    sizes = new int[variants];
+    plainSums = Layout.allocate(plain.length());
     x = new double[Products.roundUp(layout.columns() + 1, 2 * LANES)];
     e = new double[x.length];
     e[layout.columns()] = 1;
+  }
+
+  void take(Block block) {
+    variants = block.size();
+    carriers.take(filter.apply(block.carriers()));
+    uncalled.take(filter.apply(block.missing()));
+    if (sizes.length < variants) {
+      lists = new int[variants][0];
+      sizes = new int[variants];
+    }
   }
 
   /** Makes the sums of a panel's first lanes. */
@@ -78,8 +90,8 @@ final class LackingSums {
       for (int variant = 0; variant < variants; variant++) {
         if (sizes[variant] > 0) {
           Arrays.fill(plainSums, 0);
-          plain.addSamples(lists[variant], 0, sizes[variant], plainSums);
-          plain.copyTo(plainSums, uncalledSums, (lane * variants + variant) * layout.sampleSums());
+          plain.addSamples(lists[variant], 0, sizes[variant], plainSums, 0);
+          plain.copy(plainSums, 0, uncalledSums, (lane * variants + variant) * layout.sampleSums());
         }
       }
     }

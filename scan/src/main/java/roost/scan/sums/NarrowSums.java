@@ -22,9 +22,10 @@ public final class NarrowSums implements WeightedSums {
   }
 
   @Override
-  public void addSamples(Panel panel, int[] slots, double[] sums) {
-    for (int from = 0; from < slots.length; from += CHUNK) {
-      int count = Math.min(CHUNK, slots.length - from);
+  public void addSamples(Panel panel, Listed samples, double[] sums) {
+    int[] slots = samples.slots();
+    for (int from = samples.from(); from < samples.to(); from += CHUNK) {
+      int count = Math.min(CHUNK, samples.to() - from);
       gatherSamples(panel, slots, from, count, sums);
       addWeights(slots, from, count, sums);
       addResiduals(slots, from, count, sums);
@@ -90,19 +91,19 @@ public final class NarrowSums implements WeightedSums {
   }
 
   @Override
-  public void addCarriers(Panel panel, Calls calls, int from, int to, double[] sums, int at) {
+  public void addCarriers(Panel panel, Listed carriers, int from, int to, double[] sums, int at) {
     for (int start = from, end; start < to; start = end) {
-      end = design.endOfLevel(calls.carriers(), start, Math.min(to, start + CHUNK));
-      gatherCarriers(panel, calls, start, end - start, sums, at);
-      addCarrierRows(calls.carriers(), start, end - start, sums, at);
+      end = design.endOfLevel(carriers.slots(), start, Math.min(to, start + CHUNK));
+      gatherCarriers(panel, carriers, start, end - start, sums, at);
+      addCarrierRows(carriers.slots(), start, end - start, sums, at);
     }
   }
 
   private void gatherCarriers(
-      Panel panel, Calls calls, int from, int count, double[] sums, int at) {
+      Panel panel, Listed carriers, int from, int count, double[] sums, int at) {
     double[] values = panel.residuals();
-    int[] slots = calls.carriers();
-    char[] units = calls.units();
+    int[] slots = carriers.slots();
+    char[] units = carriers.units();
     long copies = 0;
     double score = sums[at + Layout.SCORE];
     double squares = sums[at + Layout.SQUARES];

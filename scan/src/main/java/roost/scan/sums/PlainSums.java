@@ -5,7 +5,7 @@ import roost.scan.sums.Products.Rows;
 
 /**
  * Sums with weights of 1 and no residuals. Those over samples are made in a form of their own, with
- * a square for the triangle, and then {@link #copyTo copied}. Not thread-safe.
+ * a square for the triangle, and then {@link #copy copied}. Not thread-safe.
  */
 public final class PlainSums {
   /** The rows of so many samples stay in the first cache between passes. */
@@ -30,37 +30,38 @@ public final class PlainSums {
 
   /** The sums over some samples, in the usual layout. */
   public double[] of(int[] slots) {
-    double[] own = allocate();
-    addSamples(slots, 0, slots.length, own);
+    double[] own = Layout.allocate(length());
+    addSamples(slots, 0, slots.length, own, 0);
     double[] sums = Layout.allocate(layout.sampleSums());
-    copyTo(own, sums, 0);
+    copy(own, 0, sums, 0);
     return sums;
   }
 
-  double[] allocate() {
-    return Layout.allocate(levelsAt + layout.levels() * layout.columns());
+  /** How many sums its own form has. */
+  int length() {
+    return levelsAt + layout.levels() * layout.columns();
   }
 
-  void addSamples(int[] slots, int from, int to, double[] own) {
+  void addSamples(int[] slots, int from, int to, double[] own, int first) {
     for (int start = from; start < to; start += CHUNK) {
       int count = Math.min(CHUNK, to - start);
       rows.pick(slots, start, count, layout.columns());
       for (int i = 0, end; i < count; i = end) {
         end = design.endOfLevel(slots, start + i, start + count) - start;
-        int at = levelsAt + design.level(slots[start + i]) * layout.columns();
+        int at = first + levelsAt + design.level(slots[start + i]) * layout.columns();
         Products.addScaled(rows, layout.columns(), ones, i, end, own, at);
       }
-      Products.addSquare(rows, layout.slopes(), side, count, own);
+      Products.addSquare(rows, layout.slopes(), side, count, own, first);
     }
   }
 
   /** Sets the count, the triangle and the weights of the usual layout. */
-  void copyTo(double[] own, double[] sums, int at) {
+  void copy(double[] own, int first, double[] sums, int at) {
     for (int a = 0, to = at + Layout.TRIANGLE; a < layout.slopes(); to += ++a) {
-      System.arraycopy(own, a * side, sums, to, a + 1);
+      System.arraycopy(own, first + a * side, sums, to, a + 1);
     }
     double count = 0;
-    for (int level = 0, from = levelsAt;
+    for (int level = 0, from = first + levelsAt;
         level < layout.levels();
         level++, from += layout.columns()) {
       System.arraycopy(own, from, sums, at + layout.weights(level), layout.columns());
@@ -70,9 +71,9 @@ public final class PlainSums {
   }
 
   /** Adds some of a variant's carriers, with g in units, to sums of the usual layout. */
-  void addCarriers(Calls calls, int from, int to, double[] sums) {
-    int[] slots = calls.carriers();
-    char[] units = calls.units();
+  void addCarriers(Listed carriers, int from, int to, double[] sums, int first) {
+    int[] slots = carriers.slots();
+    char[] units = carriers.units();
     for (int start = from, end; start < to; start = end) {
       end = design.endOfLevel(slots, start, Math.min(to, start + CHUNK));
       long total = 0;
@@ -83,10 +84,10 @@ public final class PlainSums {
         squares += g * g;
         copies[i - start] = units[i];
       }
-      sums[Layout.COPIES] += (double) total;
-      sums[Layout.SQUARES] += (double) squares;
+      sums[first + Layout.COPIES] += (double) total;
+      sums[first + Layout.SQUARES] += (double) squares;
       rows.pick(slots, start, end - start, layout.columns());
-      int at = layout.carriers(design.level(slots[start]));
+      int at = first + layout.carriers(design.level(slots[start]));
       Products.addScaled(rows, layout.columns(), copies, 0, end - start, sums, at);
     }
   }

@@ -3,7 +3,6 @@ package roost.scan.sums;
 import static roost.scan.sums.Products.LANES;
 import static roost.scan.sums.Products.load;
 
-import java.util.List;
 import jdk.incubator.vector.DoubleVector;
 import roost.scan.sums.Products.Rows;
 
@@ -17,7 +16,7 @@ final class ResidualSums {
 
   private final Design design;
   private final Layout layout;
-  private final List<Calls> block;
+
   private final Rows rows;
   private final Rows residuals = new Rows(new double[0], CHUNK);
   private final double[] factors = new double[CHUNK];
@@ -26,9 +25,9 @@ final class ResidualSums {
   /** By variant, sum and lane. */
   private double[] sums = {};
 
-  ResidualSums(Design design, List<Calls> block) {
+  ResidualSums(Design design) {
     this.design = design;
-    this.block = block;
+
     layout = design.layout();
     rows = new Rows(design.rows, CHUNK);
   }
@@ -37,7 +36,7 @@ final class ResidualSums {
     return SQUARES + 1 + level * layout.rowStride();
   }
 
-  void start(Panel panel) {
+  void start(Block block, Panel panel) {
     width = panel.width();
     int each = levelAt(layout.levels()) * width;
     residuals.values = panel.residuals();
@@ -45,20 +44,18 @@ final class ResidualSums {
     Tiles.visit(
         design,
         width,
-        block,
-        Calls::carriers,
-        (i, calls, from, to) -> addCarriers(calls, from, to, i * each));
+        block.carriers(),
+        (i, list, from, to) -> addCarriers(list, from, to, i * each));
     Tiles.visit(
         design,
         width + layout.columns(),
-        block,
-        Calls::missing,
-        (i, calls, from, to) -> addUncalled(calls.missing(), from, to, i * each));
+        block.missing(),
+        (i, list, from, to) -> addUncalled(list.slots(), from, to, i * each));
   }
 
-  private void addCarriers(Calls calls, int from, int to, int at) {
-    int[] slots = calls.carriers();
-    char[] units = calls.units();
+  private void addCarriers(Listed carriers, int from, int to, int at) {
+    int[] slots = carriers.slots();
+    char[] units = carriers.units();
     if (width == 1) {
       double score = sums[at];
       for (int i = from; i < to; i++) {

@@ -71,6 +71,14 @@ public final class SampleLists {
     return spans[list].count();
   }
 
+  /** Whether each column of a list has a slot, and that is one past the column before's. */
+  public boolean isRange(int list) {
+    Span span = spans[list];
+    return span.ascending()
+        && span.count() == lists[list].length
+        && span.count() == span.greatest() - span.least() + 1;
+  }
+
   /** Whether the slots of some lists ascend, taken list by list and column by column. */
   public boolean areInOrder(BitSet chosen) {
     int reached = -1;

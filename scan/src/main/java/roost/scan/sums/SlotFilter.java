@@ -2,46 +2,37 @@ package roost.scan.sums;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
-/** Cuts variants down to a set of slots. Not thread-safe. */
+/** Cuts lists down to a set of slots. Not thread-safe. */
 final class SlotFilter {
   private final long[] words;
-  private final int[] slots;
-  private final char[] units;
+  private final int[] places;
+  private final Slabs slabs = new Slabs();
 
   SlotFilter(BitSet set, int allSlots) {
     words = Arrays.copyOf(set.toLongArray(), allSlots / Long.SIZE + 1);
-    slots = new int[set.cardinality() + 1];
-    units = new char[slots.length];
+    places = new int[set.cardinality() + 1];
   }
 
-  Calls apply(Calls calls) {
+  /** Valid until the next call. */
+  List<Listed> apply(List<Listed> lists) {
+    slabs.clear();
+    return lists.stream().map(this::apply).toList();
+  }
+
+  private Listed apply(Listed list) {
+    int[] slots = list.slots();
     int count = 0;
-    for (int slot : calls.missing()) {
-      slots[count] = slot;
-      count += has(slot);
+    for (int i = list.from(); i < list.to(); i++) {
+      places[count] = i;
+      count += (int) (words[slots[i] >>> 6] >>> slots[i]) & 1;
     }
-    int[] missing = Arrays.copyOf(slots, count);
-    count = 0;
-    int[] carriers = calls.carriers();
-    for (int i = 0; i < carriers.length; i++) {
-      slots[count] = i;
-      count += has(carriers[i]);
-    }
+    Listed kept = slabs.take(count);
     for (int i = 0; i < count; i++) {
-      units[i] = calls.units()[slots[i]];
-      slots[i] = carriers[slots[i]];
+      kept.slots()[kept.from() + i] = slots[places[i]];
+      kept.units()[kept.from() + i] = list.units()[places[i]];
     }
-    return new Calls(
-        calls.lists(),
-        missing,
-        Arrays.copyOf(slots, count),
-        Arrays.copyOf(units, count),
-        calls.countsRef());
-  }
-
-  /** 1 or 0, so that no branch depends on it. */
-  private int has(int slot) {
-    return (int) (words[slot >>> 6] >>> slot) & 1;
+    return kept;
   }
 }

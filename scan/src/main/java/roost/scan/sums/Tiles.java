@@ -1,7 +1,6 @@
 package roost.scan.sums;
 
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * Takes some variants through the slots together, a tile at a time, so that a slot's rows come from
@@ -14,26 +13,21 @@ final class Tiles {
   /** Takes a stretch of one variant's list. */
   @FunctionalInterface
   interface Visitor {
-    void visit(int variant, Calls calls, int from, int to);
+    void visit(int variant, Listed list, int from, int to);
   }
 
   private Tiles() {}
 
   /** Visits one list of each variant, for a visitor that reads so many doubles of each slot. */
-  static void visit(
-      Design design,
-      int doubles,
-      List<Calls> variants,
-      Function<Calls, int[]> list,
-      Visitor visitor) {
+  static void visit(Design design, int doubles, List<Listed> lists, Visitor visitor) {
     int tile = Math.max(1, BYTES / Double.BYTES / doubles);
-    int[][] lists = variants.stream().map(list).toArray(int[][]::new);
-    int[] done = new int[lists.length];
+    int[] done = lists.stream().mapToInt(Listed::from).toArray();
     for (int start = 0; start < design.slots(); start += tile) {
-      for (int i = 0; i < lists.length; i++) {
-        int end = firstFrom(lists[i], done[i], start + tile);
+      for (int i = 0; i < done.length; i++) {
+        Listed list = lists.get(i);
+        int end = firstFrom(list.slots(), done[i], list.to(), start + tile);
         if (end > done[i]) {
-          visitor.visit(i, variants.get(i), done[i], end);
+          visitor.visit(i, list, done[i], end);
           done[i] = end;
         }
       }
@@ -41,12 +35,12 @@ final class Tiles {
   }
 
   /** A cache line at a time, which also fetches the stretch that is about to be read. */
-  private static int firstFrom(int[] slots, int from, int least) {
+  private static int firstFrom(int[] slots, int from, int to, int least) {
     int at = from;
-    while (at + 16 < slots.length && slots[at + 16] < least) {
+    while (at + 16 < to && slots[at + 16] < least) {
       at += 16;
     }
-    while (at < slots.length && slots[at] < least) {
+    while (at < to && slots[at] < least) {
       at++;
     }
     return at;

@@ -1,13 +1,11 @@
 package roost.scan.sums;
 
-import java.util.List;
-
 /** Sums in which each phenotype has its own weights, so that they share only the covariates. */
 public final class WeightedBlock implements BlockSums {
   private static final int NONE = -1;
 
   private final Layout layout;
-  private final List<Calls> block;
+
   private final Summers summers;
 
   /** By variant, sum and lane. */
@@ -16,12 +14,17 @@ public final class WeightedBlock implements BlockSums {
   /** Of one variant. Tiles wouldn't help, since they are as large as its rows in a tile. */
   private double[] uncalledSums = {};
 
+  private Block block = Block.EMPTY;
   private int summedVariant = NONE;
 
-  public WeightedBlock(Design design, List<Calls> block, Summers summers) {
-    this.block = block;
+  public WeightedBlock(Design design, Summers summers) {
     this.summers = summers;
     layout = design.layout();
+  }
+
+  @Override
+  public void take(Block block) {
+    this.block = block;
   }
 
   @Override
@@ -33,9 +36,8 @@ public final class WeightedBlock implements BlockSums {
     Tiles.visit(
         panel.design(),
         layout.columns() + panel.width(),
-        block,
-        Calls::carriers,
-        (i, calls, from, to) -> summer.addCarriers(panel, calls, from, to, carrierSums, i * each));
+        block.carriers(),
+        (i, list, from, to) -> summer.addCarriers(panel, list, from, to, carrierSums, i * each));
   }
 
   @Override
@@ -44,7 +46,7 @@ public final class WeightedBlock implements BlockSums {
     if (variant != summedVariant) {
       summedVariant = variant;
       uncalledSums = Layout.cleared(uncalledSums, layout.sampleSums() * width);
-      summers.of(panel).addSamples(panel, block.get(variant).missing(), uncalledSums);
+      summers.of(panel).addSamples(panel, block.missing().get(variant), uncalledSums);
     }
     for (int i = 0; i < layout.sampleSums(); i++) {
       uncalled[i] = uncalledSums[i * width + lane];

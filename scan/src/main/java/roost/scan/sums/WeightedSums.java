@@ -14,8 +14,8 @@ public sealed interface WeightedSums permits NarrowSums, WideSums {
     return (long) Double.BYTES * WideSums.CHUNK * layout.triangleStride();
   }
 
-  void addSamples(Panel panel, int[] slots, double[] sums);
+  void addSamples(Panel panel, Listed samples, double[] sums);
 
   /** Adds some of a variant's carriers, with g in units, to the sums that start {@code at}. */
-  void addCarriers(Panel panel, Calls calls, int from, int to, double[] sums, int at);
+  void addCarriers(Panel panel, Listed carriers, int from, int to, double[] sums, int at);
 }

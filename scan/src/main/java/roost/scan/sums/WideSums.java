@@ -44,11 +44,12 @@ final class WideSums implements WeightedSums {
   }
 
   @Override
-  public void addSamples(Panel panel, int[] slots, double[] sums) {
+  public void addSamples(Panel panel, Listed samples, double[] sums) {
+    int[] slots = samples.slots();
     int columns = layout.columns();
     residuals.values = panel.residuals();
-    for (int from = 0; from < slots.length; from += CHUNK) {
-      int count = Math.min(CHUNK, slots.length - from);
+    for (int from = samples.from(); from < samples.to(); from += CHUNK) {
+      int count = Math.min(CHUNK, samples.to() - from);
       rows.pick(slots, from, count, columns);
       residuals.pick(slots, from, count, width);
       rows.prefetch(count, columns);
@@ -117,8 +118,8 @@ final class WideSums implements WeightedSums {
   }
 
   @Override
-  public void addCarriers(Panel panel, Calls calls, int from, int to, double[] sums, int at) {
-    int[] slots = calls.carriers();
+  public void addCarriers(Panel panel, Listed carriers, int from, int to, double[] sums, int at) {
+    int[] slots = carriers.slots();
     residuals.values = panel.residuals();
     for (int start = from, end; start < to; start = end) {
       end = design.endOfLevel(slots, start, Math.min(to, start + CHUNK));
@@ -126,7 +127,7 @@ final class WideSums implements WeightedSums {
       rows.pick(slots, start, count, layout.columns());
       residuals.pick(slots, start, count, width);
       for (int i = 0; i < count; i++) {
-        copies[i] = calls.units()[start + i];
+        copies[i] = carriers.units()[start + i];
       }
       for (int lane = 0; lane < width; lane += LANES) {
         if (panel.linear()) {

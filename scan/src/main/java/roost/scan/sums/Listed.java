@@ -1,0 +1,23 @@
+package roost.scan.sums;
+
+import java.util.Arrays;
+
+/**
+ * Some slots in order, as a stretch of an array.
+ *
+ * @param units for carriers: how much of the counted allele each has, at the same places
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Listed(int[] slots, char[] units, int from, int to) {
+  public static Listed of(int[] slots) {
+    return new Listed(slots, new char[0], 0, slots.length);
+  }
+
+  public int size() {
+    return to - from;
+  }
+
+  public int[] toArray() {
+    return Arrays.copyOfRange(slots, from, to);
+  }
+}

@@ -1,0 +1,40 @@
+package roost.scan.sums;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Room for a block's lists, which the next block uses again. New arrays would each live long enough
+ * to be copied by the collector, while all of a machine's tasks wait. Not thread-safe.
+ */
+public final class Slabs {
+  private static final int FIRST_LENGTH = 1 << 12;
+  private static final int USUAL_LENGTH = 1 << 20;
+
+  private final List<Listed> slabs = new ArrayList<>();
+  private int current;
+  private int used;
+
+  /** A list of this size, for the caller to fill. */
+  public Listed take(int size) {
+    while (current < slabs.size() && used + size > slabs.get(current).to()) {
+      current++;
+      used = 0;
+    }
+    if (current == slabs.size()) {
+      int next = slabs.isEmpty() ? FIRST_LENGTH : Math.min(USUAL_LENGTH, 2 * slabs.getLast().to());
+      int length = Math.max(size, next);
+      slabs.add(new Listed(new int[length], new char[length], 0, length));
+    }
+    Listed slab = slabs.get(current);
+    used += size;
+    return new Listed(slab.slots(), slab.units(), used - size, used);
+  }
+
+  /** Takes back all lists. Slabs that this block didn't reach are let go. */
+  public void clear() {
+    slabs.subList(Math.min(current + 1, slabs.size()), slabs.size()).clear();
+    current = 0;
+    used = 0;
+  }
+}
