@@ -14,7 +14,9 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import roost.faults.history.History;
+import roost.faults.history.Op;
 import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 import roost.faults.workload.Workload;
@@ -110,6 +112,7 @@ public final class Nemesis {
           stage.say("the cluster did not heal");
           return;
         }
+        awaitEarlierJobs(name);
       }
     }
   }
@@ -131,6 +134,17 @@ public final class Nemesis {
     heal("emptying a member of an idle cluster");
     List<String> subfolders = List.of(DiskFaults.BLOCKS, DiskFaults.KEPT, DiskFaults.SHUFFLE);
     history.require("all space is returned", Stage.HEALING, () -> cluster.freeOf(subfolders));
+  }
+
+  /** What one fault costs a job must not be charged to the next. */
+  private void awaitEarlierJobs(String fault) {
+    long healed = history.now();
+    Predicate<Op> runs =
+        op -> op.kind() == Op.Kind.JOB && op.start() < healed && op.outcome() == Outcome.HUNG;
+    history.require(
+        "the jobs that met " + fault + " end",
+        Stage.HEALING,
+        () -> Result.unless(history.ops().stream().anyMatch(runs), "one still runs"));
   }
 
   private void requireNoExits(String after) {
