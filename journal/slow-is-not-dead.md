@@ -30,7 +30,8 @@ Both rows have the **old** shuffle. The host was shared, so the times only guide
 | `0058348`, four runs | 73 to 92 | Not counted | Not recorded |
 | Pings and kept connections (`916cd95`), one run | 0 | 0 | 39.1 and 36.3, with uplinks 75 and 84% busy |
 
-Pings and kept connections came in one change, and were not measured apart.
+Pings and kept connections came in one change, and were not measured apart. With the new shuffle (`99d4e93`), one run on a busier host
+also reran nothing, and took 46.7 and 42.7 s.
 
 ## Other time-outs that made work
 
