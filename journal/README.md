@@ -41,7 +41,9 @@ One file for each design decision: the problem, the options tried, their numbers
 - [The scan's map kernel](scan-kernel.md)
 - [What the scan's maps emit, and how records are joined](scan-records.md)
 - [What the scan shuffled before its maps were kept](scan-shuffle.md)
-- [The scan's statistics, and checking them](scan-statistics.md)
+- [The scan's first statistics, and checking them](scan-statistics.md)
+- [Valid case/control results at the price of a few linear ones](case-control.md)
+- [Many phenotypes: the reducer's kernel](many-phenotypes.md)
 - [Making all disks end together](scheduler-balance.md)
 - [What a scheduler may forget](scheduler-recovery.md)
 - [Reusing decoded input](second-night.md)

@@ -28,19 +28,16 @@ final class BlockTester {
   private final LinearTest linear;
   private final CaseControlTest caseControl;
   private final Summers summers = new Summers();
-
   private final Result result = new Result();
   private final double[] samples;
   private final double[] carriers;
 
   BlockTester(List<TraitGroup> groups, Study study) {
-
     this.groups = groups;
     design = groups.getFirst().design();
     Layout layout = design.layout();
     linear = new LinearTest(design);
     caseControl = new CaseControlTest(design, study.lists(), study.budget().fits());
-
     for (TraitGroup group : groups) {
       sumsByMethod.computeIfAbsent(
           group.method(),

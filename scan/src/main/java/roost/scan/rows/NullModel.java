@@ -74,7 +74,6 @@ final class NullModel {
   }
 
   private static Equations factor(Design design, int[] slots) {
-
     Equations equations = new Equations(design, WELL_CONDITIONED);
     equations.factor(new PlainSums(design).of(slots));
     return equations;

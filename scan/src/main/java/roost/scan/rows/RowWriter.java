@@ -25,7 +25,6 @@ public final class RowWriter {
   private static final int MAX_BLOCK_VARIANTS = 4096;
 
   private final TaskContext context;
-
   private final RowTally tally;
   private final List<Part> parts = new ArrayList<>();
   private final Slabs slabs = new Slabs();
@@ -40,7 +39,6 @@ public final class RowWriter {
 
   /** Opens the parts. The first reducer's get the headers. */
   public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
-
     this.context = context;
     Budget budget = study.budget();
     List<Trait> traits = study.traits();

@@ -96,7 +96,8 @@ public final class Study {
     for (NullModel model : models) {
       if (model.design() != shared) {
         reserveDesign(model);
-        addGroup(List.of(model), method);
+        // It has nobody to share sums with.
+        addGroup(List.of(model), method == Method.SHARED_LINEAR ? Method.WEIGHTED_LINEAR : method);
       } else if (!together) {
         addGroup(List.of(model), method);
       }

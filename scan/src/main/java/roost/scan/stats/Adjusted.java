@@ -60,7 +60,6 @@ final class Adjusted {
     }
     residualSum = 0;
     firstMoment = 0;
-
     for (int level = 0; level < layout.levels(); level++) {
       residualSum += samples[layout.residuals(level)];
       firstMoment += carriers[layout.carriers(level)];

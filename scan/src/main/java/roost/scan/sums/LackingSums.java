@@ -78,7 +78,6 @@ final class LackingSums {
       for (int from = 0; from < lacking.length; from += CHUNK) {
         int to = Math.min(from + CHUNK, lacking.length);
         rows.pick(lacking, from, to - from, layout.columns());
-
         rows.prefetch(to - from, layout.columns());
         carriers.prefetch(lacking, from, to);
         uncalled.prefetch(lacking, from, to);

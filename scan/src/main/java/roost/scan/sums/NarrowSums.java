@@ -11,7 +11,6 @@ public final class NarrowSums implements WeightedSums {
   private final Design design;
   private final Layout layout;
   private final Rows rows;
-
   private final double[] weights = new double[CHUNK];
   private final double[] residuals = new double[CHUNK];
 

@@ -16,7 +16,6 @@ final class ResidualSums {
 
   private final Design design;
   private final Layout layout;
-
   private final Rows rows;
   private final Rows residuals = new Rows(new double[0], CHUNK);
   private final double[] factors = new double[CHUNK];
@@ -27,7 +26,6 @@ final class ResidualSums {
 
   ResidualSums(Design design) {
     this.design = design;
-
     layout = design.layout();
     rows = new Rows(design.rows, CHUNK);
   }

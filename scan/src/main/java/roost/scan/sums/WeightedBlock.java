@@ -5,7 +5,6 @@ public final class WeightedBlock implements BlockSums {
   private static final int NONE = -1;
 
   private final Layout layout;
-
   private final Summers summers;
 
   /** By variant, sum and lane. */
