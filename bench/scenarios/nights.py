@@ -13,7 +13,11 @@ LAST_MAPS = 0.9
 
 def load(cluster: Cluster) -> list[Result]:
     """erase the cluster, and generate and load a cohort, each machine its part"""
-    return [Cohort(cluster).load()]
+    cohort = Cohort(cluster)
+    loaded = cohort.load()
+    # Now, since capped disks take minutes over many small files.
+    cohort.deliver_next()
+    return [loaded]
 
 
 def first(cluster: Cluster) -> list[Result]:
