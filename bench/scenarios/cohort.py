@@ -27,10 +27,20 @@ class Cohort:
         shape = "--shape", self.options.shape, "--seed", self.options.seed
         return run(self.options.generator, "generate", folder, *shape, *self.options.cohort_flags, *flags, env=self.cluster.env).split()
 
-    def generate_part(self) -> None:
-        if self.cluster.part and not (self.files / "complete").exists():
-            self.generate(self.files, "--part", self.cluster.part)
-            (self.files / "complete").touch()
+    def generate_part(self, folder: Path, night: int = 1) -> None:
+        if self.cluster.part and not (folder / "complete").exists():
+            self.generate(folder, "--night", night, "--part", self.cluster.part)
+            (folder / "complete").touch()
+
+    def put_part(self, folder: Path, path: object, night: int = 1) -> None:
+        cluster = self.cluster
+        if cluster.part and self.options.direct:
+            self.generate(folder, "--night", night, "--part", cluster.part, "--put", path, *["--here"] * (len(cluster.team.hosts) > 1))
+        elif cluster.part:
+            self.generate_part(folder, night)
+            # A later night may leave a machine without a file.
+            if (folder / "vcf").exists():
+                cluster.roost("put", folder / "vcf", f"{path}/vcf")
 
     def night(self) -> int:
         return self.cluster.team.announce(self.cluster.is_driver and int(self.night_file.read_text()))
@@ -39,14 +49,11 @@ class Cohort:
         """Onto an empty cluster, with each machine putting its own part."""
         cluster = self.cluster
         if not self.options.direct:
-            self.generate_part()
+            self.generate_part(self.files)
         cluster.erase()
         cluster.start()
         start = time.monotonic()
-        if cluster.part and self.options.direct:
-            self.generate(self.files, "--part", cluster.part, "--put", Path(INPUT).parent)
-        elif cluster.part:
-            cluster.roost("put", self.files / "vcf", INPUT)
+        self.put_part(self.files, Path(INPUT).parent)
         cluster.team.gather()
         seconds = round(time.monotonic() - start, 2)
         if not cluster.is_driver:
@@ -82,10 +89,9 @@ class Cohort:
         cluster, night = self.cluster, self.night() + 1
         if cluster.team.announce(cluster.is_driver and cluster.attempt("ls", f"/cohort/pheno{night}.tsv").returncode == 0):
             return
-        if cluster.part:
-            arrivals = self.options.source / "arrivals"
-            self.generate(arrivals, "--night", night, "--part", cluster.part)
-            cluster.roost("put", arrivals, f"{ARRIVALS}{night}")
+        arrivals = self.options.source / "arrivals"
+        shutil.rmtree(arrivals, ignore_errors=True)
+        self.put_part(arrivals, f"{ARRIVALS}{night}", night)
         if cluster.is_driver:
             self.put_table(night)
         cluster.team.gather()

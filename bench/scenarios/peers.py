@@ -60,7 +60,7 @@ def timed(cluster: Cluster, *args: object) -> Result:
 def spark_load(cluster: Cluster) -> list[Result]:
     """erase both systems, and load the cohort into HDFS with sync"""
     cohort = Cohort(cluster)
-    cohort.generate_part()
+    cohort.generate_part(cohort.files)
     with running(cluster, erase=True):
         start = time.monotonic()
         if cluster.part:

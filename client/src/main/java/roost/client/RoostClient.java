@@ -142,6 +142,15 @@ public final class RoostClient implements AutoCloseable {
     new TreePut(namespace, workers, writer, progress).put(files, RoostPaths.normalize(path));
   }
 
+  /**
+   * The same, but spread only over this machine's workers. It suits a tree of which every machine
+   * saves an equal part, and spares each a connection to all the others.
+   */
+  public void putHere(Iterator<MemoryFile> files, String path, Progress progress)
+      throws IOException {
+    new TreePut(namespace, workers, writer, progress).putHere(files, RoostPaths.normalize(path));
+  }
+
   /** For the tasks of an import job. */
   public TreeImport importer(Path source, String path, Progress progress) throws IOException {
     return new TreeImport(namespace, workers, writer, source, RoostPaths.normalize(path), progress);

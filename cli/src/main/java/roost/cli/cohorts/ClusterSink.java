@@ -14,7 +14,7 @@ import roost.client.RoostOutputStream;
 import roost.cohort.CohortFile;
 
 /** Puts a cohort's files into a cluster, while all cores make the next ones. */
-record ClusterSink(RoostClient client, String path, Progress progress) {
+record ClusterSink(RoostClient client, String path, boolean here, Progress progress) {
   private static final int FILES_AHEAD = 32 << 10;
   private static final long CALLS_AHEAD = 64 << 20;
   private static final long LARGEST_IN_MEMORY = 128 << 20;
@@ -22,7 +22,12 @@ record ClusterSink(RoostClient client, String path, Progress progress) {
   /** Files that are too large for memory are streamed, after the others. */
   void write(Stream<CohortFile> files) throws IOException {
     List<CohortFile> large = new ArrayList<>();
-    client.put(new Maker(files.iterator(), large), path, progress);
+    Maker small = new Maker(files.iterator(), large);
+    if (here) {
+      client.putHere(small, path, progress);
+    } else {
+      client.put(small, path, progress);
+    }
     for (CohortFile file : large) {
       RoostOutputStream out = client.create(path + "/" + file.name());
       file.writeTo(out);

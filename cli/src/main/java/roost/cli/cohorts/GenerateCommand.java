@@ -101,6 +101,11 @@ public final class GenerateCommand implements Callable<Integer> {
               + " DIR gets no genotype files.")
   @Nullable String put;
 
+  @Option(
+      names = "--here",
+      description = "With --put, where every machine writes a part: keep its first copy there.")
+  boolean here;
+
   @Mixin Connection connection = new Connection();
 
   @Override
@@ -134,7 +139,7 @@ public final class GenerateCommand implements Callable<Integer> {
         throw new RoostException(
             ErrorCode.ALREADY_EXISTS, path + " exists. Give --put a path that is free.");
       }
-      new ClusterSink(client, path, progress).write(genotypes);
+      new ClusterSink(client, path, here, progress).write(genotypes);
       if (withTable) {
         String name = night == 1 ? CohortWriter.TABLE : "pheno" + night + ".tsv";
         client.put(dir.resolve(CohortWriter.TABLE), path + "/" + name);

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import roost.client.MemoryFile;
 import roost.client.Progress;
@@ -81,7 +82,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     // Only what is missing counts as found, so that a progress bar can reach its end.
     try (LocalWalk walk =
         new LocalWalk(local, Set.of(), path, WALK_THREADS, skips, new Progress())) {
-      putWaves(() -> nextMissing(walk, unstored), skips, path);
+      putWaves(() -> nextMissing(walk, unstored), skips, path, _ -> true);
     }
   }
 
@@ -147,7 +148,18 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
 
   /** A name that is taken fails the put when its turn comes, with earlier files saved. */
   public void put(Iterator<MemoryFile> files, String path) throws IOException {
-    putWaves(() -> nextWave(files, path), new Skips(progress), path);
+    putWaves(() -> nextWave(files, path), new Skips(progress), path, _ -> true);
+  }
+
+  /** The same, with every first copy on the machine of the client's own worker. */
+  public void putHere(Iterator<MemoryFile> files, String path) throws IOException {
+    WorkerInfo own = workers.own();
+    if (own == null) {
+      throw new RoostException(
+          ErrorCode.INVALID, "No worker runs on this machine. Name one with --node.");
+    }
+    Predicate<WorkerInfo> here = head -> head.getMachine().equals(own.getMachine());
+    putWaves(() -> nextWave(files, path), new Skips(progress), path, here);
   }
 
   private List<LocalFile> nextWave(Iterator<MemoryFile> files, String path) throws IOException {
@@ -175,16 +187,17 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       } catch (RoostException e) {
         throw withOutcome(e, false, path);
       }
-      putWaves(() -> walk.take(Intake.WAVE_FILES), skips, path);
+      putWaves(() -> walk.take(Intake.WAVE_FILES), skips, path, _ -> true);
     }
   }
 
-  private void putWaves(Intake.Waves waves, Skips skips, String path) throws IOException {
+  private void putWaves(Intake.Waves waves, Skips skips, String path, Predicate<WorkerInfo> wanted)
+      throws IOException {
     Committer committer = new Committer(writer, progress, Duration.ZERO, Committer::nameAll);
     Batch all = writer.batch();
     try (all;
         committer) {
-      List<WorkerInfo> heads = heads();
+      List<WorkerInfo> heads = heads(wanted);
       long lanes = Math.min(2L * heads.size(), Runtime.getRuntime().maxMemory() / MEMORY_PER_LANE);
       lanes = Math.min(lanes, LANES_PER_CORE * Runtime.getRuntime().availableProcessors());
       new Intake(
@@ -199,9 +212,10 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   }
 
   /** Shuffled, so that many small trees don't all start on the same worker. */
-  private List<WorkerInfo> heads() throws IOException {
+  private List<WorkerInfo> heads(Predicate<WorkerInfo> wanted) throws IOException {
     workers.forget();
     List<WorkerInfo> heads = new ArrayList<>(workers.heads());
+    heads.removeIf(wanted.negate());
     if (heads.isEmpty()) {
       throw Workers.noneLive();
     }
