@@ -29,6 +29,7 @@ public final class SectionReader extends RecordCursor {
   private byte[] lastRestored = new byte[SectionWriter.LONGEST_SHARING_VALUE];
   private int length;
   private int at;
+  private boolean failed;
 
   /**
    * Reads the table of origins, which starts at this position.
@@ -101,25 +102,32 @@ public final class SectionReader extends RecordCursor {
 
   /** Returns false for an empty one. */
   private boolean readBlock() throws IOException {
+    if (failed) {
+      throw damaged("could not be read");
+    }
+    // Stays set if it throws, so that a caller who swallows that gets no damaged record.
+    failed = true;
     readFully(header.array(), header.capacity());
-    at = 0;
-    length = header.getInt(0);
-    if (length < 0 || length > LONGEST_BLOCK) {
+    int bytes = header.getInt(0);
+    if (bytes < 0 || bytes > LONGEST_BLOCK) {
       throw damaged("has an impossible length");
     }
     byte[] free =
-        lastBlock.length >= length
+        lastBlock.length >= bytes
             ? lastBlock
-            : new byte[Math.max(length, SectionWriter.BLOCK_BYTES)];
+            : new byte[Math.max(bytes, SectionWriter.BLOCK_BYTES)];
     lastBlock = block;
     block = free;
-    readFully(block, length);
-    if (BoundChecksums.of(identity, position, ByteBuffer.wrap(block, 0, length))
+    readFully(block, bytes);
+    if (BoundChecksums.of(identity, position, ByteBuffer.wrap(block, 0, bytes))
         != header.getInt(Integer.BYTES)) {
       throw damaged("fails its checksum");
     }
-    position += header.capacity() + length;
-    return length > 0;
+    position += header.capacity() + bytes;
+    failed = false;
+    at = 0;
+    length = bytes;
+    return bytes > 0;
   }
 
   private void readFully(byte[] into, int bytes) throws IOException {
