@@ -118,3 +118,27 @@ admission defects show in only 1 of 3,000 seeds. At 5be6671, 1,000 more cluster 
 | `no-block-sync`, `no-log-sync`, `no-repair-sync`, `stale-read` | Caught by the expected check |
 | `two-attempts` | **`faults/plant` says not caught.** The run did fail, but by `PROGRESS` and `RECOVERY` rather than `JOB_OUTPUT`: two jobs never ended. Workers now get only amendments while the digest stands, so the patch probably leaves reducers waiting for an output that is gone. That is not confirmed. The patch needs a form that gives a wrong output again; its pattern was left alone |
 | `two-copies` | No verdict: it was stopped after 15 minutes |
+
+## The third check
+
+After the pulled shuffle and kept runs, someone who wrote neither read the shuffle, the runner's ends of it and the scheduler's tracking, and then ran
+faults. The runner's scan had never met a changed input, so it got `later-nights`.
+
+| Found by reading | Shown by | Outcome |
+|---|---|---|
+| A kept output was saved without its claims. If its source restarted during the job, and a home then asked for it, all that the map had adopted was left out, with no error | A test gave the reducers 1,500 of 46,500 records | Fixed in af7b673. `KeptShuffleTest` |
+| A worker that froze while it read partitions from their home kept the memory of those merges, and later jobs hung there | A test hung for its 60 s | Fixed in af7b673. `KeptShuffleTest`, `ShuffleTest` |
+| A small job's merge waited for a large job's reducers | Not reproduced | Small merges got a share of their own in 543938e |
+| Each night added an output for each map, for good | Not reproduced | A map adopts from about 40 at most |
+| A log that had wholly left memory was never synced | Not reproduced | Fixed in af7b673 |
+
+**No fault run met either of the first two**, though two runs below had both bugs. Each needs three things at once, and the simulation's model of a kept
+output has no saved form. So passing runs say little about such cases.
+
+The host had 32 cores, at a load of 30 to 150. Every run is listed, but for one that was stopped before its first fault, since it had the wrong code.
+
+| Seed | Product code | Faults | Minutes | Calls | Jobs that succeeded | Result |
+|---|---|---|---|---|---|---|
+| 9101 | c7b0455 | 16: kills, pauses, folders, power cuts, flips, `spoil-kept`, `stall-disk`, `flap`, `jump-clocks` | 8 | 59,204 | 130 | Passed |
+| 31001 | 2ba3907 | `later-nights`, in a first form: a shuffle of 32 MB, with 4 or 64 MiB | 7 | 39,807 | 127 | Passed |
+| 31002 | 543938e | `later-nights` | 9 | 76,437 | 194 | Passed |
