@@ -5,7 +5,7 @@ them so full that a `put` of 3 bytes was refused. But a job that meets disks whi
 
 **What tells the two apart.** Not the refusal, which is the same. Not the job's results either: in that case hardly an attempt finishes, and the disks are full of
 what failed ones left. So a failure for space says how much the attempt had written, and a full home says how much it holds. The job's own bytes are its results,
-its finished maps' output, and the largest failure on each worker, times their copies.
+its finished maps' output, and the largest failure for each of a worker's slots, times their copies.
 
 | Rule | Why not |
 |---|---|

@@ -1,6 +1,7 @@
 package roost.scheduler.core;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,7 +41,10 @@ final class Space {
   private final TaskTable tasks;
   private final ShuffleTracker shuffle;
   private final Map<Worker, Full> fullHomes = new LinkedHashMap<>();
-  private final Map<Worker, Long> largestFailure = new HashMap<>();
+
+  /** What each task wrote there before it failed. All of a worker's slots write at once. */
+  private final Map<Worker, Map<Task, Long>> failedBytes = new HashMap<>();
+
   private final Map<Task, Integer> failures = new HashMap<>();
   private OptionalLong stuckSince = OptionalLong.empty();
   private long shuffleBytes;
@@ -60,7 +64,9 @@ final class Space {
   }
 
   void attemptFailed(Attempt attempt, String message, long writtenBytes) {
-    largestFailure.merge(attempt.worker, writtenBytes, Math::max);
+    failedBytes
+        .computeIfAbsent(attempt.worker, _ -> new HashMap<>())
+        .merge(attempt.task, writtenBytes, Math::max);
     if (failures.merge(attempt.task, 1, Integer::sum) >= TRIES_ELSEWHERE) {
       stuck(attempt.task + " on " + attempt.worker.name() + ": " + message);
     }
@@ -128,7 +134,15 @@ final class Space {
             .flatMap(result -> result.getFilesList().stream())
             .mapToLong(file -> file.getData().getSize())
             .sum();
-    long abandoned = largestFailure.values().stream().mapToLong(Long::longValue).sum();
+    long abandoned =
+        failedBytes.entrySet().stream()
+            .flatMap(
+                on ->
+                    on.getValue().values().stream()
+                        .sorted(Comparator.reverseOrder())
+                        .limit(on.getKey().slots()))
+            .mapToLong(Long::longValue)
+            .sum();
     long atFullHomes = fullHomes.values().stream().mapToLong(Full::heldBytes).sum();
     return COPIES_OF_OUTPUT * (output + abandoned)
         + Math.max(atFullHomes, COPIES_OF_SHUFFLE * shuffleBytes);
