@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Mapper;
@@ -14,6 +15,7 @@ import roost.runner.input.Adoption;
 import roost.runner.input.Cell;
 import roost.runner.input.CellLedger;
 import roost.shuffle.records.Origin;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptCell;
 
 /**
@@ -37,6 +39,12 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   }
 
   static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
+    JobRecord job = attempt.job().setup().getJob();
+    if (job.getBoundaries().hasKept()
+        && !job.getSpec().getKeptForm().endsWith(" " + pipeline.keptVersion())) {
+      throw new BadInputException(
+          "This worker maps the job's input otherwise than its submitter's Roost would. Upgrade both to one version, or give --no-reuse.");
+    }
     attempt.withholdReferences();
     try (ShuffleWriter shuffle = new ShuffleWriter(attempt)) {
       new KeptMapTask<>(attempt, pipeline, shuffle).run();
