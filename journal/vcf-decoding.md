@@ -24,7 +24,7 @@ Reading HDS and GP from one `long` as well gave 0.17 and 0.48 on a busy machine,
 
 The search for tabs takes eight fields a step, and 32 bytes hold three, so with AVX2 most of its work was thrown away. It also brought `GT:DS` to 0.54 to 0.57 GB/s.
 
-Transposing four vectors of calls into one for each of a call's bytes should, by my count of operations, have cut the decoder to a third. GT alone, where nothing else changed, was no faster, so I took it out.
+Transposing four vectors of calls into one for each of a call's bytes should, by my count of operations, have cut the decoder to a third. GT alone, where nothing else changed, was no faster, so I took it out. The code without it was not timed again.
 The second row gained nothing that can be told from noise either. Its packing stays because dosages share it.
 
 bgzip GT misses the aim in batches. Inflating it costs 1.2 ns a call, which leaves 0.6, and decoding with coding takes 0.7 on `genomes` and 1.2 on `night`. Listing the carriers and
