@@ -142,3 +142,16 @@ The host had 32 cores, at a load of 30 to 150. Every run is listed, but for one 
 | 9101 | c7b0455 | 16: kills, pauses, folders, power cuts, flips, `spoil-kept`, `stall-disk`, `flap`, `jump-clocks` | 8 | 59,204 | 130 | Passed |
 | 31001 | 2ba3907 | `later-nights`, in a first form: a shuffle of 32 MB, with 4 or 64 MiB | 7 | 39,807 | 127 | Passed |
 | 31002 | 543938e | `later-nights` | 9 | 76,437 | 194 | Passed |
+| 31003 | e4ee613 | 26: cuts, storms, destroyed machines, full and lost disks, power cuts, a drain, `recover` and others | 10 | 97,271 | 232 | Passed |
+
+That is 42 of the 51 faults, once each and not on one build. Left out for time: `pause-long`, `long-stall`, `full-uplinks`, `job-too-big`,
+`leader-without-clients`, `drain-in-storm`, `rolling-restart`, `two-disks` and `power-cut-after-repair`. Seed 9101 had been used before, with other faults.
+The seven nights of seed 31002 took 3 to 15 s a scan, and 46 s through the power cut. Each marked file was gone by the last night.
+
+Two defects were planted on 543938e or later. Each run was stopped at its first violation and read with `bin/faults check`, so `faults/plant` gave no verdict.
+The other five were not run.
+
+| Defect | Result |
+|---|---|
+| `two-attempts`, in a new form: all attempts have one digest | `JOB_OUTPUT`: 60,070 records for 60,000 |
+| `stale-cells`, new | `JOBS_SURVIVE` on the first later night, since the scan met records whose header no map had posted. `JOB_OUTPUT` of a routine scan. Its pattern was widened to the first after that run |
