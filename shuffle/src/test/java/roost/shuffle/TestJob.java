@@ -28,6 +28,7 @@ import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
 import roost.shuffle.records.RecordCursor;
 import roost.shuffle.records.SectionReader;
+import roost.shuffle.task.BlockRanges;
 import roost.shuffle.task.MapOutput;
 import roost.shuffle.task.SectionInput;
 import roost.wire.Layout;
@@ -150,7 +151,10 @@ final class TestJob implements AutoCloseable {
   /** Adopts the files that live workers have kept, and returns the others, which it has mapped. */
   List<Integer> mapKept(int map, Worker worker, List<Integer> files, IntFunction<List<Pair>> mapper)
       throws IOException {
-    FindKept.Builder find = FindKept.newBuilder().setShuffle(7).addBlocks(TestCluster.BLOCK);
+    FindKept.Builder find = FindKept.newBuilder().setShuffle(7);
+    BlockRanges ranges = new BlockRanges();
+    files.forEach(file -> ranges.add(TestCluster.BLOCK, (long) file * TestCluster.FILE_BYTES));
+    find.addAllRanges(ranges.toList());
     live().forEach(source -> find.addSources(source.info));
     OutputEnd.Builder end = OutputEnd.newBuilder().setMap(map).setDigest(1);
     List<Integer> fresh = new ArrayList<>(files);
@@ -169,7 +173,7 @@ final class TestJob implements AutoCloseable {
             .sorted(Comparator.comparing(FoundOutput::getMirror))
             .toList()) {
       BitSet claimed = new BitSet();
-      for (KeptCell cell : found.getCells().getCellsList()) {
+      for (KeptCell cell : KeptCells.parseFrom(found.getCells()).getCellsList()) {
         if (fresh.remove(Integer.valueOf((int) (cell.getOffset() / TestCluster.FILE_BYTES)))) {
           claimed.set(cell.getNumber());
         }

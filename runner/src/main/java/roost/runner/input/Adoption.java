@@ -1,5 +1,6 @@
 package roost.runner.input;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.shuffle.records.BitSets;
+import roost.shuffle.task.BlockRanges;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.Claim;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundOutput;
 import roost.wire.proto.KeptCell;
+import roost.wire.proto.KeptCells;
 
 /** The cells of a map that earlier jobs have mapped, and whose kept output it takes over. */
 public final class Adoption {
@@ -42,13 +45,13 @@ public final class Adoption {
   }
 
   /** A cell in an earlier output. */
-  public record Earlier(FoundOutput output, KeptCell cell) {}
+  public record Earlier(FoundOutput output, List<String> counters, KeptCell cell) {}
 
   private final Map<Address, Earlier> found = new HashMap<>();
   private final Map<Long, BitSet> claimed = new LinkedHashMap<>();
   private final Map<Long, FoundOutput> outputsById = new HashMap<>();
 
-  Adoption(List<FoundOutput> outputs, List<Cell> cells) {
+  Adoption(List<FoundOutput> outputs, List<Cell> cells) throws InvalidProtocolBufferException {
     // Where two have a cell, the homes are surer to have the newer.
     for (FoundOutput output :
         outputs.stream()
@@ -57,10 +60,11 @@ public final class Adoption {
                     .thenComparingLong(FoundOutput::getMadeMillis)
                     .thenComparingLong(FoundOutput::getOutput))
             .toList()) {
-      for (KeptCell cell : output.getCells().getCellsList()) {
+      KeptCells kept = KeptCells.parseFrom(output.getCells());
+      for (KeptCell cell : kept.getCellsList()) {
         found.put(
             new Address(cell.getBlock(), cell.getOffset(), cell.getCheck(), cell.getBytes()),
-            new Earlier(output, cell));
+            new Earlier(output, kept.getCountersList(), cell));
       }
     }
     if (!found.isEmpty()) {
@@ -97,10 +101,12 @@ public final class Adoption {
     if (attempt.launch().getKeptSourcesCount() == 0 || cells.isEmpty()) {
       return new Adoption(List.of(), cells);
     }
+    BlockRanges ranges = new BlockRanges();
+    cells.forEach(cell -> ranges.add(cell.block(), cell.offset()));
     FindKept request =
         FindKept.newBuilder()
             .setShuffle(attempt.job().setup().getJob().getBoundaries().getKept().getId())
-            .addAllBlocks(cells.stream().map(Cell::block).distinct().toList())
+            .addAllRanges(ranges.toList())
             .addAllSources(attempt.launch().getKeptSourcesList())
             .build();
     Machine machine = attempt.machine();

@@ -71,9 +71,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   private void repeat(Cell cell, Adoption.Earlier earlier) throws IOException {
     KeptCell kept = earlier.cell();
     for (int i = 0; i < kept.getCountersCount(); i++) {
-      attempt
-          .context()
-          .count(earlier.output().getCells().getCounters(kept.getCounters(i)), kept.getCounts(i));
+      attempt.context().count(earlier.counters().get(kept.getCounters(i)), kept.getCounts(i));
     }
     for (ByteString notice : kept.getNoticesList()) {
       shuffle.post(notice, StoredSplit.fileOf(cell.split()));

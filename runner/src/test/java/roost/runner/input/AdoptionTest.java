@@ -2,6 +2,7 @@ package roost.runner.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +29,10 @@ class AdoptionTest {
   private FoundOutput.Builder output(long id, List<Cell> covered) {
     CellLedger ledger = new CellLedger();
     covered.forEach(ledger::close);
-    return FoundOutput.newBuilder().setOutput(id).setMadeMillis(id).setCells(ledger.cells());
+    return FoundOutput.newBuilder()
+        .setOutput(id)
+        .setMadeMillis(id)
+        .setCells(ledger.cells().toByteString());
   }
 
   private List<Cell> mapped(Adoption adoption) {
@@ -36,7 +40,7 @@ class AdoptionTest {
   }
 
   @Test
-  void eachCellIsClaimedOnceFromTheNewestOutputThatIsNoMirror() {
+  void eachCellIsClaimedOnceFromTheNewestOutputThatIsNoMirror() throws IOException {
     Adoption adoption =
         new Adoption(
             List.of(
@@ -52,13 +56,13 @@ class AdoptionTest {
   }
 
   @Test
-  void aSixteenthOfWhatOnlyAMirrorHasIsMappedAgain() {
+  void aSixteenthOfWhatOnlyAMirrorHasIsMappedAgain() throws IOException {
     assertThat(mapped(new Adoption(List.of(output(1, cells).setMirror(true).build()), cells)))
         .hasSize(4);
   }
 
   @Test
-  void theSmallestOfTooManyOutputsAreMappedAgain() {
+  void theSmallestOfTooManyOutputsAreMappedAgain() throws IOException {
     List<FoundOutput> outputs =
         new ArrayList<>(List.of(output(100, cells.subList(42, 64)).build()));
     IntStream.range(0, 42).forEach(i -> outputs.add(output(i, cells.subList(i, i + 1)).build()));

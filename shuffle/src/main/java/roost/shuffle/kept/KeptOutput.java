@@ -3,11 +3,10 @@ package roost.shuffle.kept;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import roost.shuffle.task.BlockRanges;
 import roost.wire.Frames;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
@@ -15,23 +14,23 @@ import roost.wire.proto.KeptCells;
 /** What a source knows of a kept output besides its batches: the cells that it covers. */
 record KeptOutput(
     ByteString encodedCells,
-    Set<Long> blocks,
+    BlockRanges ranges,
     Map<Integer, Long> bytesByGroup,
     boolean isMirror,
     long madeMillis,
     AtomicLong usedMillis) {
 
   static KeptOutput of(KeptCells cells, boolean isMirror, long madeMillis, long usedMillis) {
-    Set<Long> blocks = new HashSet<>();
+    BlockRanges ranges = new BlockRanges();
     Map<Integer, Long> bytesByGroup = new HashMap<>();
     for (KeptCell cell : cells.getCellsList()) {
-      blocks.add(cell.getBlock());
+      ranges.add(cell.getBlock(), cell.getOffset());
       bytesByGroup.merge(Frames.group(cell.getBlock()), cell.getBytes(), Long::sum);
     }
     // As objects, a worker's 170,000 cells would take five times the memory.
     return new KeptOutput(
         cells.toByteString(),
-        blocks,
+        ranges,
         bytesByGroup,
         isMirror,
         madeMillis,

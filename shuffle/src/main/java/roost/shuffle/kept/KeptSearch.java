@@ -1,13 +1,16 @@
 package roost.shuffle.kept;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
+import roost.wire.proto.FoundOutput;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Rpc;
 
@@ -17,7 +20,7 @@ public final class KeptSearch {
 
   private KeptSearch() {}
 
-  /** Leaves out those that don't answer. */
+  /** Leaves out those that don't answer, and the mirrors of outputs whose sources do. */
   public static FoundKept ask(Rpc rpc, FindKept request) {
     FindKept question = request.toBuilder().clearSources().build();
     List<CompletableFuture<FoundKept>> answers =
@@ -27,9 +30,19 @@ public final class KeptSearch {
                     CompletableFuture.supplyAsync(
                         () -> askOne(rpc, source, question), Thread::startVirtualThread))
             .toList();
-    FoundKept.Builder all = FoundKept.newBuilder();
-    answers.forEach(answer -> all.mergeFrom(answer.join()));
-    return all.build();
+    List<FoundOutput> found =
+        answers.stream().flatMap(answer -> answer.join().getOutputsList().stream()).toList();
+    Set<Long> whole =
+        found.stream()
+            .filter(output -> !output.getMirror())
+            .map(FoundOutput::getOutput)
+            .collect(Collectors.toSet());
+    return FoundKept.newBuilder()
+        .addAllOutputs(
+            found.stream()
+                .filter(output -> !output.getMirror() || !whole.contains(output.getOutput()))
+                .toList())
+        .build();
   }
 
   private static FoundKept askOne(Rpc rpc, WorkerInfo source, FindKept question) {

@@ -1,7 +1,6 @@
 package roost.shuffle.kept;
 
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -126,21 +125,21 @@ public final class KeptShuffle {
     return liveOutputs().isEmpty() && lots.all().stream().allMatch(Lot::isEmpty);
   }
 
-  FoundKept find(FindKept request, String self) throws IOException {
-    Set<Long> blocks = Set.copyOf(request.getBlocksList());
+  FoundKept find(FindKept request, String self) {
     // Only a home hears which outputs are adopted.
     boolean home = !lots.all().isEmpty();
     FoundKept.Builder found = FoundKept.newBuilder();
     for (Map.Entry<Long, KeptOutput> entry : kept.entrySet()) {
       KeptOutput output = entry.getValue();
-      if (!Collections.disjoint(blocks, output.blocks()) && outputs.get(entry.getKey()) != null) {
+      if (request.getRangesList().stream().anyMatch(output.ranges()::overlaps)
+          && outputs.get(entry.getKey()) != null) {
         found
             .addOutputsBuilder()
             .setOutput(entry.getKey())
             .setSource(self)
             .setMirror(output.isMirror())
             .setMadeMillis(output.madeMillis())
-            .setCells(output.cells(cell -> blocks.contains(cell.getBlock())));
+            .setCells(output.encodedCells());
         if (!home) {
           output.usedMillis().set(System.currentTimeMillis());
         }

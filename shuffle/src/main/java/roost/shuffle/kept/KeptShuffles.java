@@ -130,7 +130,7 @@ public final class KeptShuffles {
     return answer.build();
   }
 
-  public FoundKept find(FindKept request, String self) throws IOException {
+  public FoundKept find(FindKept request, String self) {
     KeptShuffle shuffle = shuffles.get(request.getShuffle());
     return shuffle == null ? FoundKept.getDefaultInstance() : shuffle.find(request, self);
   }
