@@ -60,6 +60,25 @@ Both nights then turned out to wait for one phenotype's reduce. A profile on a r
 Numbering the samples in the files' order, so that pieces need no sorting, and turning round only the lacking samples, took 715 to 645 on a busy machine.
 A block's arrays are also used again, since the collector copied each variant's while all of a worker's tasks stood still. One thread shows no gain from that, and I have not timed many.
 
+## Whole scans
+Later nights, in seconds from the command's start to its end: three workers of two slots on six cores of that machine, with no caps. `night` had 35,700 variants and `genomes` 19,239.
+A few rows of one phenotype of each run were fitted again by `roost verify`. A star marks a run before the work on one phenotype, with a table of 210 columns.
+
+| Phenotypes | Lacking | `night`, linear | `night`, case/control | `genomes`, linear | `genomes`, case/control |
+|---|---|---|---|---|---|
+| 1 | 3% | 9.3, 7.0, 6.2 | 9.7* | 6.2, 6.2 | 8.0 |
+| 10 | 3% | 17.7, 8.6, 8.5 | 19.3* | 12.1 | 17.8 |
+| 100 | 3% | 33.3, 27.8, 27.4 | 80.9 | 41.8 | 82.7 |
+| 1 | 30% | 11.6* | 9.7* | 7.6, 6.9 | 9.1 |
+| 10 | 30% | 21.2* | 19.3* | 20.8 | 16.5 |
+| 100 | 30% | 68.5* | 72.1 | 83.8 | 79.7 |
+
+100 linear phenotypes on `night` thus ran at 3.6 to 4.3 × 10⁹, **short of the aim**. Each added phenotype ran at 5.6 × 10⁹; the rest is one phenotype's 6 s, which a longer night would not shed in full.
+5,000 phenotypes of 50,000 samples and 3,476 variants took 141 s, and 191 s for case/control, with `--max-p` and `--memory 6g`. The disk had no room for 200,000 samples.
+
+Debian's PLINK 2.00a3.5, which predates its sparse path, ran with six threads on PGEN files of like frequencies and missing calls, and fewer variants. For each variant and linear phenotype it
+took about 5 ms on `night` and 20 on `genomes`, at 1 and at 10 phenotypes alike. By arithmetic that is 170 s and 350 s for one phenotype above. At 100 it didn't finish 600 `night` variants in 100 s.
+
 ## Thousands of part files
 Each open file of a task took a page of direct memory and a block of its own, which is why 1,000 phenotypes needed 7 GB. Interleaving their frames in one block would give each file an extent for
 every 64 KiB. So files after the fourth are spooled, in 32 MiB and then on the local disk, and stored one after another when the task ends.
