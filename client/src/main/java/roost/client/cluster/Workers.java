@@ -6,6 +6,8 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -21,12 +23,22 @@ public final class Workers {
   private static final long FRESH_NANOS = Duration.ofMillis(500).toNanos();
   private static final long USABLE_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /**
+   * A long list is not asked for again at once, or hundreds of clients that lose a worker together
+   * swamp the leader: 4.6 s for 600 workers. See journal/real-machines.md.
+   */
+  private static final long NANOS_PER_WORKER = Duration.ofMillis(8).toNanos();
+
+  private static final int FEW_WORKERS = 30;
+
   private record Snapshot(WorkerList list, @Nullable WorkerInfo own, long takenNanos) {}
 
   private final MetaClient meta;
   private final @Nullable String node;
   private final @Nullable WorkerInfo self;
+  private final ReentrantLock asking = new ReentrantLock();
   private volatile @Nullable Snapshot snapshot;
+  private volatile long forgottenNanos = System.nanoTime();
 
   private Workers(MetaClient meta, @Nullable String node, @Nullable WorkerInfo self) {
     this.meta = meta;
@@ -97,18 +109,40 @@ public final class Workers {
         .anyMatch(worker -> worker.getSilent() && worker.getName().equals(name));
   }
 
-  /** Makes the next call ask again. */
+  /** Makes the next call ask again, as soon as the list's length allows. */
   public void forget() {
-    snapshot = null;
+    forgottenNanos = System.nanoTime();
   }
 
   private Snapshot within(long ageNanos) throws IOException {
     Snapshot known = snapshot;
-    if (known == null || System.nanoTime() - known.takenNanos() > ageNanos) {
-      WorkerList list = meta.call(MetaMethods.PEERS, Empty.getDefaultInstance());
-      known = new Snapshot(list, self == null ? findOwn(list) : self, System.nanoTime());
-      snapshot = known;
+    if (known != null && serves(known, ageNanos)) {
+      return known;
     }
+    // Only a long list is worth waiting for another thread's call, which may be a slow one.
+    boolean inTurn = known != null && known.list().getWorkersCount() > FEW_WORKERS;
+    if (!inTurn) {
+      return ask();
+    }
+    asking.lock();
+    try {
+      Snapshot latest = Objects.requireNonNull(snapshot);
+      return serves(latest, ageNanos) ? latest : ask();
+    } finally {
+      asking.unlock();
+    }
+  }
+
+  private boolean serves(Snapshot known, long ageNanos) {
+    long age = System.nanoTime() - known.takenNanos();
+    return age < NANOS_PER_WORKER * (known.list().getWorkersCount() - FEW_WORKERS)
+        || (age <= ageNanos && known.takenNanos() - forgottenNanos > 0);
+  }
+
+  private Snapshot ask() throws IOException {
+    WorkerList list = meta.call(MetaMethods.PEERS, Empty.getDefaultInstance());
+    Snapshot known = new Snapshot(list, self == null ? findOwn(list) : self, System.nanoTime());
+    snapshot = known;
     return known;
   }
 
