@@ -104,7 +104,8 @@ class ReuseTest {
 
   private static void damage(Path file, int how) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    switch (how % 4) {
+    // A worker that was stopped as it began a file leaves it empty.
+    switch (bytes.length == 0 ? 3 : how % 4) {
       case 0 -> bytes[bytes.length - 1] ^= 1;
       case 1 -> bytes[20] ^= 1;
       case 2 -> bytes = Arrays.copyOf(bytes, bytes.length / 2);

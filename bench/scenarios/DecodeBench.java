@@ -1,0 +1,119 @@
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import roost.api.Split;
+import roost.formats.LineChunks;
+import roost.scan.shuffle.LocusKey;
+import roost.scan.shuffle.RecordValue;
+import roost.scan.text.ByteWriter;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.VcfReader;
+
+/**
+ * Times the scan's map on one thread, from files in memory to keys and values, beside reading the
+ * same files with no look at their lines. Arguments: GT or DS, and VCF files.
+ */
+public final class DecodeBench {
+  private static final int SPLIT_BYTES = 4 << 20;
+  private static final int WARM_UP_PASSES = 6;
+  private static final int PASSES = 7;
+
+  private record Part(String path, long fileIndex, byte[] content, long start, long end)
+      implements Split {
+    @Override
+    public long fileSize() {
+      return content.length;
+    }
+
+    @Override
+    public int read(long position, byte[] into, int offset, int length) {
+      int count = (int) Math.min(length, content.length - position);
+      System.arraycopy(content, (int) position, into, offset, count);
+      return count;
+    }
+  }
+
+  private final List<Part> files = new ArrayList<>();
+  private final List<Part> splits = new ArrayList<>();
+  private final HeaderCache headers = new HeaderCache();
+  private long textBytes;
+  private long valueBytes;
+  private long values;
+
+  public static void main(String[] args) throws IOException {
+    DecodeBench bench = new DecodeBench();
+    for (String path : List.of(args).subList(1, args.length)) {
+      bench.add(path, Files.readAllBytes(Path.of(path)));
+    }
+    bench.run(new DecodeOptions(args[0].equals("DS"), false, 0, 0, DecodeOptions.HalfCall.MISSING));
+  }
+
+  private void add(String path, byte[] content) {
+    files.add(new Part(path, 0, content, 0, content.length));
+    for (long start = 0; start < content.length; start += SPLIT_BYTES) {
+      splits.add(new Part(path, 0, content, start, Math.min(content.length, start + SPLIT_BYTES)));
+    }
+  }
+
+  private void run(DecodeOptions options) throws IOException {
+    var clock = ManagementFactory.getThreadMXBean();
+    double[] speeds = new double[PASSES];
+    double[] ratios = new double[PASSES];
+    for (int pass = -WARM_UP_PASSES; pass < PASSES; pass++) {
+      long start = clock.getCurrentThreadCpuTime();
+      read();
+      long read = clock.getCurrentThreadCpuTime();
+      map(options);
+      double mapNanos = clock.getCurrentThreadCpuTime() - read;
+      speeds[Math.max(0, pass)] = textBytes / mapNanos;
+      ratios[Math.max(0, pass)] = mapNanos / (read - start);
+    }
+    System.out.printf(
+        "%d MB of text at %s GB/s, %s x reading alone; %.1f bytes a value, %.1f%% of the stored%n",
+        textBytes / 1_000_000,
+        spread(speeds),
+        spread(ratios),
+        (double) valueBytes / values,
+        100.0 * valueBytes / files.stream().mapToLong(Part::end).sum());
+  }
+
+  private static String spread(double[] runs) {
+    Arrays.sort(runs);
+    return "%.2f (%.2f to %.2f)".formatted(runs[PASSES / 2], runs[0], runs[PASSES - 1]);
+  }
+
+  /** Inflates whole files and checks their CRCs. */
+  private void read() throws IOException {
+    textBytes = 0;
+    try (LineChunks chunks = LineChunks.borrow()) {
+      for (Split file : files) {
+        for (chunks.open(file); chunks.next(); ) {
+          textBytes += chunks.end() - chunks.start();
+        }
+      }
+    }
+  }
+
+  private void map(DecodeOptions options) throws IOException {
+    ByteWriter key = new ByteWriter();
+    RecordValue value = new RecordValue();
+    valueBytes = 0;
+    values = 0;
+    try (VcfReader reader = new VcfReader(options, headers)) {
+      for (Split split : splits) {
+        reader.read(
+            split,
+            (header, variant, genotypes, allAlts) -> {
+              LocusKey.encode(variant.contig(), variant.position(), key);
+              valueBytes += value.encode(variant, genotypes, allAlts).length();
+              values++;
+            });
+      }
+    }
+  }
+}
