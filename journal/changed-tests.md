@@ -73,5 +73,5 @@ of tables and statistics, and the changes to the test harnesses of the scan and 
 | `StalledLogTest`, `HungDiskTest`, `DiskDemandTest`, `ParserFuzzTest`, `RandomFaultsTest`, the simulation | As strict or stricter. The simulation's kept jobs are never fickle, since their attempts are not compared |
 | The fault runner: bounds on stalls, failed writes and reruns | Stricter. One new bound was raised after it had failed a run: damage to every worker's kept files may rerun 200% of the maps, not 100%. The release had no such bound. `spoil-kept` starts counting only after its own scan |
 | `full-uplinks`, new and then changed: queues of up to 300 ms, not 500, and 10% loss | Its check that the queues overflow had failed at 447 ms, so the test was wrong. Harder in loss, but delays over 300 ms are no longer tried |
-| `job-too-big`, new and then changed: 400 MiB free, not 150, after it had failed | **The first form found a real weakness**: a job with a small share of full disks held them for 10 minutes. That rule was shortened, and the second form, which failed too, was met by a fix. The first form has not been run again |
+| `job-too-big`, new and then changed: 400 MiB free, not 150, after it had failed | **The first form found a real weakness**: a job with a small share of full disks held them for 10 minutes. That rule was shortened, and the second form, which failed too, was met by a fix. The first form passes since then too, and is the one that runs |
 | The shuffle's `TestCluster` runs without TLS | So that a relay can spoil bytes that only the shuffle's checksums guard. Loopback used none before |

@@ -24,7 +24,7 @@ final class LoadFaults {
   private static final int LOSS_PERCENT = 10;
 
   private static final Duration FLOOD_LASTS = Duration.ofMinutes(4);
-  private static final int FREE_MIB = 400;
+  private static final int FREE_MIB = 150;
   private static final int ROOM_FOR_OTHERS_MIB = 40;
   private static final Duration TO_FAIL = Duration.ofSeconds(60);
   private static final Duration TO_GET_SLOTS = Duration.ofSeconds(40);
