@@ -45,3 +45,30 @@ grows with the home's own gap between pulls.
 
 Relays, third copies, wide mode, the push pause, mates and heirs, the runner's external sort, and the worker's spill format.
 Records in runs lost the release's prefix elision, which saved about 6 of 40 bytes on the scan; equal keys are still written once.
+
+## What real machines showed
+
+Twelve machines of 2 cores, disks capped at 50 MiB/s, a `night` cohort of 57 GB whose one read is 90 s. [real-machines.md](real-machines.md) has every run.
+
+| Step | First night | What it showed |
+|---|---|---|
+| First build, 16 MiB of shuffle memory | 214 s | Nothing was full. A home merged its runs ahead on the thread that writes them, for 15 to 22 s, and since sources wait for every home that keeps up, one home stopped them all. I had guessed that small writes were queueing behind the maps' reads; they have a lane of their own |
+| 48 MiB, so that no merging ahead happens | 134 s | Maps at the disks' cap throughout, and 3.0 crossings. All the rest is the reduce |
+| Merging on its own thread, 16 bytes less a record, the [weighted sample](weighted-sample.md) | 130 s | These three were measured only together. The reduce takes 470 core-seconds |
+
+The release took 129 s with the same buffer. It summed genotypes in the maps, where cores wait for the disk anyway, and so had a smaller shuffle and almost no reduce. Keeping
+runs means that maps can't see the table, so those sums now follow the maps. That is the price of a later night of 30 s in place of 120, and it is the next thing to attack: homes could start the
+sums of a first night as records arrive, since linear sums add in any order if they are exact.
+
+## What it costs small jobs
+
+`small` (4 GB in the page cache, 12 workers on one idle 32-core machine, warm nodes, three alternating runs) went from 0.71 to 0.93 s for `0058348` to 1.24 to 1.75 s, and a one-file job from
+0.48 to 0.56 up to 0.76 s. That is past the fifth that may be lost, for these reasons, by the phases of the quietest runs:
+
+| Phase | Release | Now | Why |
+|---|---|---|---|
+| Maps | 275 ms | 350 to 430 ms | They code genotypes in place of summing them, and workers copy slices while still in the JIT's first tiers |
+| Gatherer | | 65 ms | A new step: the price of keeping no sample ids in the shuffle |
+| Reduces | 105 ms | 350 to 390 ms | All sums are here now, and twelve workers compile their sort at once: they use 8 core-seconds a job, where they used 1.6 |
+
+None of it grows with a real night, so it was left.
