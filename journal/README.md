@@ -1,6 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options tried, their numbers, and what failed.
+Programs in `bench/` that older entries name, other than `bench/run`, are in release `0058348`.
 
 - [Backup and restore](backup-and-restore.md)
 - [bzip2, xz and zstd](other-compression.md)
@@ -28,6 +29,7 @@ One file for each design decision: the problem, the options tried, their numbers
 - [Closing in on the disks' floor](night.md)
 - [Owners, totals and the trash](owners-and-trash.md)
 - [The archive](packaging.md)
+- [Nights on real machines, and the step to 400 TB](real-machines.md)
 - [Placement and repair](placement-and-repair.md)
 - [Planning many files in little memory](planning.md)
 - [Power cuts on separate machines](power-cuts-on-machines.md)

@@ -103,7 +103,7 @@ meets its target either way. Forcing a few methods inline by name might give bot
 `aa96e79` took 0.72 and 0.67 s, and warm Spark 1.84 and 2.12 s. The earlier figure was probably of colder runners.
 
 At `aa96e79` a new cluster's first one-file scan still took 1.21 s, and its first `small` 2.2 s. At `18bbafe` they took
-[0.6 to 0.7 s and 1.6 to 1.7 s](../docs/performance.md#a-new-clusters-scans), in other sittings. Which change between them did that was not isolated.
+0.6 to 0.7 s and 1.6 to 1.7 s, in other sittings. Which change between them did that was not isolated.
 
 ## Not done
 

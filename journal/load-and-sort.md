@@ -1,6 +1,6 @@
 # Loading, small files and the sort
 
-Figures are in docs/performance-files.md unless they are marked as taken under load, which means a load average of 150 to 440 on 32
+Figures are in `git show 0058348:docs/performance-files.md` unless they are marked as taken under load, which means a load average of 150 to 440 on 32
 cores. There was one sitting on an idle machine, after all changes, so most bottlenecks below are named but not removed.
 
 ## A frozen worker

@@ -104,7 +104,7 @@ At `8e5463b` the reruns were gone and the time was not: repair took 50 to 100% o
 
 ## The final series
 
-At `18bbafe`, each cluster had an 8-core VM to itself. [The figures](../docs/performance-night.md) replaced those of the busy machine, and three verdicts changed.
+At `18bbafe`, each cluster had an 8-core VM to itself. The figures (`git show 0058348:docs/performance-night.md`) replaced those of the busy machine, and three verdicts changed.
 
 | | Earlier, on 32 cores | On 8 cores |
 |---|---|---|

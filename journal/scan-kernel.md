@@ -41,7 +41,7 @@ A table of 37,591 rows with 10 covariates had the same MD5 with `-XX:UseAVX` at 
 
 ## GT not first, and dosages
 Both went through the general parser, at 0.24 and 0.17 GB/s. Now the four bytes that the vector decoder gets are copied from wherever GT
-is, and separators are found eight bytes a step. DS values are still parsed one by one. The figures are in docs/performance-kernel.md.
+is, and separators are found eight bytes a step. DS values are still parsed one by one. The figures are in `git show 0058348:docs/performance-kernel.md`.
 
 The kernel's benchmark became `bench/kernel`. For bgzip GT I did nothing more, after this arithmetic. Inflating costs about 1.2 ns a
 call, so 1.3 times leaves 0.36 ns. Plain text, which needs the same decoding and sums, costs 1.5 to 2.5 ns a call with 10 covariates.

@@ -185,6 +185,6 @@ That fits the blocks that appeared in the run of 0.38, though I did not repeat t
 holders that stay still have the form. The benchmark was wrong to time it, and now lets it finish before the first night.
 
 ## The final series
-At `18bbafe`, with one cluster on each VM, the second night took 0.27 to 0.29 of the first ([all runs](../docs/performance-kernel.md#later-nights)). A cohort of twice the size did
+At `18bbafe`, with one cluster on each VM, the second night took 0.27 to 0.29 of the first (all runs: `git show 0058348:docs/performance-kernel.md`). A cohort of twice the size did
 not fit the VMs' disks, so the disks and uplinks were halved in speed to get a first night of over 60 s. That gave 0.27 to 0.30, and no approach to the quarter
 that the arithmetic above predicts. It is a weak test of that, since the table and the sample cost bytes and so took longer too. The busiest uplink alone took 0.22 to 0.24 of those first nights.

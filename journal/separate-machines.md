@@ -2,7 +2,7 @@
 
 On one machine a dead process resets its connections, the page cache outlives it, and Roost's own throttle knows how fast the disk
 is. None of that holds on real machines. These runs looked for what the local tests hide. Speeds are in
-[docs/performance-machines.md](../docs/performance-machines.md).
+`git show 0058348:docs/performance-machines.md`.
 
 ## Set-up
 
@@ -89,7 +89,7 @@ The floor was 46.0 s. Roost was 4cb4b5e with the scrubber of 85ed983, and reused
 
 ## Beside Spark, the second time
 
-Six workers of 4 cores, driven by `bench/capped`. The recorded series is in [the manual](../docs/performance-machines.md). These are
+Six workers of 4 cores, driven by `bench/capped`. The recorded series is in that page. These are
 the runs before it and beside it, one each.
 
 ### The kernel read 1.4 times the input

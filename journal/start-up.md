@@ -2,7 +2,7 @@
 
 **Problem.** At the baseline, half a second of a 1.25 s scan was the client's JVM, and every test paid it for each command. The
 figures on this page are from a busy machine (load 12 to 40 on 32 cores), so only their ratios mean much.
-[docs/performance.md](../docs/performance.md) has the quiet ones.
+`git show 0058348:docs/performance.md` has the quiet ones.
 
 ## The cache
 

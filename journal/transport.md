@@ -74,3 +74,18 @@ and output. The start-up caches are trained on a local cluster, so they hold non
 a worker to a port that their job listens on. The job passes the handshake on to a real node, and then owns a plain connection with a
 node's role. So each greeting names the server's address as that end sees it, the proofs cover both greetings, and ends that
 disagree must use TLS. It also gave the tests a way to get TLS on loopback: put a relay in between.
+
+## What TLS cost at `8206a0a`
+
+On an otherwise idle 32-core AMD EPYC VM: 4 racks of 3 workers, each node in a network namespace of its own, with 1 GiB in 5,000 files.
+Three runs each, alternating, in seconds with the command's start. The program was that commit's `bench/tls`.
+
+| | `tls=off` | `tls=on` |
+|---|---|---|
+| `ls` | 0.25, 0.21, 0.22 | 0.53, 0.48, 0.48 |
+| First `put` | 2.85, 2.41, 2.50 | 3.24, 3.47, 3.31 |
+| Second `put` | 2.39, 1.97, 2.01 | 2.36, 2.53, 2.57 |
+| Its CPU, all processes | 36.8, 17.5, 17.4 | 32.5, 33.5, 32.3 |
+| First scan | 1.70, 1.70, 1.53 | 1.85, 1.91, 1.81 |
+| Fifth scan | 0.62, 0.57, 0.60 | 0.93, 0.87, 0.85 |
+| `get` | 1.76, 1.22, 1.27 | 2.14, 1.76, 1.75 |

@@ -76,6 +76,18 @@ class TreeTest extends ClusterTestBase {
   }
 
   @Test
+  void filesPutHereAllStartOnTheClientsMachine() throws IOException {
+    List<MemoryFile> made = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      made.add(new MemoryFile("f" + i, ByteBuffer.wrap(Files.readAllBytes(file("f" + i, 9_000)))));
+    }
+    client.putHere(made.iterator(), "/t", new Progress());
+    client.get("/t", target.resolve("t"));
+    assertThat(contents(target.resolve("t"))).isEqualTo(contents(source));
+    assertThat(cluster.workers).filteredOn(w -> !w.writes.isEmpty()).containsExactly(worker(0));
+  }
+
+  @Test
   void anEmptyFolderAndASingleFileSurviveToo() throws IOException {
     client.put(source, "/t");
     client.get("/t", target.resolve("t"));
