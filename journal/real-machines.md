@@ -25,6 +25,7 @@ First night; later night, in seconds. One read is 91 s on `night` and 94 to 99 o
 | About `73a2ad1` | 48 MiB | 134; 48 | 209; 103 | Maps at the disks' cap. Parts of 1,700 to 27,000 rows, since the sample weighed stored bytes and not output |
 | `2ba3907` | 56, 64 MiB | 130, 130; 30 | 154; 48 | [A weighted sample](weighted-sample.md), merging on its own thread, and shorter records, together. The reduces cost 470 core-seconds |
 | `1475a75` | The same | 124 to 126; 28 to 33 | 147 to 152; 39 to 46 | Reduces placed by their sizes, and a kernel that allocates less |
+| `fb0e0ad` | 56 MiB | 121; 25 | | A later night's maps ask for fewer cells. It is one run, so the gain is not certain |
 
 The second row's buffer was my mistake: a twentieth of the shuffle, without working out that the requests would fall far below 1 MiB. It found the stall, though.
 
@@ -57,7 +58,7 @@ The reduce takes 1.7 ms a variant on these VMs, of which the kernel alone, [on a
 | 200, with 600 workers | Two hundred loaders that each spread over all workers: "the metadata service is unavailable" within a minute, twice, and repair began with nothing dead | `generate --here`, which was not enough: a third load failed in the same way |
 | The same | Over those three loads the leader sent 3.6 GB and dropped 269,000 attempts to connect. Its VM's tunnel had one core, which was full | A client now asks for a long list of workers once, which I had no time to try at this size |
 | The same, with a changed loader | Stable, but 17,000 files a second while the workers idled. The apply thread was 42% busy, and I did not find the limit | 30 million files would have taken half an hour, so I loaded 4 million |
-| The same, scanning | Both nights were right, and no map ran again. Maps began at 25 s and ended at 189, with the disks at two thirds of their cap. **The disks read 1.5 TB for an input of 0.77**, and 337 GB on the later night for about 70 | Not explained. Three workers shared each disk, each with its own queue and scrubber |
+| The same, scanning | Both nights were right, and no map ran again. The first map ended at 25 s and the last at 189, with the disks at two thirds of their cap. **The disks read 1.5 TB for an input of 0.77**, and 337 GB on the later night for about 70 | Not explained. Three workers shared each disk, each with its own queue and scrubber |
 
 The changed loader, which is not in the product, differed in five ways at once, so I don't know which mattered. It fetched the list of workers at most every 5 s and from one thread,
 waited up to 2 s between tries and 120 s in all, spaced its commits by 3 s, ran at a lower priority, and started over 75 s. My first suspect is the list: a client fetches all 600 entries again whenever a head is slow.
