@@ -27,7 +27,7 @@ Let Δ be a sample's step in log odds, ρ its weighted root mean square, and W =
 | Sums: ρ² × min(2√V, 0.15√W) under 0.015 | U's second-order term, if a genotype goes with Δ² |
 | Pools: V ≥ 10, the covariates explain under a tenth of g, and \|U/V\| ≤ 0.75 | Carriers are then alike enough |
 | Carriers: the second-order terms, summed, under 70% of the tolerance | They are measured there, not guessed |
-| Offset Firth: \|U/V − β\| × R² under SE / 6; R² × the change in V under 6%; β²V under 0.3 W; under W / 4 columns | Each is a way in which the covariates would have moved. R² is what they explain of g |
+| Offset Firth: \|U/V − β\| × R² under SE / 6; R² × the change in V under 6%; β²V under 0.3 W with Firth's V, and under 0.1 W with the score's; under W / 4 columns | Each is a way in which the covariates would have moved. R² is what they explain of g |
 | 500 samples or fewer: always in full | It is cheap, and the approximations are poor |
 
 They come from these expansions, and were then tried against full fits. They are not proofs.
@@ -36,6 +36,8 @@ They come from these expansions, and were then tried against full fits. They are
 - **"U/V will do wherever |Z| < 1.2."** Not for dosages with many small values, whose skew put Firth's estimate over one SE away in 8 of 120 rows. They now get Firth's from |Z| = 0.4.
 - **Only the mean step for V.** A new seed found Z = 1.679 for 1.724, with 69 samples. Hence the limit on ρZ, and the rule for few samples.
 - **Offset Firth with a carrier at a site without cases.** The SE was 16% too large: Firth's fit gives that site half a case, and the null fit none. Such rows are fitted in full.
+- **β²V with Firth's V alone.** Calibration seed 90127 found BETA 3.43 for 3.62, and an SE 10% too small, at 80 carriers among the cases and 2 among the controls of 1,688 samples.
+  Such carriers have little weight at the fit, yet take enough cases from the covariates to move them. The score's V now counts too. With the same limit of 0.3 a test of 200 such variants still found one SE 16% too small, so its limit is 0.1.
 - **Moving each carrier by its whole step.** That is right for a slope, and too much by Δ²/2 for a small level. Allowing for both sent 10 of 32,000 `genomes` rows
   to the full fit. Taking back half of that term is wrong by Δ²/4 either way, and with a limit of 70% for 50% it left 1.
 - **Little weight as the sign of separation.** Four called samples of a disease of 1 in 10,000 have little weight too.

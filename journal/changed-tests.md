@@ -75,3 +75,6 @@ of tables and statistics, and the changes to the test harnesses of the scan and 
 | `full-uplinks`, new and then changed: queues of up to 300 ms, not 500, and 10% loss | Its check that the queues overflow had failed at 447 ms, so the test was wrong. Harder in loss, but delays over 300 ms are no longer tried |
 | `job-too-big`, new and then changed: 400 MiB free, not 150, after it had failed | **The first form found a real weakness**: a job with a small share of full disks held them for 10 minutes. That rule was shortened, and the second form, which failed too, was met by a fix. The first form passes since then too, and is the one that runs |
 | The shuffle's `TestCluster` runs without TLS | So that a relay can spoil bytes that only the shuffle's checksums guard. Loopback used none before |
+
+Three changes came after that review, and have had none. `ReuseTest` now demands full reuse of 1,300 outputs with as many maps, and seven eighths with the default, since a map that
+would adopt over 40 outputs decodes some again. It removes an empty kept file where it used to fail to flip its last byte. `StoredClusterTest` lets an analyst remove only what formats 1 and 2 stored, and expects a refusal for format 3.

@@ -158,7 +158,9 @@ class ReuseTest {
 
     Answer first = scan(input + " --maps=" + files);
     await(() -> copiesOf("wide") >= (long) COPIES * files);
-    assertThat(scan(input)).isEqualTo(new Answer(first.text(), size));
+    assertThat(scan(input + " --maps=" + files)).isEqualTo(new Answer(first.text(), size));
+    // A map that would adopt hundreds of outputs decodes a sixteenth of its input again.
+    assertThat(reusedBy(input, first.text())).isBetween(size * 7 / 8, size);
     cluster.ok("rm", "--purge", "-r", "/wide");
   }
 

@@ -34,7 +34,8 @@ class StoredClusterTest {
       assertThat(cluster.ok("job", "list").out())
           .containsPattern("succeeded.*/scan")
           .containsPattern("failed.*/failed");
-      anyAnalystMayRemoveItUntilItHasAnOwner(cluster);
+      anyAnalystMayRemoveItUntilItHasAnOwner(
+          cluster, archive.toString().matches(".*format-[12]\\..*"));
 
       cluster.ok(
           "scan",
@@ -54,7 +55,8 @@ class StoredClusterTest {
     }
   }
 
-  private void anyAnalystMayRemoveItUntilItHasAnOwner(TestCluster cluster) throws IOException {
+  private void anyAnalystMayRemoveItUntilItHasAnOwner(TestCluster cluster, boolean predatesOwners)
+      throws IOException {
     try (Stream<Path> files = Files.walk(scratch.resolve("expected"))) {
       assertThat(cluster.ok("du", "/", "--json").json().get("bytes").getAsLong())
           .isEqualTo(
@@ -62,9 +64,11 @@ class StoredClusterTest {
     }
     Path ann = scratch.resolve("ann.conf");
     cluster.ok("credential", "ann", ann);
-    cluster.ok("rm", "-r", "/cohort", "--conf", ann);
-    cluster.ok("restore", "/cohort", "--conf", ann);
-    cluster.ok("chown", "admin", "/cohort");
+    if (predatesOwners) {
+      cluster.ok("rm", "-r", "/cohort", "--conf", ann);
+      cluster.ok("restore", "/cohort", "--conf", ann);
+      cluster.ok("chown", "admin", "/cohort");
+    }
     assertThat(cluster.roost("rm", "/cohort/pheno.tsv", "--conf", ann).exitCode()).isEqualTo(5);
   }
 

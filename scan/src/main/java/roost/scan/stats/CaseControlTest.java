@@ -150,9 +150,11 @@ public final class CaseControlTest {
     double weight = score.adjusted.equations.weight();
     double drift = Math.abs(score.value() / score.variance() - result.beta) * score.confounding();
     double reweighted = Math.abs(firth.variance() / score.variance() - 1) * score.confounding();
+    // Where nearly all carriers are cases they have little weight left, but explain the more.
+    double largerVariance = Math.max(firth.variance(), 3 * score.variance());
     if (drift <= result.standardError / 6
         && reweighted <= 0.06
-        && result.beta * result.beta * firth.variance() <= 0.3 * weight
+        && result.beta * result.beta * largerVariance <= 0.3 * weight
         && score.adjusted.equations.rank() <= 0.25 * weight
         && !(score.hasWeightlessCarrier() && firth.variance() < 10)) {
       return true;

@@ -156,6 +156,18 @@ class CaseControlRowsTest {
     assertRowsMatch();
   }
 
+  @Test
+  void carriersWhoAreNearlyAllCasesBesideStrongCovariates() throws IOException {
+    people(1700);
+    disease(i -> 0.5 * risk[i]);
+    cohort.batches(1700);
+    for (int variant = 0; variant < 200; variant++) {
+      double ofCases = cohort.logUniform(0.03, 0.15);
+      cohort.variant(i -> cohort.call(y[i] == 1 ? ofCases : 0.001));
+    }
+    assertRowsMatch();
+  }
+
   private void assertRowsMatch() throws IOException {
     List<Row> rows = new Reduction(cohort, folder).run().rows("Y");
     assertThat(rows).hasSameSizeAs(cohort.variants);
