@@ -2,7 +2,6 @@ package roost.wire;
 
 import java.io.File;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,15 +60,6 @@ public record WorkerFolder(List<Path> disks) {
   /** The scratch folder on one of the disks. Consecutive keys take turns among them. */
   public Path scratch(long key) {
     return scratch(disks.get(Math.floorMod(key, disks.size())));
-  }
-
-  /** A folder of this name in each disk's scratch folder. */
-  public List<Path> scratches(String name) {
-    List<Path> folders = new ArrayList<>();
-    for (Path disk : disks) {
-      folders.add(scratch(disk).resolve(name));
-    }
-    return folders;
   }
 
   /** The file to read the block from, which need not exist. */
