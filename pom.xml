@@ -10,6 +10,7 @@
     <module>api</module>
     <module>formats</module>
     <module>wire</module>
+    <module>folders</module>
     <module>throttle</module>
     <module>client</module>
     <module>consensus</module>

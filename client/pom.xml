@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>roost</groupId>
+      <artifactId>roost-folders</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>roost</groupId>
       <artifactId>roost-throttle</artifactId>
       <version>${project.version}</version>
     </dependency>

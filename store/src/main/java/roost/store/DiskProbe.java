@@ -9,7 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import roost.wire.WorkerFolder;
+import roost.folders.WorkerFolder;
 
 /** Tells a disk that has gone or broken from one that is only full. */
 final class DiskProbe {

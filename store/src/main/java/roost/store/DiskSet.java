@@ -17,8 +17,8 @@ import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
-import roost.wire.WorkerFolder;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RegisterWorker;
 

@@ -18,10 +18,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.folders.Syncs;
+import roost.folders.Trees;
+import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
-import roost.wire.Syncs;
-import roost.wire.Trees;
-import roost.wire.WorkerFolder;
 
 /**
  * The right to change a worker's folder on one disk: it is locked, in a known format, and this

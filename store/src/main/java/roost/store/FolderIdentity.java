@@ -13,9 +13,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import roost.folders.Syncs;
+import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
-import roost.wire.Syncs;
-import roost.wire.WorkerFolder;
 import roost.wire.proto.ErrorCode;
 
 /** The file in a worker's folder that says whose it is, in which format, and beside which disks. */

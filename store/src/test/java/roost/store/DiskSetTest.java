@@ -14,7 +14,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import roost.wire.WorkerFolder;
+import roost.folders.WorkerFolder;
 
 class DiskSetTest {
   @TempDir Path root;

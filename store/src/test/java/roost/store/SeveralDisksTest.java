@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import roost.wire.WorkerFolder;
+import roost.folders.WorkerFolder;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
 

@@ -13,7 +13,7 @@ import java.util.Random;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import roost.wire.Trees;
+import roost.folders.Trees;
 
 /** All five metadata nodes go back to old folders, while the workers run on. */
 class LostChangesTest {

@@ -25,17 +25,18 @@ class ModuleStructureTest {
           Map.entry("examples", Set.of("api", "formats")),
           Map.entry("cohort", Set.of("formats")),
           Map.entry("wire", Set.of()),
+          Map.entry("folders", Set.of("wire")),
           Map.entry("web", Set.of("wire")),
           Map.entry("throttle", Set.of("wire")),
-          Map.entry("client", Set.of("wire", "throttle")),
+          Map.entry("client", Set.of("wire", "folders", "throttle")),
           Map.entry("s3", Set.of("wire", "client")),
-          Map.entry("consensus", Set.of("wire")),
+          Map.entry("consensus", Set.of("wire", "folders")),
           Map.entry("scheduler", Set.of("wire")),
           Map.entry("meta", Set.of("wire", "consensus", "scheduler")),
-          Map.entry("store", Set.of("wire", "throttle", "client")),
-          Map.entry("shuffle", Set.of("wire", "throttle", "api")),
-          Map.entry("runner", Set.of("wire", "throttle", "client", "api", "shuffle")),
-          Map.entry("worker", Set.of("wire", "throttle", "client", "store", "shuffle")));
+          Map.entry("store", Set.of("wire", "folders", "throttle", "client")),
+          Map.entry("shuffle", Set.of("wire", "folders", "throttle", "api")),
+          Map.entry("runner", Set.of("wire", "folders", "throttle", "client", "api", "shuffle")),
+          Map.entry("worker", Set.of("wire", "folders", "throttle", "client", "store", "shuffle")));
 
   @Test
   void modulesUseOnlyWhatLiesBelowThem() {

@@ -1,4 +1,4 @@
-/** What several kinds of process share: the frame format, a worker's folders, and call helpers. */
+/** What the processes must agree on: the frame format, errors, and helpers for messages. */
 @NullMarked
 package roost.wire;
 

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import roost.cli.Main;
 import roost.cohort.ScanChecker;
 import roost.cohort.Shape;
-import roost.wire.Trees;
+import roost.folders.Trees;
 
 /** {@code roost demo}: the commands that a user would type, each shown before it runs. */
 @Command(

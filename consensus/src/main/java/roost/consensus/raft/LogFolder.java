@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.RaftGroupId;
 import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
-import roost.wire.Syncs;
+import roost.folders.Syncs;
 
 /** Ratis's files. It syncs their bytes but never their names, so that is done here. */
 final class LogFolder {

@@ -39,8 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.admission.Standing;
 import roost.consensus.storage.MemberFolder;
+import roost.folders.Syncs;
 import roost.wire.RoostException;
-import roost.wire.Syncs;
 import roost.wire.proto.ErrorCode;
 
 /** One run of a Ratis server. Its configuration never changes: the peer ids are the names. */

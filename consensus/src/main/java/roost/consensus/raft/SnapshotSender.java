@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import roost.consensus.storage.Disk;
-import roost.wire.Trees;
+import roost.folders.Trees;
 import roost.wire.proto.Empty;
 import roost.wire.proto.SnapshotChunk;
 import roost.wire.rpc.Exchange;

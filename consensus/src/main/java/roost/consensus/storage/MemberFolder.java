@@ -11,9 +11,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
+import roost.folders.Syncs;
+import roost.folders.Trees;
 import roost.wire.RoostException;
-import roost.wire.Syncs;
-import roost.wire.Trees;
 import roost.wire.proto.ErrorCode;
 
 /**

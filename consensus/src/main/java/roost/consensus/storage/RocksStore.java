@@ -24,7 +24,7 @@ import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
-import roost.wire.Trees;
+import roost.folders.Trees;
 
 /**
  * The state in RocksDB. It has no write-ahead log of its own: the Raft log is one, and a crash

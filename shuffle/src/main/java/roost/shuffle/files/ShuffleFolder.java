@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
+import roost.folders.Trees;
 import roost.throttle.DiskFile;
-import roost.wire.Trees;
 
 /** The logs and runs of one shuffle, in a folder on each disk. Thread-safe. */
 public final class ShuffleFolder {

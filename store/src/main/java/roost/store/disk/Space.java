@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import roost.wire.WorkerFolder;
+import roost.folders.WorkerFolder;
 
 /** The room on a worker's disks, and which of them takes the next block. Thread-safe. */
 public final class Space {

@@ -19,11 +19,11 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import roost.folders.WorkerFolder;
 import roost.store.disk.Disk;
 import roost.store.disk.Site;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.wire.Frames;
-import roost.wire.WorkerFolder;
 
 /** One group's files, on all disks. Names that the store doesn't make are never touched. */
 public final class GroupFolder {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
-import roost.wire.WorkerFolder;
+import roost.folders.WorkerFolder;
 
 /**
  * Keeps jobs' code from the node's secrets and from the worker, with Linux namespaces that need no

@@ -1,4 +1,4 @@
-package roost.wire;
+package roost.folders;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,9 +1,10 @@
-package roost.wire;
+package roost.folders;
 
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import roost.wire.Frames;
 
 /**
  * Where a worker keeps what. Its runners open block files directly.
