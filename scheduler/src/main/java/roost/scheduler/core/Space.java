@@ -19,22 +19,31 @@ final class Space {
   /** A sender's log and a home's run. */
   private static final int COPIES_OF_SHUFFLE = 2;
 
-  private static final int TRIES_ELSEWHERE = 3;
+  /** A map's log needs room on its own worker, so each holder of its input is worth a try. */
+  private static final int TRIES_FOR_A_LOG = 3;
+
+  /** A file's blocks may go to any worker, so one refusal speaks for all. The next confirms it. */
+  private static final int TRIES_FOR_A_FILE = 2;
 
   /** A full home says so more often than this. */
   private static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  // With a large share of the disks a job may be stuck for a moment, with a small one for a while,
-  // and with less for ever.
-  private static final double LARGE_SHARE = 0.1;
-  private static final long MOMENT_NANOS = Duration.ofSeconds(5).toNanos();
+  // With a small share of the disks a job may be stuck for a while, and with less for ever. Twice
+  // the share halves that time, down to a moment.
   private static final double SMALL_SHARE = 0.01;
   private static final long WHILE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long MOMENT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Removed bytes stay on the disks for some minutes. */
   private static final long SPARED_NANOS = Duration.ofMinutes(15).toNanos();
 
   private record Full(long since, long last, long heldBytes) {}
+
+  private record Refusals(long since, int triesLeft) {
+    boolean exhausted() {
+      return triesLeft <= 0;
+    }
+  }
 
   private final Context context;
   private final Roster roster;
@@ -45,7 +54,7 @@ final class Space {
   /** What each task wrote there before it failed. All of a worker's slots write at once. */
   private final Map<Worker, Map<Task, Long>> failedBytes = new HashMap<>();
 
-  private final Map<Task, Integer> failures = new HashMap<>();
+  private final Map<Task, Refusals> refusals = new HashMap<>();
   private OptionalLong stuckSince = OptionalLong.empty();
   private long shuffleBytes;
   private long stuckLast;
@@ -67,8 +76,12 @@ final class Space {
     failedBytes
         .computeIfAbsent(attempt.worker, _ -> new HashMap<>())
         .merge(attempt.task, writtenBytes, Math::max);
-    if (failures.merge(attempt.task, 1, Integer::sum) >= TRIES_ELSEWHERE) {
-      stuck(attempt.task + " on " + attempt.worker.name() + ": " + message);
+    int tries = tasks.isLogged(attempt.stage) ? TRIES_FOR_A_FILE : TRIES_FOR_A_LOG;
+    Refusals before = refusals.getOrDefault(attempt.task, new Refusals(context.now(), tries));
+    Refusals after = new Refusals(before.since, before.triesLeft - 1);
+    refusals.put(attempt.task, after);
+    if (after.exhausted()) {
+      stuck(after.since, attempt.task + " on " + attempt.worker.name() + ": " + message);
     }
   }
 
@@ -79,20 +92,20 @@ final class Space {
     if (now - since >= MOMENT_NANOS
         && !shuffle.awaitedOn(home).isEmpty()
         && !shuffle.moveOffFull(home, fullHomes.keySet())) {
-      stuck(home.name() + " has no room for the job's shuffle");
+      stuck(now, home.name() + " has no room for the job's shuffle");
     }
   }
 
-  private void stuck(String why) {
+  private void stuck(long since, String why) {
     complaint = why;
     stuckLast = context.now();
-    stuckSince = OptionalLong.of(stuckSince.orElse(stuckLast));
+    stuckSince = OptionalLong.of(Math.min(since, stuckSince.orElse(since)));
   }
 
   void tick() {
     fullHomes.values().removeIf(full -> context.now() - full.last > RECENT_NANOS);
-    failures.keySet().removeIf(Task::done);
-    if (fullHomes.isEmpty() && failures.values().stream().allMatch(n -> n < TRIES_ELSEWHERE)) {
+    refusals.keySet().removeIf(Task::done);
+    if (fullHomes.isEmpty() && refusals.values().stream().noneMatch(Refusals::exhausted)) {
       stuckSince = OptionalLong.empty();
     }
   }
@@ -117,8 +130,8 @@ final class Space {
           Math.max(
               share, (double) home.getValue().heldBytes / Math.max(1, home.getKey().diskBytes));
     }
-    return (share >= LARGE_SHARE && nanos >= MOMENT_NANOS)
-        || (share >= SMALL_SHARE && nanos >= WHILE_NANOS);
+    return share >= SMALL_SHARE
+        && nanos >= Math.max(MOMENT_NANOS, WHILE_NANOS * SMALL_SHARE / share);
   }
 
   /** Another job has just failed for lack of space, and what it took will soon be free. */

@@ -54,11 +54,36 @@ class SpaceTest {
   void aJobThatHoldsALittleDoesNotWaitForEver() {
     script.submit(spec().setMaps(1).setReduces(0));
     Runnable failAll =
-        () -> script.running(MAP).forEach(r -> script.failForSpace(r, DISK_BYTES / 100));
+        () -> script.running(MAP).forEach(r -> script.failForSpace(r, DISK_BYTES / 290));
 
     eachSecond(25, failAll);
     assertThat(script.proposed).isEmpty();
     eachSecond(20, failAll);
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void theMoreAJobHoldsTheSoonerItFails() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    Runnable failAll =
+        () -> script.running(MAP).forEach(r -> script.failForSpace(r, DISK_BYTES / 100));
+
+    eachSecond(8, failAll);
+    assertThat(script.proposed).isEmpty();
+    eachSecond(10, failAll);
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void theTimeThatAnAttemptSpendsWaitingForRoomCounts() {
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    script.pass(Duration.ofSeconds(20));
+    assertThat(script.proposed).isEmpty();
+    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    script.pass(Duration.ofSeconds(1));
+
     assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
   }
 
