@@ -14,7 +14,7 @@ its finished maps' output, and the largest failure for each of a worker's slots,
 | Fail if there was room when it started | Another job may have filled them since |
 | **By its share of the disks** | Chosen: a job may wait only while it holds little that others need |
 
-A tenth fails after 5 s, a hundredth after 30 s, and less never. These are a judgement. The second was ten minutes at first, for which a job that found the disks
+At first a tenth failed after 5 s, a hundredth after 30 s, and less never. These are a judgement. The second was ten minutes at first, for which a job that found the disks
 93% full kept everybody from writing. Workers on one host count as one disk, as a local cluster's would
 otherwise hide a job twelve times over.
 
@@ -22,3 +22,10 @@ otherwise hide a job twelve times over.
 would in time have failed a small job that should wait.
 
 **Measured** on three workers with 200 MiB each, on a busy machine: the job with too much output failed after 15 s and 84 attempts, and the one with too much shuffle after 14 s and 40.
+
+## A cliff at a tenth
+`job-too-big` then failed in CI: the job had not ended after 60 s. It held about 9.7% of the disks (twelve slots of 32 MB, three copies, of 12 GB), so it fell on either side of the tenth by chance.
+Below it, the 30 s began only at a task's third refusal, and each refusal could follow a long wait inside the client for purged files' space. Runs that passed took 39 to 42 s, and I had not asked why so long.
+
+Now the wait is 30 s × a hundredth ÷ the share, and 5 s at least, from the task's first refusal. A task that writes files needs two refusals, since one already speaks for every worker.
+The fault is unchanged. On a host at a load of 127, the job failed 9 s after the disks were full, which itself took 31 s. The job with reduces took 15 to 20 s in all, where it had taken 39.

@@ -131,7 +131,7 @@ final class Space {
               share, (double) home.getValue().heldBytes / Math.max(1, home.getKey().diskBytes));
     }
     return share >= SMALL_SHARE
-        && nanos >= Math.max(MOMENT_NANOS, WHILE_NANOS * SMALL_SHARE / share);
+        && nanos >= Math.max((double) MOMENT_NANOS, WHILE_NANOS * SMALL_SHARE / share);
   }
 
   /** Another job has just failed for lack of space, and what it took will soon be free. */
