@@ -23,6 +23,7 @@ class Cluster(ABC):
     """Every machine makes the same calls in the same order. Only the driver's results count."""
 
     workers: int
+    machines: int
     disks: int
     racks: int
     part: str | None
@@ -48,8 +49,19 @@ class Cluster(ABC):
         """Those on this machine."""
 
     @abstractmethod
-    def silence(self, machines: int) -> None:
-        """The last workers' machines die without a word."""
+    def silence(self, machines: list[int]) -> None:
+        """These workers' machines, counted rack by rack, die without a word until the next start."""
+
+    @abstractmethod
+    def silence_meta(self, name: str) -> None: ...
+
+    def slow(self, machine: int, share: float) -> None:
+        """Until the next start, a machine's workers have only this share of its disk and cores."""
+        raise SystemExit("A slow worker needs separate machines")
+
+    def written_bytes(self) -> int:
+        """What the workers' disks have written so far, where machines can say."""
+        return 0
 
     @contextmanager
     def watching(self) -> Iterator[list[list[Counts]]]:
@@ -82,6 +94,13 @@ class Cluster(ABC):
     def attempt(self, *args: object) -> subprocess.CompletedProcess[str]:
         """For a command that may fail."""
         return subprocess.run([self.options.roost, *map(str, args)], env=self.env, capture_output=True, text=True)
+
+    def leader(self) -> Result:
+        """Its remark says what is being copied."""
+        for node in map(json.loads, self.attempt("status", "--json").stdout.splitlines()):
+            if node["state"] == "leader":
+                return node
+        raise SystemExit("No metadata node leads")
 
     def timed(self, *args: object) -> float:
         start = time.monotonic()

@@ -7,6 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness.firewall import Firewall
+from harness.limits import device_of
 
 Counts = dict[str, float]
 STEP_SECONDS = 2
@@ -18,10 +19,8 @@ EVICTIONS = 3
 class Watch:
     """From its making until `stop`, samples the counters and keeps newly written scratch files out of the page cache."""
 
-    def __init__(self, folder: Path, firewall: Firewall):
-        device = folder.stat().st_dev
-        self.disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-        self.folder, self.firewall = folder, firewall
+    def __init__(self, disks: list[Path], firewall: Firewall):
+        self.disks, self.firewall = disks, firewall
         self.sizes: dict[Path, deque[int]] = defaultdict(lambda: deque([0], EVICTIONS))
         self.samples = [self.read()]
         self.stopping = threading.Event()
@@ -29,10 +28,8 @@ class Watch:
         self.thread.start()
 
     def read(self) -> Counts:
-        disk = list(map(int, self.disk.read_text().split()))
         user, nice, system, _, _, irq, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
-        return {"read": disk[2] * SECTOR_BYTES, "written": disk[6] * SECTOR_BYTES, "operations": disk[0] + disk[4],
-                "cpu_seconds": (user + nice + system + irq + soft) / os.sysconf("SC_CLK_TCK"), **self.firewall.sent()}
+        return disk_counts(self.disks) | {"cpu_seconds": (user + nice + system + irq + soft) / os.sysconf("SC_CLK_TCK")} | self.firewall.counts()
 
     def follow(self) -> None:
         start = os.times().elapsed
@@ -42,7 +39,7 @@ class Watch:
 
     def evict(self) -> None:
         """Only what was just written, so that a reader's read-ahead is left alone."""
-        for file in scratch_files(self.folder):
+        for file in (file for disk in self.disks for file in scratch_files(disk)):
             with suppress(OSError), file.open("rb") as opened:
                 size, earlier = os.fstat(opened.fileno()).st_size, self.sizes[file]
                 if size > earlier[0]:
@@ -56,6 +53,12 @@ class Watch:
         os.sync()
         self.samples.append(self.read())
         return [{key: after[key] - before[key] for key in after} for before, after in zip(self.samples, self.samples[1:])]
+
+
+def disk_counts(folders: list[Path]) -> Counts:
+    disks = [Path(f"/sys/dev/block/{device_of(folder)}/stat").read_text().split() for folder in folders]
+    total = [sum(map(int, column)) for column in zip(*disks)]
+    return {"read": total[2] * SECTOR_BYTES, "written": total[6] * SECTOR_BYTES, "operations": total[0] + total[4]}
 
 
 def scratch_files(folder: Path) -> list[Path]:

@@ -10,19 +10,20 @@ TABLE = "ip roost_bench"
 
 class Firewall:
     def __init__(self, near: list[str], far: list[str]):
-        counts = "".join(f"ip daddr {{ {addresses(hosts)} }} counter name {name};"
-                         for name, hosts in (("in_rack", near), ("cross_rack", far)) if hosts)
+        sent = count("daddr", near, "in_rack") + count("daddr", far, "cross_rack")
         nft(f"""table {TABLE}
                 delete table {TABLE}
                 table {TABLE} {{
                   counter in_rack {{}}
                   counter cross_rack {{}}
+                  counter cross_rack_arrived {{}}
                   chain cut_in {{ type filter hook input priority 0; }}
                   chain cut_out {{ type filter hook output priority 0; }}
-                  chain count {{ type filter hook output priority 1; {counts} }}
+                  chain count {{ type filter hook output priority 1; {sent} }}
+                  chain count_in {{ type filter hook input priority 1; {count("saddr", far, "cross_rack_arrived")} }}
                 }}""")
 
-    def sent(self) -> dict[str, int]:
+    def counts(self) -> dict[str, int]:
         listed = json.loads(run("nft", "-j", "list", "counters", "table", *TABLE.split()))["nftables"]
         return {item["counter"]["name"]: item["counter"]["bytes"] for item in listed if "counter" in item}
 
@@ -37,8 +38,8 @@ class Firewall:
         nft(f"delete table {TABLE}")
 
 
-def addresses(hosts: list[str]) -> str:
-    return ", ".join(map(socket.gethostbyname, hosts))
+def count(end: str, hosts: list[str], name: str) -> str:
+    return f"ip {end} {{ {', '.join(map(socket.gethostbyname, hosts))} }} counter name {name};" if hosts else ""
 
 
 def nft(script: str) -> None:

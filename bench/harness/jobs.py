@@ -5,32 +5,25 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from itertools import zip_longest
 
 from harness.cluster import Cluster, Result
 from harness.devices import STEP_SECONDS, Counts
+from harness.faults import Fault
 
 
-@dataclass
-class Death:
-    machines: int
-    maps_done: float
-    """The share of the job's maps that are done by then."""
-
-
-def time_job(cluster: Cluster, command: list[object], death: Death | None = None) -> Result:
-    result: Result = {}
+def time_job(cluster: Cluster, command: list[object], fault: Fault | None = None) -> Result:
+    result: Result = {"background": cluster.leader()["remark"]} if cluster.is_driver else {}
     with cluster.watching() as counts:
         if cluster.is_driver:
-            result = follow(cluster, command, death)
-        elif death:
+            result |= follow(cluster, command, fault)
+        elif fault:
             cluster.team.announce()
-            cluster.silence(death.machines)
+            fault.strike(cluster)
     return result | summary(counts)
 
 
-def follow(cluster: Cluster, command: list[object], death: Death | None) -> Result:
+def follow(cluster: Cluster, command: list[object], fault: Fault | None) -> Result:
     result: Result = {"progress": []}
     start = time.monotonic()
     with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as errors, ThreadPoolExecutor() as pool:
@@ -38,12 +31,12 @@ def follow(cluster: Cluster, command: list[object], death: Death | None) -> Resu
                                env=cluster.env, stdout=out, stderr=errors)
         ended = pool.submit(lambda: (job.wait(), time.monotonic())[1])
         running: Result = {}
-        while death or not ended.done():
+        while fault or not ended.done():
             maps_done = running.get("maps_done", 0) / max(1, running.get("maps", 1))
-            if death and (ended.done() or maps_done >= death.maps_done):
+            if fault and (ended.done() or maps_done >= fault.maps_done):
                 cluster.team.announce()
-                cluster.silence(death.machines)
-                result["death_at"], death = round(time.monotonic() - start, 1), None
+                fault.strike(cluster)
+                result["fault_at"], fault = round(time.monotonic() - start, 1), None
             time.sleep(0.5)
             running = running_job(cluster)
             if running:

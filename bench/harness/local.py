@@ -14,13 +14,13 @@ class Local(Cluster):
     def __init__(self, options: argparse.Namespace):
         super().__init__(options, Team(["here"], "here", 0), options.dir / "roost/client.conf")
         self.racks, self.workers, self.part = options.racks, options.racks * options.workers_per_rack, "1/1"
-        self.disks = self.workers
+        self.machines = self.disks = self.workers
         self.silent: list[int] = []
 
     def start(self, *meta_flags: str) -> None:
         self.kill_silent()
         self.roost("cluster", "start", "--dir", self.folder, f"--racks={self.racks}", f"--workers-per-rack={self.workers // self.racks}",
-                   *self.options.worker_flags, *meta_flags)
+                   *self.options.worker_flags, *self.options.meta_flags, *meta_flags)
 
     def stop(self) -> None:
         self.kill_silent()
@@ -34,8 +34,12 @@ class Local(Cluster):
     def worker_folders(self) -> list[Path]:
         return sorted(self.folder.glob("r*w*"))
 
-    def silence(self, machines: int) -> None:
-        self.freeze(self.nodes("worker")[-machines:])
+    def silence(self, machines: list[int]) -> None:
+        workers = self.nodes("worker")
+        self.freeze([workers[machine] for machine in machines])
+
+    def silence_meta(self, name: str) -> None:
+        self.freeze([node for node in self.nodes("meta") if node["name"] == name])
 
     def freeze(self, nodes: list[Result]) -> None:
         for node in nodes:

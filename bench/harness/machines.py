@@ -2,16 +2,18 @@
 
 import argparse
 import base64
+import shutil
 import signal
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.devices import Counts, Watch, drop_page_cache
+from harness.devices import Counts, Watch, disk_counts, drop_page_cache
 from harness.firewall import Firewall
+from harness.limits import capped_disks, loop_disk, slowed
 from harness.links import capped
 from harness.shell import signal_family, wait_until
 from harness.team import Team
@@ -28,7 +30,12 @@ class Machines(Cluster):
         self.metas: list[str] = options.meta or [options.driver] * 5
         self.is_worker = self.host in self.rack_of
         super().__init__(options, Team([options.driver, *self.hosts, *options.meta], self.host, TEAM_PORT), self.keys / "admin.conf")
-        self.disks, self.workers, self.racks = len(self.hosts), len(self.hosts) * options.workers_per_machine, len(options.rack)
+        self.machines, self.racks = len(self.hosts), len(options.rack)
+        self.disks, self.workers = self.machines * (options.loop_disks or 1), self.machines * options.workers_per_machine
+        self.mounts, self.slowness = ExitStack(), ExitStack()
+        self.loop_disks = [self.mounts.enter_context(loop_disk(options.dir / f"disk{number}"))
+                           for number in range(options.loop_disks) if self.is_worker]
+        self.own_disks = self.loop_disks or [options.dir]
         self.part = f"{self.hosts.index(self.host) + 1}/{len(self.hosts)}" if self.is_worker else None
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         near = [host for host in self.hosts if host != self.host and self.rack_of[host] == self.rack_of.get(self.host)]
@@ -49,11 +56,12 @@ class Machines(Cluster):
 
     def start(self, *meta_flags: str) -> None:
         self.firewall.heal()
+        self.slowness.close()
         for name in (f"meta{number}" for number, host in enumerate(self.metas, 1) if host == self.host):
-            self.launch(name, "meta", f"--name={name}", *meta_flags)
-        for port, folder in enumerate(self.worker_folders(), FIRST_WORKER_PORT):
-            self.launch(folder.name, "worker", f"--name={self.host}{folder.name.removeprefix('worker')}", f"--rack={self.rack_of[self.host]}",
-                        f"--address={self.host}:{port}", *self.options.worker_flags)
+            self.launch(name, "meta", f"--name={name}", f"--dir={self.folder / name}", *self.options.meta_flags, *meta_flags)
+        for port, name in enumerate(self.own_workers(), FIRST_WORKER_PORT):
+            self.launch(name, "worker", f"--name={self.host}{name.removeprefix('worker')}", f"--rack={self.rack_of[self.host]}",
+                        f"--address={self.host}:{port}", *(f"--dir={folder}" for folder in self.folders_of(name)), *self.options.worker_flags)
         if self.is_driver:
             wait_until(self.serves, "the nodes to start")
         self.team.gather()
@@ -62,7 +70,7 @@ class Machines(Cluster):
         if name not in self.nodes:
             with (self.options.logs / f"{name}.log").open("a") as log:
                 self.nodes[name] = subprocess.Popen(
-                    [self.options.roost, *args, f"--conf={self.keys}/node/node.conf", f"--dir={self.folder / name}"],
+                    [self.options.roost, *args, f"--conf={self.keys}/node/node.conf"],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def serves(self) -> bool:
@@ -71,32 +79,69 @@ class Machines(Cluster):
         return status.returncode == 0 and len(ready) == self.workers
 
     def stop(self) -> None:
-        while self.nodes:
-            node = self.nodes.popitem()[1]
-            signal_family(node.pid, signal.SIGKILL)
-            node.wait()
+        self.slowness.close()
+        for name in list(self.nodes):
+            self.kill(name)
+
+    def kill(self, name: str) -> None:
+        node = self.nodes.pop(name)
+        signal_family(node.pid, signal.SIGKILL)
+        node.wait()
+
+    def erase(self) -> None:
+        super().erase()
+        for folder in self.worker_folders():
+            shutil.rmtree(folder, ignore_errors=True)
 
     def close(self) -> None:
         self.stop()
         self.firewall.close()
+        self.mounts.close()
+
+    def own_workers(self) -> list[str]:
+        return [f"worker{-number or ''}" for number in range(self.options.workers_per_machine) if self.is_worker]
+
+    def folders_of(self, worker: str) -> list[Path]:
+        return [disk / worker for disk in self.loop_disks or [self.folder]]
+
+    def pids(self) -> list[int]:
+        return [node.pid for node in self.nodes.values()]
 
     def worker_folders(self) -> list[Path]:
-        return [self.folder / f"worker{-number or ''}" for number in range(self.options.workers_per_machine) if self.is_worker]
+        return [folder for worker in self.own_workers() for folder in self.folders_of(worker)]
 
-    def silence(self, machines: int) -> None:
-        if self.host in self.hosts[-machines:]:
-            self.firewall.cut(f"{FIRST_META_PORT}-{TEAM_PORT - 1}")
-            self.stop()
+    def silence(self, machines: list[int]) -> None:
+        if self.host in (self.hosts[machine] for machine in machines):
+            self.die()
+
+    def die(self) -> None:
+        self.firewall.cut(f"{FIRST_META_PORT}-{TEAM_PORT - 1}")
+        self.stop()
+
+    def silence_meta(self, name: str) -> None:
+        if name in self.nodes:
+            self.firewall.cut(str(FIRST_META_PORT - 1 + int(name.removeprefix("meta"))))
+            self.kill(name)
+
+    def slow(self, machine: int, share: float) -> None:
+        if self.host == self.hosts[machine]:
+            self.slowness.enter_context(slowed(self.pids(), self.own_disks, self.options.disk_mib_s, share))
+
+    def written_bytes(self) -> int:
+        return sum(self.team.gather(disk_counts(self.own_disks)["written"] if self.is_worker else 0))
 
     @contextmanager
     def watching(self) -> Iterator[list[list[Counts]]]:
         counts: list[list[Counts]] = []
         if self.is_worker:
             drop_page_cache()
-        rate = self.is_worker and self.options.link_mib_s
-        with capped([*self.far, *{self.options.driver, *self.metas}], rate) if rate else nullcontext():
+        with ExitStack() as caps:
+            if self.is_worker and self.options.link_mib_s:
+                caps.enter_context(capped([*self.far, *{self.options.driver, *self.metas}], self.options.link_mib_s))
+            if self.loop_disks:
+                caps.enter_context(capped_disks(self.pids(), self.loop_disks, self.options.disk_mib_s))
             self.team.gather()
-            watch = Watch(self.options.dir, self.firewall) if self.is_worker else None
+            watch = Watch(self.own_disks, self.firewall) if self.is_worker else None
             yield counts
             self.team.announce()
         counts += filter(None, self.team.gather(watch and watch.stop()))

@@ -1,0 +1,38 @@
+"""What may befall a timed job."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from harness.cluster import Cluster
+
+AT_THE_START, AT_THE_LAST_MAPS = 0, 0.9
+SLOW_SHARE = 0.2
+
+
+@dataclass
+class Fault:
+    strike: Callable[[Cluster], None]
+    """Every machine calls it."""
+    maps_done: float
+    """The share of the job's maps that are done by then."""
+
+
+def one_dies(cluster: Cluster) -> None:
+    cluster.silence([-1])
+
+
+def two_die(cluster: Cluster) -> None:
+    """They are in different racks."""
+    cluster.silence([0, -1])
+
+
+def rack_dies(cluster: Cluster) -> None:
+    cluster.silence(list(range(cluster.machines // cluster.racks)))
+
+
+def leader_dies(cluster: Cluster) -> None:
+    cluster.silence_meta(cluster.team.announce(cluster.is_driver and cluster.leader()["name"]))
+
+
+def one_slows(cluster: Cluster) -> None:
+    cluster.slow(-1, SLOW_SHARE)
