@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import roost.wire.access.Credential;
@@ -23,7 +24,11 @@ final class Pinger implements Watchdog.Watched {
 
   private final Credential credential;
   private final Runnable onAnswer;
+
+  /** Not connected: a node that listens on several addresses may answer from any of them. */
   private @Nullable DatagramChannel channel;
+
+  private @Nullable InetSocketAddress node;
   private byte[] nonce = {};
   private long askedAt;
   private long sentAt = -EVERY_NANOS;
@@ -35,14 +40,15 @@ final class Pinger implements Watchdog.Watched {
 
   /** Never blocks. */
   synchronized void ask(InetSocketAddress node) {
+    this.node = node;
     askedAt = Watchdog.now();
     if (channel == null) {
       try {
         channel = DatagramChannel.open();
-        channel.connect(node).configureBlocking(false);
+        channel.configureBlocking(false);
         nonce = Nonces.next();
         Watchdog.watch(this);
-      } catch (IOException noRoute) {
+      } catch (IOException noDescriptor) {
         stop();
       }
     }
@@ -57,7 +63,7 @@ final class Pinger implements Watchdog.Watched {
     }
     try {
       ByteBuffer pong = ByteBuffer.allocate(Ping.BYTES + 1);
-      while (channel.read(pong.clear()) > 0) {
+      while (channel.receive(pong.clear()) != null) {
         OptionalLong sent = Ping.askedAt(pong.flip(), credential, nonce);
         if (sent.isPresent()) {
           RoundTrips.record(now - sent.getAsLong(), now);
@@ -66,10 +72,10 @@ final class Pinger implements Watchdog.Watched {
       }
       if (now - askedAt <= ASKING_LASTS_NANOS && now - sentAt >= EVERY_NANOS) {
         sentAt = now;
-        channel.write(Ping.ask(credential, nonce, now));
+        channel.send(Ping.ask(credential, nonce, now), node);
       }
-    } catch (IOException ignored) {
-      // A refusal by the network or the node's kernel is no sign of life.
+    } catch (IOException | UnsupportedAddressTypeException ignored) {
+      // A ping that can't leave gets no answer.
     }
   }
 

@@ -9,10 +9,15 @@ import static roost.wire.rpc.EchoServer.WORDS;
 import static roost.wire.rpc.EchoServer.echo;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +91,22 @@ class LivenessTest {
     assertThat(rpc.silence(slow.address(), quiet)).isGreaterThan(Duration.ofMinutes(59));
     while (rpc.silence(slow.address(), quiet).compareTo(SILENCE) > 0) {
       Thread.sleep(20);
+    }
+  }
+
+  /** As a node's does that listens on all of its machine's addresses. */
+  @Test
+  void anAnswerFromAnotherAddressCounts() throws Exception {
+    InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Semaphore answers = new Semaphore(0);
+    Pinger pinger = new Pinger(PLAIN.credential(), answers::release);
+    try (DatagramChannel asked = DatagramChannel.open().bind(any);
+        DatagramChannel answering = DatagramChannel.open().bind(any)) {
+      pinger.ask((InetSocketAddress) asked.getLocalAddress());
+      ByteBuffer ping = ByteBuffer.allocate(Ping.BYTES);
+      SocketAddress caller = asked.receive(ping);
+      answering.send(Ping.answer(ping.flip(), PLAIN).orElseThrow(), caller);
+      answers.acquire();
     }
   }
 
