@@ -44,9 +44,9 @@ class TrashKeeperTest {
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(4 * Frames.storedLength(100));
 
-    assertThat(run(keeper.expired(log.store, start + DAY - 1))).isEmpty();
-    assertThat(run(keeper.expired(log.store, start + DAY))).containsExactly("/a", "/b");
-    assertThat(run(keeper.expired(log.store, start + DAY + 1000))).containsExactly("/c");
+    assertThat(expired(start + DAY - 1, 0)).isEmpty();
+    assertThat(expired(start + DAY, 0)).containsExactly("/a", "/b");
+    assertThat(expired(start + DAY + 1000, 0)).containsExactly("/c");
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(Frames.storedLength(100));
   }
@@ -58,8 +58,18 @@ class TrashKeeperTest {
     log.timeMillis -= 1000 * DAY;
     discard("/b");
 
-    assertThat(run(keeper.expired(log.store, log.timeMillis))).containsExactly("/a");
-    assertThat(run(keeper.expired(log.store, log.timeMillis + DAY))).containsExactly("/b");
+    assertThat(expired(log.timeMillis + DAY, DAY - 1)).containsExactly("/b");
+    assertThat(expired(log.timeMillis + DAY + 1, DAY)).containsExactly("/a");
+  }
+
+  @Test
+  void aLeaderWhoseClockIsBehindKeepsTheTrashForADay() throws IOException {
+    log.timeMillis += 1000 * DAY;
+    discard("/a", "/b");
+
+    assertThat(expired(0, 0)).isEmpty();
+    assertThat(expired(DAY - 1, DAY - 1)).isEmpty();
+    assertThat(expired(DAY, DAY)).containsExactly("/a", "/b");
   }
 
   @Test
@@ -120,6 +130,10 @@ class TrashKeeperTest {
     for (String path : paths) {
       log.run(by("ann", toTrash(path)));
     }
+  }
+
+  private List<String> expired(long wallMillis, long inOfficeMillis) throws RoostException {
+    return run(keeper.expired(log.store, wallMillis, inOfficeMillis));
   }
 
   private List<String> forSpace(long lacking, boolean writing, long millis) throws RoostException {

@@ -30,15 +30,22 @@ public final class TrashKeeper {
   private long nextToTake;
   private long freedByMillis;
 
-  /** What has had its day. So has what seems to come from a later one, after a clock was wrong. */
-  public Purge expired(View view, long wallMillis) throws RoostException {
+  /**
+   * What has had its day. A removal from a later day may mean that this leader's clock is behind,
+   * so it stays until this leader has been in office for a day.
+   */
+  public Purge expired(View view, long wallMillis, long monotonicMillis) throws RoostException {
     List<Removed> oldest = page(view, oldestId, 1).getRemovedList();
     Purge.Builder purge = Purge.newBuilder().setRecursive(true);
     if (!oldest.isEmpty()) {
       oldestId = oldest.getFirst().getPart().getId();
-      if (hasExpired(oldest.getFirst(), wallMillis)) {
+      if (isADayAway(oldest.getFirst(), wallMillis)) {
         page(view, oldestId, LOOKED_AT_PER_ENTRY).getRemovedList().stream()
-            .filter(removed -> hasExpired(removed, wallMillis))
+            .filter(removed -> isADayAway(removed, wallMillis))
+            .filter(
+                removed ->
+                    removed.getRemovedMillis() < wallMillis
+                        || monotonicMillis >= KEPT_FOR.toMillis())
             .forEach(removed -> purge.addParts(removed.getPart()));
       }
     }
@@ -83,7 +90,7 @@ public final class TrashKeeper {
     return monotonicMillis < freedByMillis;
   }
 
-  private static boolean hasExpired(Removed removed, long wallMillis) {
+  private static boolean isADayAway(Removed removed, long wallMillis) {
     return Math.abs(wallMillis - removed.getRemovedMillis()) >= KEPT_FOR.toMillis();
   }
 

@@ -37,7 +37,7 @@ final class TrashCollector {
       if (Restoration.isFrozen(snapshot)) {
         return false;
       }
-      expired = keeper.expired(snapshot, proposer.clock().millis());
+      expired = keeper.expired(snapshot, proposer.clock().millis(), monotonicMillis);
       forSpace = keeper.forSpace(snapshot, shortage, writing.getAndSet(false), monotonicMillis);
     }
     for (RemovedPart part : forSpace.getPartsList()) {
