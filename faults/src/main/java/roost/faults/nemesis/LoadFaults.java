@@ -34,10 +34,25 @@ final class LoadFaults {
 
   /** Nothing fails, but a large shuffle fills the uplinks, which delay and drop packets. */
   static void fullUplinks(Stage stage) throws IOException, InterruptedException {
+    flood(stage, stage.random().nextInt(100, 300), LOSS_PERCENT);
+  }
+
+  /** Only a TCP that speeds up until it loses a packet fills such queues, and BBR does not. */
+  static void longQueues(Stage stage) throws IOException, InterruptedException {
+    List<Machine> workers = stage.cluster().workers();
+    each(workers, worker -> Racks.useCubic(worker.name, worker.rack));
+    // Their connections keep the kind of TCP that they began with.
+    each(workers, Machine::kill);
+    each(workers, Machine::start);
+    stage.requireWhole("the workers are back");
+    flood(stage, stage.random().nextInt(300, 1000), 0);
+  }
+
+  private static void flood(Stage stage, int queueMillis, int lossPercent)
+      throws IOException, InterruptedException {
     stage.workload().prepare(JobKind.FLOOD);
-    int queueMillis = stage.random().nextInt(100, 300);
     Racks.capUplinks(UPLINK_MEGABITS, queueMillis);
-    Racks.losePackets(LOSS_PERCENT);
+    Racks.losePackets(lossPercent);
     Set<String> doubted = new TreeSet<>();
     Thread job = stage.workload().startJob(JobKind.FLOOD);
     stage.tolerate(
@@ -54,7 +69,9 @@ final class LoadFaults {
                   return Result.unless(job.isAlive(), "the shuffle has not ended");
                 }));
     stage.check("no worker is doubted", Result.unless(!doubted.isEmpty(), doubted.toString()));
-    stage.check("the uplinks overflowed", Result.unless(Racks.drops() == 0, "nothing was dropped"));
+    long drops = Racks.drops();
+    stage.say("the queues dropped " + drops + " packets");
+    stage.check("the uplinks overflowed", Result.unless(drops == 0, "nothing was dropped"));
     Racks.restoreUplinks();
   }
 

@@ -61,6 +61,7 @@ public final class Nemesis {
               entry("rack-without-racks", NetworkFaults::rackWithoutRacks),
               entry("long-stall", NetworkFaults::longStall),
               entry("full-uplinks", LoadFaults::fullUplinks),
+              entry("long-queues", LoadFaults::longQueues),
               entry("job-too-big", LoadFaults::jobTooBig),
               entry("map-without-holders", LoadFaults::mapWithoutHolders),
               entry("lossy", NetworkFaults::lossy),

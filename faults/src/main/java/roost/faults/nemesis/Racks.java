@@ -71,6 +71,11 @@ final class Racks {
         "root tbf rate %dmbit burst 32kb latency %dms".formatted(megabits, queueMillis));
   }
 
+  /** Gives a machine's new connections to other racks Linux's usual TCP, whatever the host has. */
+  static void useCubic(String machine, String rack) throws IOException, InterruptedException {
+    Shell.run("ip -n $1 route replace default via $2.254 congctl cubic", machine, subnet(rack));
+  }
+
   /** Of all that passes from one rack to another. */
   static void losePackets(int percent) throws IOException, InterruptedException {
     Shell.run(
