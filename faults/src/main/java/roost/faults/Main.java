@@ -99,13 +99,17 @@ public final class Main {
               defaultValue = "60",
               paramLabel = "N",
               description = "From READY until the audit.")
-          int seconds)
+          int seconds,
+      @Option(names = "--nights", description = "Also scan a cohort that changes.") boolean nights)
       throws IOException, InterruptedException {
     Path home = create(dir);
     Cli cli = new Cli(property("checkout"), conf.toAbsolutePath());
     try (History history = new History(home.resolve(RECORD));
         Workload workload = new Workload(cli, history, home.resolve("inputs"), seed)) {
       workload.start();
+      if (nights) {
+        workload.startNights();
+      }
       System.out.println("READY");
       Thread.sleep(Duration.ofSeconds(seconds));
       workload.stopAndAudit();

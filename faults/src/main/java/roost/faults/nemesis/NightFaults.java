@@ -26,8 +26,6 @@ final class NightFaults {
   /** The least that a worker takes, and about a tenth of its share of a night's shuffle. */
   private static final int SHUFFLE_MIB = 1;
 
-  private static final List<JobKind> SCANS = List.of(JobKind.NIGHT, JobKind.NIGHT_SUBSET);
-
   private final Stage stage;
   private final Nights nights;
 
@@ -90,10 +88,7 @@ final class NightFaults {
 
   private boolean survives(Night night) throws IOException, InterruptedException {
     nights.change();
-    for (JobKind scan : SCANS) {
-      stage.workload().prepareAgain(scan);
-    }
-    List<Thread> scans = SCANS.stream().map(stage.workload()::startJob).toList();
+    List<Thread> scans = stage.workload().startNightScans();
     stage.await(JobKind.NIGHT, stage.random().nextBoolean(), stage.random().nextDouble(0.7));
     List<Machine> victims = stage.oneOrTwo(stage.cluster().workers());
     strike(night, victims);

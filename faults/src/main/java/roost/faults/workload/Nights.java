@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import roost.client.Trash;
 import roost.faults.history.Result;
 
-/** A cohort that changes from night to night. Change it only while the cluster is whole. */
+/** A cohort that changes from night to night. */
 public final class Nights {
   /** Starts the ID of each record of one file, and so shows wherever those records are kept. */
   public static final String MARK = "withdrawn-consent-";
@@ -80,6 +80,10 @@ public final class Nights {
 
   public void purgeMarked() throws IOException {
     session.discard(marked());
+  }
+
+  boolean canChange() {
+    return spare.size() >= ADDED;
   }
 
   /** Adds, purges and moves some files, puts one in the trash, and brings the last one back. */

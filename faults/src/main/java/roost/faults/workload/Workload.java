@@ -3,7 +3,6 @@ package roost.faults.workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ public final class Workload implements AutoCloseable {
   private final String base;
   private final Random random;
   private final List<RoostClient> clients = new CopyOnWriteArrayList<>();
-  private final List<Thread> users = new ArrayList<>();
+  private final List<Thread> users = new CopyOnWriteArrayList<>();
   private final Map<JobKind, String> expected = new EnumMap<>(JobKind.class);
   private final Session own;
   private final Inputs inputs;
@@ -86,6 +85,33 @@ public final class Workload implements AutoCloseable {
   /** Adds a client that imports a new local folder, which the workers must see too. */
   public void startImports(Path source) throws IOException {
     repeat(new ImportUser(connect(null), source, new Random(random.nextLong()))::step);
+  }
+
+  /**
+   * Adds a client that scans a changing cohort night after night, whatever strikes meanwhile. No
+   * outage may outlast a client's patience.
+   */
+  public void startNights() {
+    repeat(() -> history.require("a cohort's nights can be run", Duration.ZERO, this::runNights));
+  }
+
+  private Result runNights() throws IOException, InterruptedException {
+    Nights nights = loadNights();
+    while (!stopping && nights.canChange()) {
+      nights.change();
+      for (Thread scan : startNightScans()) {
+        scan.join();
+      }
+      startJob(JobKind.NIGHT).join();
+    }
+    return nights.removeAll();
+  }
+
+  /** Learns what tonight's two scans give with nothing kept, and starts both. */
+  public List<Thread> startNightScans() throws IOException, InterruptedException {
+    prepareAgain(JobKind.NIGHT);
+    prepareAgain(JobKind.NIGHT_SUBSET);
+    return List.of(startJob(JobKind.NIGHT), startJob(JobKind.NIGHT_SUBSET));
   }
 
   /** Runs one prepared job beside the routine ones. */
