@@ -58,6 +58,7 @@ final class LostDisks {
   static void twoEach(Stage stage) throws InterruptedException {
     List<Machine> workers = stage.cluster().workers();
     each(workers, machine -> machine.restartOn(List.of(machine.disk, machine.spare())));
+    stage.history().require("all are back", Stage.PROGRESS, stage.cluster()::whole);
     stage.tolerate("all with two disks", 5);
     ProcessFaults.flap(stage);
     stage.command("can-stop", workers.getFirst().name);

@@ -32,7 +32,7 @@ import roost.wire.proto.JobState;
 /** What one fault works with: it picks victims and a moment, strikes, and holds. */
 record Stage(String fault, Cluster cluster, Workload workload, History history, Random random) {
   static final Duration HEALING = Duration.ofMinutes(2);
-  private static final Duration PROGRESS = Duration.ofMinutes(1);
+  static final Duration PROGRESS = Duration.ofMinutes(1);
   private static final Duration MOMENT = Duration.ofSeconds(8);
 
   enum Moment {
