@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.regex.Pattern;
 import roost.faults.history.Demand;
 import roost.faults.history.History;
@@ -19,6 +20,7 @@ import roost.wire.proto.WorkerState;
 /** Links, disks and slots that run out. */
 final class LoadFaults {
   private static final int UPLINK_MEGABITS = 20;
+  private static final int LONG_QUEUE_MILLIS = 300;
 
   /** A real rack's thousands of streams lose this much, and six workers' few would not. */
   private static final int LOSS_PERCENT = 10;
@@ -34,7 +36,9 @@ final class LoadFaults {
 
   /** Nothing fails, but a large shuffle fills the uplinks, which delay and drop packets. */
   static void fullUplinks(Stage stage) throws IOException, InterruptedException {
-    flood(stage, stage.random().nextInt(100, 300), LOSS_PERCENT);
+    flood(stage, stage.random().nextInt(100, LONG_QUEUE_MILLIS), LOSS_PERCENT);
+    stage.check("the uplinks overflowed", Result.unless(Racks.drops() == 0, "nothing was dropped"));
+    Racks.restoreUplinks();
   }
 
   /** Only a TCP that speeds up until it loses a packet fills such queues, and BBR does not. */
@@ -45,15 +49,19 @@ final class LoadFaults {
     each(workers, Machine::kill);
     each(workers, Machine::start);
     stage.requireWhole("the workers are back");
-    flood(stage, stage.random().nextInt(300, 1000), 0);
+    long millis = flood(stage, stage.random().nextInt(500, 1000), 0);
+    stage.check("a queue grew long", Result.unless(millis <= LONG_QUEUE_MILLIS, millis + " ms"));
+    Racks.restoreUplinks();
   }
 
-  private static void flood(Stage stage, int queueMillis, int lossPercent)
+  /** Returns the longest queue that it saw, in milliseconds. */
+  private static long flood(Stage stage, int queueMillis, int lossPercent)
       throws IOException, InterruptedException {
     stage.workload().prepare(JobKind.FLOOD);
     Racks.capUplinks(UPLINK_MEGABITS, queueMillis);
     Racks.losePackets(lossPercent);
     Set<String> doubted = new TreeSet<>();
+    LongAccumulator longestBytes = new LongAccumulator(Math::max, 0);
     Thread job = stage.workload().startJob(JobKind.FLOOD);
     stage.tolerate(
         "queues of " + queueMillis + " ms",
@@ -66,13 +74,14 @@ final class LoadFaults {
                       .map(WorkerState::getWorker)
                       .filter(worker -> worker.getSilent() || worker.getCutOff())
                       .forEach(worker -> doubted.add(worker.getName()));
+                  longestBytes.accumulate(Racks.longestQueueBytes());
                   return Result.unless(job.isAlive(), "the shuffle has not ended");
                 }));
     stage.check("no worker is doubted", Result.unless(!doubted.isEmpty(), doubted.toString()));
-    long drops = Racks.drops();
-    stage.say("the queues dropped " + drops + " packets");
-    stage.check("the uplinks overflowed", Result.unless(drops == 0, "nothing was dropped"));
-    Racks.restoreUplinks();
+    long longestMillis = longestBytes.get() * Byte.SIZE / (UPLINK_MEGABITS * 1000L);
+    stage.say(
+        "queues reached %d ms, and dropped %d packets".formatted(longestMillis, Racks.drops()));
+    return longestMillis;
   }
 
   /** A job's output, and then another's shuffle, is several times the free space. */

@@ -3,6 +3,7 @@ package roost.faults.nemesis;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /**
  * A switch for each rack, whose uplink leads to the clients' router and nowhere else. Racks are
@@ -90,11 +91,18 @@ final class Racks {
 
   /** How many packets the capped uplinks have dropped. */
   static long drops() throws IOException, InterruptedException {
-    return Pattern.compile("dropped (\\d+)")
-        .matcher(onUplinks("-s qdisc show", ""))
+    return ofEachQueue("drops").sum();
+  }
+
+  static long longestQueueBytes() throws IOException, InterruptedException {
+    return ofEachQueue("backlog").max().orElse(0);
+  }
+
+  private static LongStream ofEachQueue(String counter) throws IOException, InterruptedException {
+    return Pattern.compile("\"" + counter + "\":(\\d+)")
+        .matcher(onUplinks("-json -s qdisc show", ""))
         .results()
-        .mapToLong(found -> Long.parseLong(found.group(1)))
-        .sum();
+        .mapToLong(found -> Long.parseLong(found.group(1)));
   }
 
   private static String onUplinks(String command, String arguments)
