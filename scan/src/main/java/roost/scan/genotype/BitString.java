@@ -1,7 +1,6 @@
 package roost.scan.genotype;
 
 import java.util.Arrays;
-import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
 /** A reusable string of bits, lowest first, which is written in whole bytes. */
@@ -49,21 +48,6 @@ final class BitString {
     for (int word = 0; word < Genotypes.wordsFor(bits); word++) {
       out.putLow(words[word], Math.min(Long.BYTES, bytesFor(bits) - Long.BYTES * word));
     }
-  }
-
-  long[] read(ByteReader in, int bits) {
-    clear(bits);
-    for (int word = 0; word < Genotypes.wordsFor(bits); word++) {
-      words[word] = in.peek(Long.BYTES * word);
-    }
-    words[bits >>> 6] &= (1L << bits) - 1;
-    in.skip(bytesFor(bits));
-    return words;
-  }
-
-  /** A field of up to 31 bits, some way ahead of a reader. */
-  static int peek(ByteReader in, int at, int width) {
-    return (int) (in.peek(at >>> 3) >>> (at & 7)) & ((1 << width) - 1);
   }
 
   static int bytesFor(int bits) {

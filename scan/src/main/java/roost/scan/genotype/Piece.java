@@ -3,65 +3,99 @@ package roost.scan.genotype;
 import java.util.Arrays;
 import roost.scan.text.ByteReader;
 
-/** What {@link GenotypeEncoder} wrote, read back as lists of columns. It is reused. */
+/**
+ * Reads what {@link GenotypeEncoder} wrote, in its order: the missing calls, and then the carriers,
+ * either as a list or as bits. A list is written straight to its place in the caller's array, with
+ * a base added to each column. It is reused.
+ */
 public final class Piece {
   /** Dosages of up to four decimals are whole numbers of units, and two copies fit in a char. */
   public static final int UNITS_PER_COPY = 30_000;
 
-  private final SetCoder sets = new SetCoder();
-  private final IndexList missing = new IndexList();
-  private final IndexList carriers = new IndexList();
+  private final SetReader sets = new SetReader();
+  private final SetReader twoCopies = new SetReader();
   private final IndexList homozygous = new IndexList();
-  private char[] units = {};
+  private long[] homozygousBits = {};
+  private int samples;
+  private boolean dosages;
 
-  /** Reads a piece of a file with so many samples, and leaves the reader after it. */
-  public void read(ByteReader in, int samples) {
+  /** The size of the set that comes next. */
+  private int count;
+
+  /** Starts on a piece of a file with so many samples, and returns how many have no call. */
+  public int open(ByteReader in, int samples) {
+    this.samples = samples;
     int head = in.getCount();
-    sets.read(in, head >>> 1, samples, missing);
-    int count = in.getCount();
-    sets.read(in, count, samples, carriers);
+    dosages = (head & 1) != 0;
+    count = head >>> 1;
+    return count;
+  }
+
+  /** Returns how many carriers follow: called columns that have any of the allele. */
+  public int listMissing(ByteReader in, int base, int[] into, int first) {
+    sets.list(in, count, samples, base, into, first);
+    count = in.getCount();
+    return count;
+  }
+
+  public boolean hasDosages() {
+    return dosages;
+  }
+
+  /** Whether the carriers are calls, and so many that {@link #carrierBits} is the quicker way. */
+  public boolean isDense() {
+    return !dosages && SetCoder.isDense(count, samples);
+  }
+
+  /** Also writes how much of the allele each has, at the same places. */
+  public void listCarriers(ByteReader in, int base, int[] into, char[] units, int first) {
     if (count == 0) {
       return;
     }
-    if (units.length < count) {
-      units = new char[2 * count];
-    }
-    if ((head & 1) == 0) {
-      readCalls(in, count);
+    sets.list(in, count, samples, base, into, first);
+    if (dosages) {
+      readDosages(in, units, first);
     } else {
-      readDosages(in, count);
+      readCalls(in, units, first);
     }
   }
 
-  private void readCalls(ByteReader in, int count) {
-    Arrays.fill(units, 0, count, (char) UNITS_PER_COPY);
-    sets.read(in, in.getCount(), count, homozygous);
-    int[] indexes = homozygous.indexes();
-    for (int i = 0; i < homozygous.size(); i++) {
-      units[indexes[i]] = 2 * UNITS_PER_COPY;
+  private void readCalls(ByteReader in, char[] units, int first) {
+    Arrays.fill(units, first, first + count, (char) UNITS_PER_COPY);
+    int twos = in.getCount();
+    int[] places = homozygous.resize(twos);
+    twoCopies.list(in, twos, count, first, places, 0);
+    for (int i = 0; i < twos; i++) {
+      units[places[i]] = 2 * UNITS_PER_COPY;
     }
   }
 
-  private void readDosages(ByteReader in, int count) {
+  private void readDosages(ByteReader in, char[] units, int first) {
     int step = in.getCount();
     int width = in.get();
-    for (int i = 0; i < count; i++) {
-      units[i] = (char) (step * BitString.peek(in, i * width, width));
+    for (int i = 0, at = 0; i < count; i++, at += width) {
+      units[first + i] = (char) (step * ((in.peek(at >>> 3) >>> (at & 7)) & ((1 << width) - 1)));
     }
     in.skip(BitString.bytesFor(count * width));
   }
 
-  public IndexList missing() {
-    return missing;
-  }
-
-  /** The called columns that have any of the allele. */
-  public IndexList carriers() {
+  /** Reads the carriers of a {@link #isDense dense} piece. Valid until the next piece. */
+  public long[] carrierBits(ByteReader in) {
+    long[] carriers = sets.bits(in, count, samples);
+    long[] among = twoCopies.bits(in, in.getCount(), count);
+    if (homozygousBits.length < carriers.length) {
+      homozygousBits = new long[carriers.length];
+    }
+    for (int word = 0, at = 0; word < Genotypes.wordsFor(samples); word++) {
+      long next = among[at >>> 6] >>> at | among[(at >>> 6) + 1] << 1 << ~at;
+      homozygousBits[word] = Long.expand(next, carriers[word]);
+      at += Long.bitCount(carriers[word]);
+    }
     return carriers;
   }
 
-  /** How much of the allele each of the {@link #carriers} has, in their order. */
-  public char[] units() {
-    return units;
+  /** Those of the last {@link #carrierBits} that have two copies. */
+  public long[] homozygousBits() {
+    return homozygousBits;
   }
 }

@@ -1,6 +1,5 @@
 package roost.scan.genotype;
 
-import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
 /**
@@ -48,40 +47,12 @@ final class SetCoder {
     BitString.write(words, at + 1, out);
   }
 
-  void read(ByteReader in, int count, int universe, IndexList into) {
-    if (isDense(count, universe)) {
-      into.setTo(code.read(in, universe), Genotypes.wordsFor(universe));
-    } else {
-      int[] found = into.resize(count);
-      if (count > 0) {
-        readGaps(in, count, lowBits(count, universe), found);
-      }
-    }
-  }
-
-  private static void readGaps(ByteReader in, int count, int low, int[] found) {
-    int highsAt = count * low;
-    int end = 0;
-    for (int i = 0, at = highsAt; i < count; at = (at & ~7) + Long.SIZE) {
-      long bits = in.peek(at >>> 3) >>> (at & 7);
-      for (; bits != 0 && i < count; bits &= bits - 1, i++) {
-        end = at + Long.numberOfTrailingZeros(bits) + 1;
-        found[i] = ((end - 1 - highsAt - i) << low) + i;
-      }
-    }
-    for (int i = 0, at = 0, lows = 0; i < count; i++, at += low) {
-      lows += BitString.peek(in, at, low);
-      found[i] += lows;
-    }
-    in.skip(BitString.bytesFor(end));
-  }
-
-  private static boolean isDense(int count, int universe) {
+  static boolean isDense(int count, int universe) {
     return count > universe / 4;
   }
 
   /** The logarithm of the mean gap. */
-  private static int lowBits(int count, int universe) {
+  static int lowBits(int count, int universe) {
     return Integer.SIZE - 1 - Integer.numberOfLeadingZeros((universe - count) / count | 1);
   }
 }

@@ -15,6 +15,7 @@ import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
+import roost.scan.sums.LoneBlock;
 import roost.scan.sums.Panel;
 import roost.scan.sums.SharedBlock;
 import roost.scan.sums.Summers;
@@ -22,9 +23,20 @@ import roost.scan.sums.WeightedBlock;
 
 /** Tests blocks of variants against the panels of one design. Not thread-safe. */
 final class BlockTester {
+  /** Panels of one kind take turns with one {@link BlockSums}. */
+  private enum Kind {
+    LONE,
+    SHARED,
+    WEIGHTED;
+
+    static Kind of(TraitGroup group) {
+      return group.method() != Method.SHARED_LINEAR ? WEIGHTED : group.width() == 1 ? LONE : SHARED;
+    }
+  }
+
   private final List<TraitGroup> groups;
   private final Design design;
-  private final Map<Method, BlockSums> sumsByMethod = new EnumMap<>(Method.class);
+  private final Map<Kind, BlockSums> sumsByKind = new EnumMap<>(Kind.class);
   private final LinearTest linear;
   private final CaseControlTest caseControl;
   private final Summers summers = new Summers();
@@ -38,23 +50,24 @@ final class BlockTester {
     Layout layout = design.layout();
     linear = new LinearTest(design);
     caseControl = new CaseControlTest(design, study.lists(), study.budget().fits());
-    for (TraitGroup group : groups) {
-      sumsByMethod.computeIfAbsent(
-          group.method(),
-          method ->
-              method == Method.SHARED_LINEAR
-                  ? new SharedBlock(design, study.lackingAny())
-                  : new WeightedBlock(design, summers));
-    }
+    groups.forEach(group -> sumsByKind.computeIfAbsent(Kind.of(group), this::newSums));
     samples = Layout.allocate(layout.sampleSums());
     carriers = Layout.allocate(layout.carrierSums());
+  }
+
+  private BlockSums newSums(Kind kind) {
+    return switch (kind) {
+      case LONE -> new LoneBlock(design);
+      case SHARED -> new SharedBlock(design);
+      case WEIGHTED -> new WeightedBlock(design, summers);
+    };
   }
 
   /** Hands each row to its phenotype's part, and reports progress after each panel. */
   void test(List<Variant> block, PanelStore.Buffer buffer, List<Part> parts, Runnable progress)
       throws IOException {
     Block lists = Block.of(block.stream().map(Variant::calls).toList());
-    sumsByMethod.values().forEach(sums -> sums.take(lists));
+    sumsByKind.values().forEach(sums -> sums.take(lists));
     for (TraitGroup group : groups) {
       test(
           block,
@@ -67,7 +80,7 @@ final class BlockTester {
 
   private void test(List<Variant> block, TraitGroup group, Panel panel, List<Part> lanes)
       throws IOException {
-    BlockSums sums = Objects.requireNonNull(sumsByMethod.get(group.method()));
+    BlockSums sums = Objects.requireNonNull(sumsByKind.get(Kind.of(group)));
     sums.start(panel, lanes.size());
     ListSums.Totals totals = group.listSums().start();
     int length = design.layout().sampleSums();

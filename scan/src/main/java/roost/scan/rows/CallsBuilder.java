@@ -8,38 +8,40 @@ import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.IndexList;
 import roost.scan.genotype.Piece;
 import roost.scan.sums.Calls;
+import roost.scan.sums.Carriers;
 import roost.scan.sums.Listed;
 import roost.scan.sums.SampleLists;
 import roost.scan.sums.Slabs;
 import roost.scan.text.ByteReader;
 
 /**
- * Joins a variant's pieces. Mostly each list has a range of slots to itself, in the order of its
- * columns, and the pieces are laid end to end. Otherwise they are sorted through a bitmap.
+ * Joins a variant's pieces. Mostly each sample list has a range of slots to itself, in the order of
+ * its columns, and the pieces' lists are laid end to end. Otherwise they are sorted through bits,
+ * and a common variant's carriers stay so.
  */
 final class CallsBuilder {
   private static final int BOTH_COPIES = 2 * UNITS_PER_COPY;
 
   private final SampleLists lists;
-  private final Slabs slabs;
+  private final Slabs missingSlabs = new Slabs(false);
+  private final Slabs carrierSlabs = new Slabs(true);
   private final Piece piece = new Piece();
   private final SlotList missing;
   private final SlotList carriers;
-  private final IndexList listed = new IndexList();
+  private final CarrierPlanes planes;
+  private final IndexList sorted = new IndexList();
   private final long[] bitmap;
-  private final char[] unitsBySlot;
   private BitSet present = new BitSet();
   private boolean listTwice;
-
+  private boolean dosages;
   private int covered;
 
-  CallsBuilder(SampleLists lists, Slabs slabs) {
-    this.slabs = slabs;
+  CallsBuilder(SampleLists lists) {
     this.lists = lists;
     missing = new SlotList(lists, false);
     carriers = new SlotList(lists, true);
+    planes = new CarrierPlanes(lists.slots());
     bitmap = new long[Genotypes.wordsFor(lists.slots())];
-    unitsBySlot = new char[lists.slots()];
   }
 
   /**
@@ -50,37 +52,53 @@ final class CallsBuilder {
    */
   void add(int place, ByteReader in, boolean flipped) {
     int list = lists.numberOf(place);
-    int samples = lists.slotOfColumn(list).length;
-    piece.read(in, samples);
     listTwice |= present.get(list);
     present.set(list);
     covered += lists.slotCount(list);
-    missing.add(list, piece.missing().indexes(), piece.units(), piece.missing().size());
-    if (flipped) {
-      addFlipped(list, samples);
+    boolean isRange = !flipped && lists.isRange(list);
+    int base = isRange ? lists.leastSlot(list) : 0;
+    int samples = lists.slotOfColumn(list).length;
+    int uncalled = piece.open(in, samples);
+    dosages |= piece.hasDosages();
+    missing.reserve(uncalled);
+    int listed = piece.listMissing(in, base, missing.slots, missing.size);
+    if (piece.isDense() && !flipped && lists.isRun(list)) {
+      long[] carrying = piece.carrierBits(in);
+      planes.add(
+          carrying, piece.homozygousBits(), lists.slottedColumns(list), lists.leastSlot(list));
+      listed = 0;
     } else {
-      carriers.add(list, piece.carriers().indexes(), piece.units(), piece.carriers().size());
+      carriers.reserve(flipped ? samples : listed);
+      piece.listCarriers(in, base, carriers.slots, carriers.units, carriers.size);
+      listed = flipped ? flip(samples, uncalled, listed) : listed;
+    }
+    if (isRange) {
+      missing.addSlots(list, uncalled);
+      carriers.addSlots(list, listed);
+    } else {
+      missing.addColumns(list, uncalled);
+      carriers.addColumns(list, listed);
     }
   }
 
-  private void addFlipped(int list, int samples) {
+  /** Replaces the columns that were just read by the other allele's carriers, and counts those. */
+  private int flip(int samples, int uncalled, int carrying) {
     char[] amounts = new char[samples];
     Arrays.fill(amounts, (char) BOTH_COPIES);
-    for (int i = 0; i < piece.missing().size(); i++) {
-      amounts[piece.missing().indexes()[i]] = 0;
+    for (int i = missing.size; i < missing.size + uncalled; i++) {
+      amounts[missing.slots[i]] = 0;
     }
-    for (int i = 0; i < piece.carriers().size(); i++) {
-      amounts[piece.carriers().indexes()[i]] = (char) (BOTH_COPIES - piece.units()[i]);
+    for (int i = carriers.size; i < carriers.size + carrying; i++) {
+      amounts[carriers.slots[i]] = (char) (BOTH_COPIES - carriers.units[i]);
     }
-    int[] columns = new int[samples];
-    int count = 0;
-    for (int column = 0; column < amounts.length; column++) {
+    int end = carriers.size;
+    for (int column = 0; column < samples; column++) {
       if (amounts[column] > 0) {
-        amounts[count] = amounts[column];
-        columns[count++] = column;
+        carriers.units[end] = amounts[column];
+        carriers.slots[end++] = column;
       }
     }
-    carriers.add(list, columns, amounts, count);
+    return end - carriers.size;
   }
 
   /** Returns the variant of the pieces so far, and starts afresh. */
@@ -88,65 +106,57 @@ final class CallsBuilder {
     long called = (long) covered - missing.size;
     // Under half as many carriers as samples can't have most of the alleles.
     boolean countsRef =
-        2L * carriers.size > called && carriers.totalUnits() > called * UNITS_PER_COPY;
+        2L * (carriers.size + planes.carriers()) > called
+            && carriers.totalUnits() + planes.units() > called * UNITS_PER_COPY;
+    boolean inOrder = !listTwice && lists.areInOrder(present);
+    Listed uncalled = inOrder ? missing.join(missingSlabs) : sortMissing();
+    boolean listed =
+        inOrder
+            && !countsRef
+            && planes.carriers() == 0
+            && (dosages || !planes.suits(carriers.size));
     Calls calls =
-        countsRef || listTwice || !lists.areInOrder(present)
-            ? sorted(countsRef)
-            : new Calls(
-                present, missing.join(present, slabs), carriers.join(present, slabs), false);
+        new Calls(
+            present,
+            uncalled,
+            listed ? carriers.join(carrierSlabs) : throughPlanes(countsRef, uncalled),
+            countsRef);
     present = new BitSet(lists.size());
     listTwice = false;
+    dosages = false;
     covered = 0;
-    missing.size = 0;
-    carriers.size = 0;
+    missing.clear();
+    carriers.clear();
     return calls;
   }
 
-  private Calls sorted(boolean countsRef) {
-    mark(missing);
-    Listed uncalled = takeMarked();
-    for (int i = 0; i < carriers.size; i++) {
-      // Adds, since a sample that no phenotype uses may be in two pieces, in either order.
-      int slot = carriers.slots[i];
-      unitsBySlot[slot] = (char) (unitsBySlot[slot] + carriers.units[i]);
+  private Listed sortMissing() {
+    for (int i = 0; i < missing.size; i++) {
+      bitmap[missing.slots[i] >>> 6] |= 1L << missing.slots[i];
     }
-    if (countsRef) {
-      turnRound(uncalled.toArray());
-    } else {
-      mark(carriers);
-    }
-    Listed carrying = takeMarked();
-    for (int i = carrying.from(); i < carrying.to(); i++) {
-      carrying.units()[i] = unitsBySlot[carrying.slots()[i]];
-      unitsBySlot[carrying.slots()[i]] = 0;
-    }
-    return new Calls(present, uncalled, carrying, countsRef);
-  }
-
-  private void mark(SlotList list) {
-    for (int i = 0; i < list.size; i++) {
-      bitmap[list.slots[i] >>> 6] |= 1L << list.slots[i];
-    }
-  }
-
-  /** Counts REF, as the rarer allele, and marks its carriers. */
-  private void turnRound(int[] uncalled) {
-    BitSet called = lists.slotsOf(present);
-    for (int slot : uncalled) {
-      called.clear(slot);
-      unitsBySlot[slot] = 0;
-    }
-    for (int slot = called.nextSetBit(0); slot >= 0; slot = called.nextSetBit(slot + 1)) {
-      unitsBySlot[slot] = (char) (BOTH_COPIES - unitsBySlot[slot]);
-      bitmap[slot >>> 6] |= (long) (-unitsBySlot[slot] >>> 31) << slot;
-    }
-  }
-
-  private Listed takeMarked() {
-    listed.setTo(bitmap, bitmap.length);
+    sorted.setTo(bitmap, bitmap.length);
     Arrays.fill(bitmap, 0);
-    Listed marked = slabs.take(listed.size());
-    System.arraycopy(listed.indexes(), 0, marked.slots(), marked.from(), listed.size());
-    return marked;
+    Listed kept = missingSlabs.take(sorted.size());
+    System.arraycopy(sorted.indexes(), 0, kept.slots(), kept.from(), sorted.size());
+    return kept;
+  }
+
+  private Carriers throughPlanes(boolean countsRef, Listed uncalled) {
+    planes.add(carriers, dosages);
+    if (countsRef) {
+      BitSet called = lists.slotsOf(present);
+      for (int i = uncalled.from(); i < uncalled.to(); i++) {
+        called.clear(uncalled.slots()[i]);
+      }
+      planes.turnRound(called);
+    }
+    return planes.take(carrierSlabs);
+  }
+
+  /** Takes back the room of all variants so far, which must not be used again. */
+  void release() {
+    missingSlabs.clear();
+    carrierSlabs.clear();
+    planes.release();
   }
 }

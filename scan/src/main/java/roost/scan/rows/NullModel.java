@@ -1,13 +1,12 @@
 package roost.scan.rows;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 import roost.scan.stats.Equations;
 import roost.scan.stats.LogisticFit;
 import roost.scan.sums.Design;
+import roost.scan.sums.Moments;
 import roost.scan.sums.Panel;
-import roost.scan.sums.PlainSums;
 import roost.scan.table.Phenotype;
 
 /** One phenotype's residuals, by slot, as a {@link Panel} holds them. No other plays a part. */
@@ -19,7 +18,6 @@ final class NullModel {
 
   private final Trait trait;
   private final Design design;
-  private final BitSet lacking = new BitSet();
   private final double[] residuals;
 
   NullModel(int index, Phenotype phenotype, Slots slots, Design shared) {
@@ -46,7 +44,6 @@ final class NullModel {
     for (int slot = 0; slot < values.length; slot++) {
       if (Double.isNaN(values[slot])) {
         values[slot] = 0;
-        lacking.set(slot);
       } else {
         usable[count++] = slot;
       }
@@ -75,7 +72,7 @@ final class NullModel {
 
   private static Equations factor(Design design, int[] slots) {
     Equations equations = new Equations(design, WELL_CONDITIONED);
-    equations.factor(new PlainSums(design).of(slots));
+    equations.factor(new Moments(design).of(slots));
     return equations;
   }
 
@@ -102,10 +99,6 @@ final class NullModel {
 
   Trait trait() {
     return trait;
-  }
-
-  BitSet lacking() {
-    return lacking;
   }
 
   Design design() {

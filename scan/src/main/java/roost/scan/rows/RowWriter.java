@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.sums.BlockSums;
-import roost.scan.sums.Slabs;
 import roost.scan.text.ByteReader;
 
 /**
@@ -20,14 +19,13 @@ public final class RowWriter {
   public static final String POINTS_FOLDER = "_summary.points";
 
   /** With this much of genotypes for each phenotype, a panel's rows are used many times a visit. */
-  private static final long BLOCK_BYTES_PER_PHENOTYPE = 32 << 20;
+  private static final long BLOCK_BYTES_PER_PHENOTYPE = 64 << 20;
 
   private static final int MAX_BLOCK_VARIANTS = 4096;
 
   private final TaskContext context;
   private final RowTally tally;
   private final List<Part> parts = new ArrayList<>();
-  private final Slabs slabs = new Slabs();
   private final CallsBuilder calls;
   private final List<BlockTester> testers = new ArrayList<>();
   private final PanelStore.Buffer buffer = new PanelStore.Buffer();
@@ -43,7 +41,7 @@ public final class RowWriter {
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
-    calls = new CallsBuilder(study.lists(), slabs);
+    calls = new CallsBuilder(study.lists());
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
     long sumBytes =
         study.groups().stream()
@@ -118,7 +116,7 @@ public final class RowWriter {
     }
     tested += block.size();
     block.clear();
-    slabs.clear();
+    calls.release();
     blockBytes = 0;
   }
 

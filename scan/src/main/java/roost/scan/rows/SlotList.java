@@ -15,9 +15,10 @@ final class SlotList {
   private final SampleLists lists;
   private final boolean hasUnits;
 
-  /** Where each sample list's stretch starts and ends. */
-  private final int[] starts;
+  /** The sample lists whose stretches are not empty, and where those start and end. */
+  private final BitSet filled = new BitSet();
 
+  private final int[] starts;
   private final int[] ends;
 
   SlotList(SampleLists lists, boolean hasUnits) {
@@ -27,43 +28,38 @@ final class SlotList {
     ends = new int[lists.size()];
   }
 
-  /** Adds some columns of a list, but for those without a slot. */
-  void add(int list, int[] columns, char[] amounts, int count) {
+  /** Makes room for so many entries after the last, which the caller writes and then adds. */
+  void reserve(int count) {
     if (size + count > slots.length) {
       slots = Arrays.copyOf(slots, 2 * (size + count));
-      units = Arrays.copyOf(units, slots.length);
+      units = Arrays.copyOf(units, hasUnits ? slots.length : 0);
     }
-    starts[list] = size;
-    if (lists.isRange(list)) {
-      addRange(lists.slotOfColumn(list)[0], columns, amounts, count);
-    } else {
-      addEach(lists.slotOfColumn(list), columns, amounts, count);
-    }
-    ends[list] = size;
   }
 
-  private void addRange(int first, int[] columns, char[] amounts, int count) {
-    for (int i = 0; i < count; i++) {
-      slots[size + i] = first + columns[i];
+  /** Adds entries that are slots already. */
+  void addSlots(int list, int count) {
+    if (count > 0) {
+      filled.set(list);
+      starts[list] = size;
+      size += count;
+      ends[list] = size;
     }
-    if (hasUnits) {
-      System.arraycopy(amounts, 0, units, size, count);
-    }
-    size += count;
   }
 
-  private void addEach(int[] slotOf, int[] columns, char[] amounts, int count) {
+  /** Adds entries that are columns of a list, but for those without a slot. */
+  void addColumns(int list, int count) {
+    int[] slotOf = lists.slotOfColumn(list);
     int none = lists.slots();
     int end = size;
-    for (int i = 0; i < count; i++) {
-      int slot = slotOf[columns[i]];
+    for (int i = size; i < size + count; i++) {
+      int slot = slotOf[slots[i]];
       slots[end] = slot;
       if (hasUnits) {
-        units[end] = amounts[i];
+        units[end] = units[i];
       }
       end += (slot - none) >>> 31;
     }
-    size = end;
+    addSlots(list, end - size);
   }
 
   long totalUnits() {
@@ -74,11 +70,11 @@ final class SlotList {
     return total;
   }
 
-  /** Joins the stretches of some lists, in their order. */
-  Listed join(BitSet chosen, Slabs slabs) {
+  /** Joins the stretches in the order of their lists, of which none may have two. */
+  Listed join(Slabs slabs) {
     Listed joined = slabs.take(size);
     int at = joined.from();
-    for (int list = chosen.nextSetBit(0); list >= 0; list = chosen.nextSetBit(list + 1)) {
+    for (int list = filled.nextSetBit(0); list >= 0; list = filled.nextSetBit(list + 1)) {
       int count = ends[list] - starts[list];
       System.arraycopy(slots, starts[list], joined.slots(), at, count);
       if (hasUnits) {
@@ -87,5 +83,10 @@ final class SlotList {
       at += count;
     }
     return joined;
+  }
+
+  void clear() {
+    size = 0;
+    filled.clear();
   }
 }

@@ -2,7 +2,6 @@ package roost.scan.rows;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,16 +21,12 @@ public final class Study {
   /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
   private static final int LEAST_IN_PANEL = 3;
 
-  /** Wider panels would share little more. See journal/many-phenotypes.md. */
-  private static final int MAX_WIDTH = 32;
-
   /** A panel is narrowed until the sums of so many variants fit. */
   private static final int LEAST_BLOCK = 8;
 
   private final Budget budget;
   private final SampleLists lists;
   private final List<TraitGroup> groups = new ArrayList<>();
-  private final BitSet lackingAny = new BitSet();
   private final PanelStore store;
   private final AtomicLong listSumsRoom;
   private long designRoom;
@@ -56,7 +51,7 @@ public final class Study {
     designRoom = budget.design() - Limits.designBytes(shared.layout(), lists.slots());
     List<Phenotype> phenotypes = table.phenotypes();
     boolean onHeap =
-        (long) Double.BYTES * lists.slots() * (phenotypes.size() + MAX_WIDTH) < spare / 2;
+        (long) Double.BYTES * lists.slots() * (phenotypes.size() + Panel.MAX_WIDTH) < spare / 2;
     int width = width(shared, onHeap ? spare : budget.panel());
     for (Method method : Method.values()) {
       int[] ofKind =
@@ -80,10 +75,11 @@ public final class Study {
     long fitting =
         Math.min(
             panelBytes / Double.BYTES / Math.max(1, design.slots()),
-            MAX_WIDTH
+            Panel.MAX_WIDTH
                 * budget.sums()
-                / (LEAST_BLOCK * BlockSums.bytesPerVariant(design.layout(), MAX_WIDTH)));
-    return Math.max(1, (int) Math.min(fitting, MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
+                / (LEAST_BLOCK * BlockSums.bytesPerVariant(design.layout(), Panel.MAX_WIDTH)));
+    return Math.max(
+        1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -117,9 +113,6 @@ public final class Study {
     int width = Panel.widthFor(models.size());
     double[] residuals =
         Panel.interleave(models.stream().map(NullModel::residuals).toList(), lists.slots());
-    if (method == Method.SHARED_LINEAR) {
-      models.forEach(model -> lackingAny.or(model.lacking()));
-    }
     Design design = models.getFirst().design();
     groups.add(
         new TraitGroup(
@@ -128,11 +121,6 @@ public final class Study {
             design,
             store.add(residuals),
             new ListSums(lists, design.layout(), width, listSumsRoom)));
-  }
-
-  /** The slots that lack one of the phenotypes whose sums are shared. Not to be changed. */
-  BitSet lackingAny() {
-    return lackingAny;
   }
 
   Budget budget() {

@@ -4,6 +4,7 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import static roost.scan.stats.Score.FEW_SAMPLES;
 
 import roost.scan.stats.Result.Outcome;
+import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.Listed;
@@ -25,6 +26,7 @@ public final class CaseControlTest {
   private static final double SIGNIFICANT = -1.999;
 
   private final Design design;
+  private final CarrierLister lister = new CarrierLister();
   private final Score score;
   private final Refits refits;
   private final Saddlepoint saddlepoint;
@@ -32,8 +34,8 @@ public final class CaseControlTest {
 
   public CaseControlTest(Design design, SampleLists lists, long cacheBytes) {
     this.design = design;
-    score = new Score(design);
-    refits = new Refits(design, lists, cacheBytes);
+    score = new Score(design, lister);
+    refits = new Refits(design, lists, lister, cacheBytes);
     saddlepoint = new Saddlepoint(score.terms);
     firth = new OffsetFirth(score.terms);
   }
@@ -177,7 +179,7 @@ public final class CaseControlTest {
     if (isCentral() && called.length > FEW_SAMPLES) {
       return Outcome.TESTED;
     }
-    double[] copies = copiesOf(called, subject.calls().carriers());
+    double[] copies = copiesOf(called, lister.of(subject.calls().carriers()));
     score.listAll(fitted, called, copies);
     result.log10P = log10PFromCarriers();
     if (called.length <= FEW_SAMPLES || !setEffect(result)) {

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import roost.scan.sums.Calls;
+import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.Listed;
@@ -23,13 +24,15 @@ final class Refits {
   private record Fit(LogisticFit model, double[] sums) {}
 
   private final Design design;
+  private final CarrierLister lister;
   private final SampleLists lists;
   private final NarrowSums summer;
   private final long mostPatterns;
   private final LinkedHashMap<Pattern, Fit> fits = new LinkedHashMap<>(16, 0.75f, true);
   private @Nullable Panel panel;
 
-  Refits(Design design, SampleLists lists, long cacheBytes) {
+  Refits(Design design, SampleLists lists, CarrierLister lister, long cacheBytes) {
+    this.lister = lister;
     this.design = design;
     this.lists = lists;
     summer = new NarrowSums(design);
@@ -49,7 +52,7 @@ final class Refits {
       }
     }
     setResiduals(fit, subject, calls.missing());
-    setResiduals(fit, subject, calls.carriers());
+    setResiduals(fit, subject, lister.of(calls.carriers()));
     double[] samples = Layout.allocate(design.layout().sampleSums());
     summer.addSamples(panel(), calls.missing(), samples);
     for (int i = 0; i < samples.length; i++) {
@@ -70,7 +73,7 @@ final class Refits {
   /** The subject under the fit on its {@link #called} samples, all of which get their residuals. */
   Subject onCalled(Subject subject, int[] called) {
     Fit fit = fit(subject, called);
-    setResiduals(fit, subject, subject.calls().carriers());
+    setResiduals(fit, subject, lister.of(subject.calls().carriers()));
     return withCarriers(subject.calls(), fit.sums());
   }
 
@@ -99,8 +102,8 @@ final class Refits {
 
   private Subject withCarriers(Calls calls, double[] samples) {
     double[] carriers = Layout.allocate(design.layout().carrierSums());
-    summer.addCarriers(
-        panel(), calls.carriers(), calls.carriers().from(), calls.carriers().to(), carriers, 0);
+    Listed listed = lister.of(calls.carriers());
+    summer.addCarriers(panel(), listed, listed.from(), listed.to(), carriers, 0);
     return new Subject(calls, panel(), 0, samples, carriers);
   }
 

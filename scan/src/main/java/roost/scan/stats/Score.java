@@ -2,6 +2,7 @@ package roost.scan.stats;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
+import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.Listed;
@@ -29,6 +30,7 @@ final class Score {
   final Adjusted adjusted;
 
   private final Design design;
+  private final CarrierLister lister;
   private final double[] step;
   private final double[] regression;
   private double samples;
@@ -46,7 +48,8 @@ final class Score {
   @SuppressWarnings("UnusedVariable")
   private double fetched;
 
-  Score(Design design) {
+  Score(Design design, CarrierLister lister) {
+    this.lister = lister;
     this.design = design;
     adjusted = new Adjusted(design);
     step = adjusted.equations.newVector();
@@ -146,7 +149,7 @@ final class Score {
     adjusted.equations.solve(adjusted.genotype, regression);
     terms.clear();
     few.clear();
-    Listed carriers = subject.calls().carriers();
+    Listed carriers = lister.of(subject.calls().carriers());
     double restWeight = weight;
     double restFirst = 0;
     double restSecond = adjusted.variance;

@@ -9,9 +9,9 @@ import java.util.BitSet;
  * @param missing their slots that have no call
  * @param countsRef whether the carriers are those of REF, as the rarer allele
  */
-public record Calls(BitSet lists, Listed missing, Listed carriers, boolean countsRef) {
-  /** The heap that it takes in a block, which also holds its lists by slot. */
+public record Calls(BitSet lists, Listed missing, Carriers carriers, boolean countsRef) {
+  /** The heap that it takes in a block. */
   public long bytes() {
-    return lists.size() / Byte.SIZE + 10L * (missing.size() + carriers.size());
+    return lists.size() / Byte.SIZE + missing.bytes() + carriers.bytes();
   }
 }

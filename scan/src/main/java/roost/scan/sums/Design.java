@@ -9,6 +9,7 @@ import java.util.List;
 public final class Design {
   private final Layout layout;
   private final char[] levels;
+  private final int[] levelEnds;
 
   /** Row after row, each starting with a 1. */
   final double[] rows;
@@ -18,8 +19,10 @@ public final class Design {
     this.levels = levels;
     layout = new Layout(columns.size(), levels.length == 0 ? 1 : levels[levels.length - 1] + 1);
     rows = Layout.allocate(Math.multiplyExact(levels.length, layout.columns()));
+    levelEnds = new int[layout.levels()];
     double[][] values = columns.toArray(double[][]::new);
     for (int slot = 0, at = 0; slot < levels.length; slot++) {
+      levelEnds[levels[slot]] = slot + 1;
       rows[at++] = 1;
       for (double[] column : values) {
         rows[at++] = column[slot];
@@ -54,6 +57,11 @@ public final class Design {
       odd = Math.fma(coefficients[j + 1], rows[at + j + 1], odd);
     }
     return even + odd;
+  }
+
+  /** The first slot of a later level, or the number of slots. */
+  int endOfLevel(int slot) {
+    return levelEnds[level(slot)];
   }
 
   /** Where the run of one level ends that starts at {@code slots[from]}. */

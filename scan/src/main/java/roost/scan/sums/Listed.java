@@ -8,13 +8,18 @@ import java.util.Arrays;
  * @param units for carriers: how much of the counted allele each has, at the same places
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Listed(int[] slots, char[] units, int from, int to) {
+public record Listed(int[] slots, char[] units, int from, int to) implements Carriers {
   public static Listed of(int[] slots) {
     return new Listed(slots, new char[0], 0, slots.length);
   }
 
   public int size() {
     return to - from;
+  }
+
+  @Override
+  public long bytes() {
+    return (long) size() * (units.length == 0 ? Integer.BYTES : Integer.BYTES + Character.BYTES);
   }
 
   public int[] toArray() {

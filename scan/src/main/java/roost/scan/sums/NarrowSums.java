@@ -60,7 +60,7 @@ public final class NarrowSums implements WeightedSums {
     int usable = 0;
     for (int i = 0; i < count; i++) {
       double r = values[slots[from + i]];
-      int has = isNotZero(r);
+      int has = Panel.has(r);
       usable += has;
       residuals[i] = r;
       weights[i] = panel.linear() ? has : Panel.weight(r);
@@ -109,7 +109,7 @@ public final class NarrowSums implements WeightedSums {
     for (int i = 0; i < count; i++) {
       double r = values[slots[from + i]];
       double g = units[from + i];
-      int usable = units[from + i] & -isNotZero(r);
+      int usable = units[from + i] & -Panel.has(r);
       weights[i] = panel.linear() ? usable : g * Panel.weight(r);
       copies += usable;
       score = Math.fma(g, r, score);
@@ -125,10 +125,5 @@ public final class NarrowSums implements WeightedSums {
     rows.pick(slots, from, count, layout.columns());
     int first = at + layout.carriers(design.level(slots[from]));
     Products.addScaled(rows, layout.columns(), weights, 0, count, sums, first);
-  }
-
-  /** 1 or 0, with no branch. */
-  private static int isNotZero(double residual) {
-    return (int) (-(Double.doubleToRawLongBits(residual) & Long.MAX_VALUE) >>> 63);
   }
 }

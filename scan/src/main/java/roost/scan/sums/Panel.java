@@ -1,6 +1,5 @@
 package roost.scan.sums;
 
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -16,6 +15,9 @@ public record Panel(Design design, boolean linear, int width, double[] residuals
   /** Stands for a residual of 0. Its square is still a normal number. */
   public static final double LEAST_RESIDUAL = 1e-100;
 
+  /** One for each bit of {@link #lackingLanes}. Wider panels would share little more. */
+  public static final int MAX_WIDTH = Integer.SIZE;
+
   /** The least width of more than one. */
   public static final int WIDTH_STEP = Products.PHENOTYPES_AT_ONCE;
 
@@ -24,38 +26,35 @@ public record Panel(Design design, boolean linear, int width, double[] residuals
   }
 
   /**
-   * Lays out each slot's residuals. After those of all slots comes, for each lane, a bitmap of the
-   * slots that lack it. A double takes 32 bits of that, so that none is a NaN.
+   * Lays out each slot's residuals. After those of all slots of a wide panel come their {@link
+   * #lackingLanes}, each in the low half of a double, so that none is a NaN.
    */
   public static double[] interleave(List<double[]> phenotypes, int slots) {
     int width = widthFor(phenotypes.size());
+    if (width == 1) {
+      return phenotypes.getFirst();
+    }
     double[][] columns = phenotypes.toArray(double[][]::new);
-    int words = Math.ceilDiv(slots, Integer.SIZE);
-    double[] residuals = Layout.allocate(Math.multiplyExact(slots + words, width));
-    for (int word = 0; word < words; word++) {
-      int end = Math.min(slots, (word + 1) * Integer.SIZE);
+    double[] residuals = Layout.allocate(Math.multiplyExact(slots, width + 1));
+    for (int slot = 0; slot < slots; slot++) {
+      long lacking = 0;
       for (int lane = 0; lane < columns.length; lane++) {
-        long lacking = 0;
-        for (int slot = word * Integer.SIZE; slot < end; slot++) {
-          residuals[slot * width + lane] = columns[lane][slot];
-          lacking |= (columns[lane][slot] == 0 ? 1L : 0) << (slot % Integer.SIZE);
-        }
-        residuals[slots * width + lane * words + word] = Double.longBitsToDouble(lacking);
+        residuals[slot * width + lane] = columns[lane][slot];
+        lacking |= (1L - has(columns[lane][slot])) << lane;
       }
+      residuals[slots * width + slot] = Double.longBitsToDouble(lacking);
     }
     return residuals;
   }
 
-  /** The slots that lack a lane's phenotype. */
-  int[] lacking(int lane) {
-    int words = Math.ceilDiv(design.slots(), Integer.SIZE);
-    int first = design.slots() * width + lane * words;
-    long[] bits = new long[Math.ceilDiv(words, 2)];
-    for (int word = 0; word < words; word++) {
-      bits[word / 2] |=
-          Double.doubleToRawLongBits(residuals[first + word]) << (word % 2 * Integer.SIZE);
-    }
-    return BitSet.valueOf(bits).stream().toArray();
+  /** A bit for each phenotype of a wide panel that a slot lacks. */
+  int lackingLanes(int slot) {
+    return (int) Double.doubleToRawLongBits(residuals[design.slots() * width + slot]);
+  }
+
+  /** Whether a residual is of a sample that has the phenotype: 1 or 0, with no branch. */
+  static int has(double residual) {
+    return (int) (-(Double.doubleToRawLongBits(residual) & Long.MAX_VALUE) >>> 63);
   }
 
   public double residual(int slot, int lane) {

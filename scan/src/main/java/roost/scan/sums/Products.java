@@ -89,18 +89,6 @@ final class Products {
     }
   }
 
-  /**
-   * Adds {@code rows[i][a] * rows[i][b]} to the lower half of a square of sums, for the columns
-   * that follow the first.
-   */
-  static void addSquare(Rows rows, int slopes, int side, int to, double[] sums, int at) {
-    for (int a = 0; a < slopes; a += FEATURES_AT_ONCE) {
-      for (int b = 0; b < Math.min(a + FEATURES_AT_ONCE, slopes); b += PHENOTYPES_AT_ONCE) {
-        addTile(rows, 1 + a, rows, 1 + b, side, 0, to, sums, at + a * side + b);
-      }
-    }
-  }
-
   private static void addTile(
       Rows features,
       int firstFeature,

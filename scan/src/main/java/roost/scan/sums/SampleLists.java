@@ -25,12 +25,18 @@ public final class SampleLists {
       }
       return new Span(count, least, greatest, ascending);
     }
+
+    boolean isRun() {
+      return ascending && count == greatest - least + 1;
+    }
   }
 
   private final int slots;
   private final int[] numbers;
   private final int[][] lists;
   private final Span[] spans;
+  private final long[][] slotted;
+  private final boolean allInOrder;
 
   /** Takes the slot of each column of each list. A column without one has {@code slots}. */
   public SampleLists(int slots, List<int[]> given) {
@@ -47,6 +53,18 @@ public final class SampleLists {
     for (int number = 0; number < numbers.length; number++) {
       numbers[order.get(number)] = number;
     }
+    slotted = Arrays.stream(lists).map(list -> slotted(list, slots)).toArray(long[][]::new);
+    BitSet all = new BitSet();
+    all.set(0, lists.length);
+    allInOrder = ascend(all);
+  }
+
+  private static long[] slotted(int[] slotOfColumn, int none) {
+    long[] words = new long[Math.ceilDiv(slotOfColumn.length, Long.SIZE)];
+    for (int column = 0; column < slotOfColumn.length; column++) {
+      words[column >>> 6] |= (slotOfColumn[column] == none ? 0L : 1L) << column;
+    }
+    return words;
   }
 
   /** The number of the list that was given at this place. */
@@ -71,16 +89,31 @@ public final class SampleLists {
     return spans[list].count();
   }
 
-  /** Whether each column of a list has a slot, and that is one past the column before's. */
+  public int leastSlot(int list) {
+    return spans[list].least();
+  }
+
+  /** The columns that have a slot, as bits. Not to be changed. */
+  public long[] slottedColumns(int list) {
+    return slotted[list];
+  }
+
+  /** Whether each of a list's slots is one past the one before. Some columns may have none. */
+  public boolean isRun(int list) {
+    return spans[list].isRun();
+  }
+
+  /** Whether it is a run in which every column has a slot. */
   public boolean isRange(int list) {
-    Span span = spans[list];
-    return span.ascending()
-        && span.count() == lists[list].length
-        && span.count() == span.greatest() - span.least() + 1;
+    return isRun(list) && slotCount(list) == lists[list].length;
   }
 
   /** Whether the slots of some lists ascend, taken list by list and column by column. */
   public boolean areInOrder(BitSet chosen) {
+    return allInOrder || ascend(chosen);
+  }
+
+  private boolean ascend(BitSet chosen) {
     int reached = -1;
     for (int list = chosen.nextSetBit(0); list >= 0; list = chosen.nextSetBit(list + 1)) {
       if (!spans[list].ascending() || spans[list].least() <= reached) {
@@ -93,18 +126,30 @@ public final class SampleLists {
 
   /** The slots of one list, in order. */
   int[] slotsOf(int list) {
-    return Arrays.stream(lists[list]).filter(slot -> slot < slots).sorted().toArray();
+    int[] found = new int[slotCount(list)];
+    int count = 0;
+    for (int slot : lists[list]) {
+      if (slot < slots) {
+        found[count++] = slot;
+      }
+    }
+    Arrays.sort(found);
+    return found;
   }
 
   /** The slots of several lists. */
   public BitSet slotsOf(BitSet chosen) {
-    long[] words = new long[slots / Long.SIZE + 1];
+    BitSet found = new BitSet(slots + 1);
     for (int list = chosen.nextSetBit(0); list >= 0; list = chosen.nextSetBit(list + 1)) {
-      for (int slot : lists[list]) {
-        words[slot >>> 6] |= 1L << slot;
+      if (isRun(list)) {
+        found.set(leastSlot(list), leastSlot(list) + slotCount(list));
+      } else {
+        for (int slot : lists[list]) {
+          found.set(slot);
+        }
       }
     }
-    words[slots >>> 6] &= ~(1L << slots);
-    return BitSet.valueOf(words);
+    found.clear(slots);
+    return found;
   }
 }

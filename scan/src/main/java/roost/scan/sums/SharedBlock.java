@@ -1,67 +1,83 @@
 package roost.scan.sums;
 
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
- * Sums for linear phenotypes that few samples lack. Those without a residual are made once for all
- * panels, and each phenotype takes out the few samples that it lacks.
+ * Sums for wide panels of linear phenotypes that few samples lack. Those without a residual are
+ * made once for all panels, and each phenotype takes out the few samples that it lacks.
  */
 public final class SharedBlock implements BlockSums {
-  private final Design design;
   private final Layout layout;
-  private final PlainSums plain;
+  private final Tiles tiles;
+  private final Moments moments;
+  private final CarrierSums allCarriers;
   private final LackingSums lacking;
   private final ResidualSums residuals;
+  private final double[] noResiduals;
+  private final long[] everyone;
   private Block block = Block.EMPTY;
 
-  /** By variant, the plain sums over all slots. The uncalled are in the form of {@link #plain}. */
+  /** By variant, in the form of {@link #moments}. */
   private double[] allUncalled = {};
 
-  private double[] allCarriers = {};
+  /** Those of the variant in hand, in the usual layout. */
+  private final double[] variantUncalled;
 
-  /** Takes the slots that lack any of the phenotypes that it will meet. */
-  public SharedBlock(Design design, BitSet lackingAny) {
-    this.design = design;
+  public SharedBlock(Design design) {
     layout = design.layout();
-    plain = new PlainSums(design);
-    lacking = new LackingSums(design, lackingAny);
+    tiles = new Tiles(design);
+    moments = new Moments(design);
+    allCarriers = new CarrierSums(design);
+    lacking = new LackingSums(design);
     residuals = new ResidualSums(design);
+    noResiduals = new double[design.slots()];
+    everyone = new long[Math.ceilDiv(design.slots(), Long.SIZE)];
+    Arrays.fill(everyone, -1);
+    variantUncalled = new double[layout.sampleSums()];
   }
 
   @Override
   public void take(Block block) {
     this.block = block;
-    lacking.take(block);
-    allUncalled = Layout.cleared(allUncalled, block.size() * plain.length());
-    allCarriers = Layout.cleared(allCarriers, block.size() * layout.carrierSums());
-    Tiles.visit(
-        design,
+    allCarriers.clear(block.size());
+    tiles.visitCarriers(
+        layout.columns() + 1,
+        block.carriers(),
+        (i, list, from, to) -> allCarriers.add(i, list, from, to, noResiduals),
+        (i, bits, from, to) -> allCarriers.add(i, bits, everyone, from, to, noResiduals));
+    allUncalled = Layout.cleared(allUncalled, block.size() * moments.length());
+    tiles.visitUncalled(
         layout.columns(),
         block.missing(),
         (i, list, from, to) ->
-            plain.addSamples(list.slots(), from, to, allUncalled, i * plain.length()));
-    Tiles.visit(
-        design,
-        layout.columns(),
-        block.carriers(),
-        (i, list, from, to) ->
-            plain.addCarriers(list, from, to, allCarriers, i * layout.carrierSums()));
+            moments.add(list.slots(), from, to, null, allUncalled, i * moments.length()));
   }
 
   @Override
   public void start(Panel panel, int lanes) {
-    residuals.start(block, panel);
-    lacking.start(panel, lanes);
+    int doubles = panel.width() + layout.columns();
+    residuals.start(panel, block.size());
+    lacking.carriers.clear(block.size() * panel.width());
+    tiles.visitCarriers(
+        doubles,
+        block.carriers(),
+        (i, list, from, to) -> {
+          residuals.addCarriers(i, list, from, to);
+          lacking.addCarriers(panel, i, list, from, to);
+        });
+    tiles.visitUncalled(doubles, block.missing(), residuals::addUncalled);
   }
 
   @Override
   public void pick(Panel panel, int variant, int lane, double[] uncalled, double[] carriers) {
-    Arrays.fill(uncalled, 0);
-    plain.copy(allUncalled, variant * plain.length(), uncalled, 0);
-    System.arraycopy(
-        allCarriers, variant * layout.carrierSums(), carriers, 0, layout.carrierSums());
-    lacking.subtract(lane, variant, uncalled, carriers);
+    if (lane == 0) {
+      Arrays.fill(variantUncalled, 0);
+      moments.addTo(variantUncalled, 1, allUncalled, variant * moments.length());
+      lacking.takeUncalled(panel, block.missing().get(variant));
+    }
+    System.arraycopy(variantUncalled, 0, uncalled, 0, variantUncalled.length);
+    lacking.subtractUncalled(lane, uncalled);
+    allCarriers.difference(variant, lacking.carriers, variant * panel.width() + lane, carriers);
     residuals.copyTo(lane, variant, uncalled, carriers);
   }
 }

@@ -12,8 +12,13 @@ public final class Slabs {
   private static final int USUAL_LENGTH = 1 << 20;
 
   private final List<Listed> slabs = new ArrayList<>();
+  private final boolean hasUnits;
   private int current;
   private int used;
+
+  public Slabs(boolean hasUnits) {
+    this.hasUnits = hasUnits;
+  }
 
   /** A list of this size, for the caller to fill. */
   public Listed take(int size) {
@@ -24,7 +29,7 @@ public final class Slabs {
     if (current == slabs.size()) {
       int next = slabs.isEmpty() ? FIRST_LENGTH : Math.min(USUAL_LENGTH, 2 * slabs.getLast().to());
       int length = Math.max(size, next);
-      slabs.add(new Listed(new int[length], new char[length], 0, length));
+      slabs.add(new Listed(new int[length], new char[hasUnits ? length : 0], 0, length));
     }
     Listed slab = slabs.get(current);
     used += size;

@@ -6,6 +6,7 @@ public final class WeightedBlock implements BlockSums {
 
   private final Layout layout;
   private final Summers summers;
+  private final Tiles tiles;
 
   /** By variant, sum and lane. */
   private double[] carrierSums = {};
@@ -19,6 +20,7 @@ public final class WeightedBlock implements BlockSums {
   public WeightedBlock(Design design, Summers summers) {
     this.summers = summers;
     layout = design.layout();
+    tiles = new Tiles(design);
   }
 
   @Override
@@ -32,8 +34,7 @@ public final class WeightedBlock implements BlockSums {
     WeightedSums summer = summers.of(panel);
     summedVariant = NONE;
     carrierSums = Layout.cleared(carrierSums, each * block.size());
-    Tiles.visit(
-        panel.design(),
+    tiles.visitCarriers(
         layout.columns() + panel.width(),
         block.carriers(),
         (i, list, from, to) -> summer.addCarriers(panel, list, from, to, carrierSums, i * each));

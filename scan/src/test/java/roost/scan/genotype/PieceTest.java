@@ -79,17 +79,39 @@ class PieceTest {
     encoder.encode(genotypes, out);
     int length = out.length();
 
-    ByteReader in = new ByteReader().open(out.putLong(-1).view());
-    piece.read(in, samples);
-    double[] found = new double[samples];
-    for (int i = 0; i < piece.missing().size(); i++) {
-      found[piece.missing().indexes()[i]] = Double.NaN;
+    out.putLong(-1);
+    for (boolean asBits : new boolean[] {false, true}) {
+      ByteReader in = new ByteReader().open(out.view());
+      assertThat(read(in, samples, asBits)).isEqualTo(copies);
+      assertThat(in.position()).isEqualTo(length);
     }
-    for (int i = 0; i < piece.carriers().size(); i++) {
-      found[piece.carriers().indexes()[i]] = (double) piece.units()[i] / Piece.UNITS_PER_COPY;
-    }
-    assertThat(found).isEqualTo(copies);
-    assertThat(in.position()).isEqualTo(length);
     return length;
+  }
+
+  private double[] read(ByteReader in, int samples, boolean asBits) {
+    int base = 1000;
+    int first = 3;
+    double[] found = new double[samples];
+    int[] listed = new int[first + samples];
+    char[] units = new char[listed.length];
+    int missing = piece.open(in, samples);
+    int carriers = piece.listMissing(in, base, listed, first);
+    for (int i = first; i < first + missing; i++) {
+      found[listed[i] - base] = Double.NaN;
+    }
+    if (asBits && piece.isDense()) {
+      long[] carrying = piece.carrierBits(in);
+      for (int column = 0; column < samples; column++) {
+        found[column] +=
+            (carrying[column >>> 6] >>> column & 1)
+                + (piece.homozygousBits()[column >>> 6] >>> column & 1);
+      }
+    } else {
+      piece.listCarriers(in, base, listed, units, first);
+      for (int i = first; i < first + carriers; i++) {
+        found[listed[i] - base] = (double) units[i] / Piece.UNITS_PER_COPY;
+      }
+    }
+    return found;
   }
 }

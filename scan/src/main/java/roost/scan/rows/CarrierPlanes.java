@@ -1,0 +1,150 @@
+package roost.scan.rows;
+
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import roost.scan.sums.CarrierBits;
+import roost.scan.sums.CarrierLister;
+import roost.scan.sums.Carriers;
+import roost.scan.sums.Listed;
+import roost.scan.sums.Slabs;
+
+/**
+ * Gathers one variant's carriers by their slots, in the form of {@link CarrierBits}. A sample that
+ * no phenotype uses may come twice, and the order of the two changes nothing.
+ */
+final class CarrierPlanes {
+  private static final int BOTH_COPIES = 2 * UNITS_PER_COPY;
+
+  private final int length;
+  private final CarrierLister lister = new CarrierLister();
+
+  /** Those before the one in hand belong to the block's variants. */
+  private final List<long[]> arrays = new ArrayList<>();
+
+  private int taken;
+  private long[] words;
+
+  /** By slot: the units of carriers whose dosage is no whole number, and otherwise 0. */
+  private final char[] fractions;
+
+  private boolean fractional;
+
+  /** What came as bits. */
+  private int carriers;
+
+  private int twos;
+
+  CarrierPlanes(int slots) {
+    length = 2 * (slots / Long.SIZE + 2);
+    words = new long[length];
+    arrays.add(words);
+    fractions = new char[slots];
+  }
+
+  /** Whether so many calls take more room in a list. */
+  boolean suits(int count) {
+    return (long) count * (Integer.BYTES + Character.BYTES) > (long) length * Long.BYTES;
+  }
+
+  int carriers() {
+    return carriers;
+  }
+
+  long units() {
+    return (long) (carriers + twos) * UNITS_PER_COPY;
+  }
+
+  /** Adds the columns that have slots, which follow each other from {@code first}. */
+  void add(long[] carrying, long[] homozygous, long[] slotted, int first) {
+    long[] words = this.words;
+    for (int word = 0, slot = first; word < slotted.length; word++) {
+      long mask = slotted[word];
+      long any = mask == -1 ? carrying[word] : Long.compress(carrying[word], mask);
+      long both = mask == -1 ? homozygous[word] : Long.compress(homozygous[word], mask);
+      int at = 2 * (slot >>> 6);
+      words[at] |= any << slot;
+      words[at + 1] |= both << slot;
+      words[at + 2] |= any >>> 1 >>> ~slot;
+      words[at + 3] |= both >>> 1 >>> ~slot;
+      carriers += Long.bitCount(any);
+      twos += Long.bitCount(both);
+      slot += Long.bitCount(mask);
+    }
+  }
+
+  void add(SlotList list, boolean dosages) {
+    long[] words = this.words;
+    for (int i = 0; i < list.size; i++) {
+      int slot = list.slots[i];
+      words[2 * (slot >>> 6)] |= 1L << slot;
+      words[2 * (slot >>> 6) + 1] |= (long) ((BOTH_COPIES - 1 - list.units[i]) >>> 31) << slot;
+    }
+    for (int i = 0; dosages && i < list.size; i++) {
+      if (list.units[i] != UNITS_PER_COPY && list.units[i] != BOTH_COPIES) {
+        fractional = true;
+        fractions[list.slots[i]] = (char) Math.max(fractions[list.slots[i]], list.units[i]);
+      }
+    }
+  }
+
+  /** Counts the other allele of the called samples. */
+  void turnRound(BitSet called) {
+    long[] among = Arrays.copyOf(called.toLongArray(), length / 2);
+    for (int word = 0; word < among.length; word++) {
+      long any = words[2 * word];
+      words[2 * word] = among[word] & ~words[2 * word + 1];
+      words[2 * word + 1] = among[word] & ~any;
+    }
+    for (int slot = 0; fractional && slot < fractions.length; slot++) {
+      fractions[slot] = (char) (fractions[slot] == 0 ? 0 : BOTH_COPIES - fractions[slot]);
+    }
+  }
+
+  /** Returns the carriers in the form that suits them, and starts afresh. */
+  Carriers take(Slabs slabs) {
+    carriers = 0;
+    twos = 0;
+    CarrierBits bits = new CarrierBits(words);
+    if (!fractional && suits(bits.size())) {
+      if (++taken == arrays.size()) {
+        arrays.add(new long[length]);
+      }
+      use(taken);
+      return bits;
+    }
+    Listed found = lister.of(bits);
+    Listed kept = slabs.take(found.size());
+    System.arraycopy(found.slots(), 0, kept.slots(), kept.from(), found.size());
+    System.arraycopy(found.units(), 0, kept.units(), kept.from(), found.size());
+    if (fractional) {
+      takeFractions(kept);
+    }
+    use(taken);
+    return kept;
+  }
+
+  private void takeFractions(Listed into) {
+    for (int i = into.from(); i < into.to(); i++) {
+      char fraction = fractions[into.slots()[i]];
+      into.units()[i] = fraction == 0 ? into.units()[i] : fraction;
+    }
+    Arrays.fill(fractions, (char) 0);
+    fractional = false;
+  }
+
+  private void use(int array) {
+    words = arrays.get(array);
+    Arrays.fill(words, 0);
+  }
+
+  /** Takes back the bits of all variants so far. Arrays that this block didn't reach are let go. */
+  void release() {
+    arrays.subList(taken + 1, arrays.size()).clear();
+    taken = 0;
+    use(0);
+  }
+}

@@ -1,0 +1,44 @@
+package roost.scan.sums;
+
+/**
+ * The calls of a common variant, at two bits a slot.
+ *
+ * @param words for each 64 slots, a word of those with any copy, and then a word of those with two
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record CarrierBits(long[] words) implements Carriers {
+  @Override
+  public long bytes() {
+    return (long) Long.BYTES * words.length;
+  }
+
+  public int size() {
+    return countAround(0, slots());
+  }
+
+  int slots() {
+    return words.length / 2 * Long.SIZE;
+  }
+
+  /** The carriers of one word that are among the slots from {@code from} up to {@code to}. */
+  long carrying(int word, int from, int to) {
+    long bits = words[2 * word];
+    if (word == from >>> 6) {
+      bits &= -1L << from;
+    }
+    return word == to >>> 6 ? bits & ~(-1L << to) : bits;
+  }
+
+  long homozygous(int word) {
+    return words[2 * word + 1];
+  }
+
+  /** Counts the carriers of whole words. In so short a loop, many lines are fetched at once. */
+  int countAround(int from, int to) {
+    int count = 0;
+    for (int word = from >>> 6; word << 6 < to; word++) {
+      count += Long.bitCount(words[2 * word]);
+    }
+    return count;
+  }
+}

@@ -1,0 +1,114 @@
+package roost.scan.sums;
+
+import java.util.Arrays;
+
+/**
+ * The sums of {@link SharedBlock}, to the last bit, for a phenotype that has a panel to itself. It
+ * has nothing to share, so those with its residuals are made in the same passes as the others.
+ */
+public final class LoneBlock implements BlockSums {
+  private final Design design;
+  private final Tiles tiles;
+  private final Moments moments;
+  private final CarrierSums allCarriers;
+  private final CarrierSums lackingCarriers;
+  private final double[] lackingUncalled;
+
+  /** Sets of slots: all, and those that lack the phenotype. */
+  private final long[] everyone;
+
+  private final long[] lacking;
+  private Listed chosen = Listed.of(new int[0]);
+  private Block block = Block.EMPTY;
+
+  /** By variant, in the form of {@link #moments}. */
+  private double[] allUncalled = {};
+
+  public LoneBlock(Design design) {
+    this.design = design;
+    tiles = new Tiles(design);
+    moments = new Moments(design);
+    allCarriers = new CarrierSums(design);
+    lackingCarriers = new CarrierSums(design);
+    lackingUncalled = new double[moments.length()];
+    lacking = new long[Math.ceilDiv(design.slots(), Long.SIZE)];
+    everyone = new long[lacking.length];
+    Arrays.fill(everyone, -1);
+  }
+
+  @Override
+  public void take(Block block) {
+    this.block = block;
+  }
+
+  @Override
+  public void start(Panel panel, int lanes) {
+    double[] residuals = panel.residuals();
+    findLacking(residuals);
+    int doubles = design.layout().columns() + 1;
+    allCarriers.clear(block.size());
+    lackingCarriers.clear(block.size());
+    tiles.visitCarriers(
+        doubles,
+        block.carriers(),
+        (i, list, from, to) -> {
+          allCarriers.add(i, list, from, to, residuals);
+          int count = chooseLacking(list, from, to);
+          if (count > 0) {
+            lackingCarriers.add(i, chosen, 0, count, residuals);
+          }
+        },
+        (i, bits, from, to) -> {
+          allCarriers.add(i, bits, everyone, from, to, residuals);
+          lackingCarriers.add(i, bits, lacking, from, to, residuals);
+        });
+    allUncalled = Layout.cleared(allUncalled, block.size() * moments.length());
+    tiles.visitUncalled(
+        doubles,
+        block.missing(),
+        (i, list, from, to) ->
+            moments.add(list.slots(), from, to, residuals, allUncalled, i * moments.length()));
+  }
+
+  private void findLacking(double[] residuals) {
+    for (int word = 0; word < lacking.length; word++) {
+      long bits = 0;
+      for (int slot = word << 6; slot < Math.min(design.slots(), (word + 1) << 6); slot++) {
+        bits |= (1L - Panel.has(residuals[slot])) << slot;
+      }
+      lacking[word] = bits;
+    }
+  }
+
+  /** Copies the entries that lack the phenotype to {@link #chosen}, and counts them. */
+  private int chooseLacking(Listed list, int from, int to) {
+    if (chosen.size() < to - from) {
+      chosen = new Listed(new int[2 * (to - from)], new char[2 * (to - from)], 0, 2 * (to - from));
+    }
+    int[] slots = list.slots();
+    int[] places = chosen.slots();
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      places[count] = i;
+      count += (int) (lacking[slots[i] >>> 6] >>> slots[i]) & 1;
+    }
+    for (int i = 0; i < count; i++) {
+      chosen.units()[i] = list.units().length == 0 ? 0 : list.units()[places[i]];
+      places[i] = slots[places[i]];
+    }
+    return count;
+  }
+
+  @Override
+  public void pick(Panel panel, int variant, int lane, double[] uncalled, double[] carriers) {
+    Listed missing = block.missing().get(variant);
+    int count = chooseLacking(missing, missing.from(), missing.to());
+    Arrays.fill(lackingUncalled, 0);
+    moments.add(chosen.slots(), 0, count, null, lackingUncalled, 0);
+    Arrays.fill(uncalled, 0);
+    moments.addTo(uncalled, 1, allUncalled, variant * moments.length());
+    moments.addTo(uncalled, -1, lackingUncalled, 0);
+    moments.copyResiduals(uncalled, allUncalled, variant * moments.length());
+    allCarriers.difference(variant, lackingCarriers, variant, carriers);
+  }
+}

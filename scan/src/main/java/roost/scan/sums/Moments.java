@@ -1,0 +1,144 @@
+package roost.scan.sums;
+
+import static roost.scan.sums.Packed.STRIP;
+import static roost.scan.sums.Products.FEATURES_AT_ONCE;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Σzzᵀ over samples, where z is x and, if they are given, one phenotype's residuals. The sums are
+ * made in a form of their own, as the patches that cover the lower triangle, and then {@link #addTo
+ * moved} to the usual layout. Not thread-safe.
+ */
+public final class Moments {
+  private static final int PATCH = FEATURES_AT_ONCE * STRIP;
+
+  private final Design design;
+  private final Layout layout;
+  private final int columns;
+  private final Packed packed;
+
+  /** Where the patches start for each four rows of the triangle, and then where they end. */
+  private final int[] bands;
+
+  /** With several levels, each keeps its Σx and Σrx after the patches. */
+  private final int levelsAt;
+
+  /** Where in the patches Σx is, and then Σrx. */
+  private final int[] levelPlaces;
+
+  /** Where in the patches each sum of the usual layout's triangle is. */
+  private final int[] trianglePlaces;
+
+  public Moments(Design design) {
+    this.design = design;
+    layout = design.layout();
+    columns = layout.columns();
+    packed = new Packed(columns + 1);
+    bands = new int[columns / FEATURES_AT_ONCE + 2];
+    for (int band = 1; band < bands.length; band++) {
+      bands[band] = bands[band - 1] + PATCH * Math.ceilDiv(band * FEATURES_AT_ONCE, STRIP);
+    }
+    levelsAt = bands[bands.length - 1];
+    levelPlaces = new int[2 * columns];
+    trianglePlaces = new int[layout.slopes() * columns / 2];
+    for (int a = 0, next = 0; a < columns; a++) {
+      levelPlaces[a] = place(a, 0);
+      levelPlaces[columns + a] = place(columns, a);
+      for (int b = 1; b <= a; b++) {
+        trianglePlaces[next++] = place(a, b);
+      }
+    }
+  }
+
+  private int place(int a, int b) {
+    return bands[a / FEATURES_AT_ONCE]
+        + b / STRIP * PATCH
+        + a % FEATURES_AT_ONCE * STRIP
+        + b % STRIP;
+  }
+
+  /** The sums over some samples that need no residuals, in the usual layout. */
+  public double[] of(int[] slots) {
+    double[] own = new double[length()];
+    add(slots, 0, slots.length, null, own, 0);
+    double[] sums = Layout.allocate(layout.sampleSums());
+    addTo(sums, 1, own, 0);
+    return sums;
+  }
+
+  /** How many sums its own form has. */
+  int length() {
+    return levelsAt + (layout.levels() == 1 ? 0 : layout.levels() * levelPlaces.length);
+  }
+
+  void add(int[] slots, int from, int to, double @Nullable [] residuals, double[] own, int first) {
+    for (int start = from, end; start < to; start = end) {
+      end = design.endOfLevel(slots, start, Math.min(to, start + Packed.ROWS));
+      packed.take(design.rows, columns, slots, start, end - start);
+      if (residuals != null) {
+        takeResiduals(residuals, slots, start, end - start);
+      }
+      swapLevel(design.level(slots[start]), own, first);
+      multiply(residuals == null ? columns : columns + 1, end - start, own, first);
+      swapLevel(design.level(slots[start]), own, first);
+    }
+  }
+
+  private void takeResiduals(double[] residuals, int[] slots, int from, int count) {
+    double[] values = packed.values;
+    int to = Packed.start(columns);
+    for (int i = 0; i < count; i++) {
+      values[to + i * STRIP] = residuals[slots[from + i]];
+    }
+  }
+
+  private void multiply(int rows, int count, double[] own, int first) {
+    for (int a = 0, at = first; a < rows; a += FEATURES_AT_ONCE) {
+      for (int b = 0; b < a + FEATURES_AT_ONCE; b += STRIP, at += PATCH) {
+        packed.multiply(a, packed, b, count, own, at, STRIP);
+      }
+    }
+  }
+
+  /** Brings a level's sums into the patches, or takes them back. */
+  private void swapLevel(int level, double[] own, int first) {
+    if (layout.levels() > 1) {
+      int at = first + levelsAt + level * levelPlaces.length;
+      for (int i = 0; i < levelPlaces.length; i++) {
+        double kept = own[at + i];
+        own[at + i] = own[first + levelPlaces[i]];
+        own[first + levelPlaces[i]] = kept;
+      }
+    }
+  }
+
+  private int placeOfLevel(int level, int i) {
+    return layout.levels() == 1 ? levelPlaces[i] : levelsAt + level * levelPlaces.length + i;
+  }
+
+  /**
+   * Adds the count, the triangle and the weights to the usual layout, or with −1 subtracts them.
+   */
+  void addTo(double[] sums, double sign, double[] own, int first) {
+    for (int i = 0; i < trianglePlaces.length; i++) {
+      sums[Layout.TRIANGLE + i] += sign * own[first + trianglePlaces[i]];
+    }
+    for (int level = 0; level < layout.levels(); level++) {
+      sums[Layout.COUNT] += sign * own[first + placeOfLevel(level, 0)];
+      for (int j = 0, at = layout.weights(level); j < columns; j++) {
+        sums[at + j] += sign * own[first + placeOfLevel(level, j)];
+      }
+    }
+  }
+
+  /** Sets the sums that have a residual. */
+  void copyResiduals(double[] sums, double[] own, int first) {
+    sums[Layout.OUTCOME] = own[first + place(columns, columns)];
+    for (int level = 0; level < layout.levels(); level++) {
+      for (int j = 0, at = layout.residuals(level); j < columns; j++) {
+        sums[at + j] = own[first + placeOfLevel(level, columns + j)];
+      }
+    }
+  }
+}
