@@ -55,7 +55,7 @@ final class Chronicle {
   }
 
   void failed(Attempt attempt, String message) {
-    ended(attempt, Mark.Kind.FAILED, Reports.head(message, MOST_REASON_CHARS));
+    ended(attempt, Mark.Kind.FAILED, Excerpts.head(message, MOST_REASON_CHARS));
   }
 
   private void ended(Attempt attempt, Mark.Kind how, String reason) {

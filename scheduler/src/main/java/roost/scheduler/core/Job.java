@@ -4,16 +4,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
 import roost.scheduler.plan.Planner;
+import roost.wire.proto.Boundaries;
 import roost.wire.proto.Counter;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupLocation;
+import roost.wire.proto.Handover;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
+import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerInfo;
 
@@ -66,7 +70,7 @@ final class Job {
             each -> new Stage(context, roster, timeline, each, this::placeOf, this::canStart));
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record);
     space = new Space(context, roster, tasks, shuffle);
-    recorder = new Recorder(context, this);
+    recorder = new Recorder(context, id, tasks);
   }
 
   /** The workers that have what a task reads; none if it is the same from everywhere. */
@@ -138,8 +142,22 @@ final class Job {
     return stage.equals(tasks.maps) && !tasks.reduces.running().isEmpty();
   }
 
-  @Nullable List<Counter> mapTotals() {
-    return mapTotals;
+  JobReport.Builder figures() {
+    JobReport.Builder report =
+        tally
+            .report()
+            .setMaps(tasks.maps.tasks.size())
+            .setReduces(tasks.reduces.tasks.size())
+            .setMapsDone(partsDone() ? tasks.maps.tasks.size() : tasks.maps.done())
+            .setMapShare(partsDone() ? 1 : tasks.maps.shareDone())
+            .setReduceShare(tasks.reduces.shareDone())
+            .setReducesDone(tasks.reduces.done())
+            .setAttemptsRunning(tasks.attemptsRunning())
+            .addAllCounters(counters());
+    if (tasks.finisher.complete()) {
+      tasks.finisher.results().stream().map(TaskResult::getSummary).forEach(report::setSummary);
+    }
+    return report;
   }
 
   /** Counts each task once. */
@@ -190,9 +208,17 @@ final class Job {
     shuffle.start();
   }
 
-  void boundariesLogged(JobRecord withBoundaries) {
-    record = withBoundaries;
-    shuffle.setRecord(withBoundaries);
+  /** Takes the log's answer to the recorder's last command. */
+  void replied(Reply reply) {
+    if (recorder.awaitsBoundaries() && !reply.hasFailure()) {
+      record = reply.getJob();
+      shuffle.setRecord(record);
+    }
+    recorder
+        .replied(reply)
+        .ifPresent(
+            refusal ->
+                fail(refusal.getCode(), "The job's results were refused: " + refusal.getMessage()));
   }
 
   /** Writes off all that the job has on these workers, in one round of reruns. */
@@ -228,7 +254,7 @@ final class Job {
     shuffle.announceSetup();
     space.tick();
     forecast.follow(mainStage(), context.now());
-    chronicle.logIfDue(() -> tally.progress(Reports.of(this)));
+    chronicle.logIfDue(() -> tally.progress(figures()));
   }
 
   private boolean isStalledWriter(Attempt attempt) {
@@ -243,9 +269,29 @@ final class Job {
       tasks.samples.setOpen(needsBoundaries());
       if (!needsBoundaries() && (partsDone() || shuffle.kept.settled())) {
         advancePastSample();
+      } else if (needsBoundaries()
+          && tasks.samples.complete()
+          && shuffle.kept.settled()
+          && !recorder.isBusy()) {
+        proposeBoundaries();
       }
     }
-    recorder.flush();
+    recorder.flush(this::handover);
+  }
+
+  private void proposeBoundaries() {
+    List<TaskResult> samples = tasks.samples.results();
+    UnaryOperator<Boundaries> withKept = shuffle.kept.choice(plan);
+    recorder.proposeBoundaries(
+        () -> withKept.apply(plan.sample().boundaries(samples, plan.reduces())));
+  }
+
+  private Handover handover(TaskResult result) {
+    Handover.Builder handover = tally.handover().setPlan(plan.fingerprint());
+    if (mapTotals != null && digest().stream().anyMatch(d -> d == result.getDigest())) {
+      handover.setMapsCounted(true).addAllMapCounters(mapTotals);
+    }
+    return handover.build();
   }
 
   private void advancePastSample() {
@@ -270,7 +316,7 @@ final class Job {
       tasks.finisher.tasks.forEach(tasks.finisher::undo);
       shuffle.announceOutputs();
     } else if (tasks.finisher.complete() && recorder.idle()) {
-      recorder.end(JobState.SUCCEEDED, Reports.of(this).build());
+      recorder.end(JobState.SUCCEEDED, figures().build());
     }
   }
 
@@ -291,7 +337,7 @@ final class Job {
 
   void fail(ErrorCode code, String error) {
     tasks.stop();
-    JobReport report = Reports.of(this).setError(error).setErrorCode(code).build();
+    JobReport report = figures().setError(error).setErrorCode(code).build();
     recorder.end(JobState.FAILED, report);
   }
 }

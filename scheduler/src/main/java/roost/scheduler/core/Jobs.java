@@ -71,7 +71,7 @@ final class Jobs {
     Job job = planned.remove(id);
     if (job != null) {
       job.tasks.stop();
-      job.chronicle.close(Reports.of(job));
+      job.chronicle.close(job.figures());
       job.shuffle.briefings.dismissAll();
       context.act(new Action.Release(job.plan));
     }

@@ -2,15 +2,15 @@ package roost.scheduler.core;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Command;
-import roost.wire.proto.Counter;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
@@ -33,16 +33,18 @@ final class Recorder {
           ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.FENCED);
 
   private final Context context;
-  private final Job job;
+  private final long job;
+  private final TaskTable tasks;
   private final SequencedSet<Task> waiting = new LinkedHashSet<>();
   private final Map<Task, TaskResult> batch = new LinkedHashMap<>();
   private @Nullable EndJob end;
   private Command.@Nullable KindCase inFlight;
   private long retryAt;
 
-  Recorder(Context context, Job job) {
+  Recorder(Context context, long job, TaskTable tasks) {
     this.context = context;
     this.job = job;
+    this.tasks = tasks;
   }
 
   void record(Task task) {
@@ -67,7 +69,7 @@ final class Recorder {
     if (end == null) {
       end =
           EndJob.newBuilder()
-              .setJob(job.id)
+              .setJob(job)
               .setEpoch(context.epoch)
               .setState(state)
               .setReport(report)
@@ -75,47 +77,41 @@ final class Recorder {
     }
   }
 
-  /** Proposes the next command, if there is one and none is in flight. */
-  void flush() {
-    if (inFlight != null || context.now() < retryAt) {
+  boolean isBusy() {
+    return inFlight != null || context.now() < retryAt;
+  }
+
+  /** It must not be busy. */
+  void proposeBoundaries(Supplier<Boundaries> offThisThread) {
+    SetBoundaries.Builder command = SetBoundaries.newBuilder().setJob(job).setEpoch(context.epoch);
+    propose(
+        Command.KindCase.SET_BOUNDARIES,
+        () -> Command.newBuilder().setSetBoundaries(command.setBoundaries(offThisThread.get())));
+  }
+
+  /** Proposes the end or the next results, unless it is busy. A batch's first has a handover. */
+  void flush(Function<TaskResult, Handover> handover) {
+    if (isBusy()) {
       return;
     }
     if (end != null) {
       propose(Command.newBuilder().setEndJob(end));
-    } else if (job.started()
-        && job.needsBoundaries()
-        && job.tasks.samples.complete()
-        && job.shuffle.kept.settled()) {
-      proposeBoundaries();
     } else if (!waiting.isEmpty()) {
-      proposeResults();
+      proposeResults(handover);
     }
   }
 
-  private void proposeBoundaries() {
-    List<TaskResult> samples = job.tasks.samples.results();
-    UnaryOperator<Boundaries> withKept = job.shuffle.kept.choice(job.plan);
-    SetBoundaries.Builder command =
-        SetBoundaries.newBuilder().setJob(job.id).setEpoch(context.epoch);
-    propose(
-        Command.KindCase.SET_BOUNDARIES,
-        () ->
-            Command.newBuilder()
-                .setSetBoundaries(
-                    command.setBoundaries(
-                        withKept.apply(
-                            job.plan.sample().boundaries(samples, job.plan.reduces())))));
-  }
-
-  private void proposeResults() {
-    RecordResults.Builder command =
-        RecordResults.newBuilder().setJob(job.id).setEpoch(context.epoch);
+  private void proposeResults(Function<TaskResult, Handover> handover) {
+    RecordResults.Builder command = RecordResults.newBuilder().setJob(job).setEpoch(context.epoch);
     long bytes = 0;
     while (!waiting.isEmpty() && bytes < MOST_BATCH_BYTES) {
       Task task = waiting.removeFirst();
       TaskResult result = task.result;
       if (result != null) {
-        command.addResults(batch.isEmpty() ? withHandover(result) : result);
+        command.addResults(
+            batch.isEmpty()
+                ? result.toBuilder().setHandover(handover.apply(result)).build()
+                : result);
         batch.put(task, result);
         bytes += result.getSerializedSize();
       }
@@ -125,53 +121,49 @@ final class Recorder {
     }
   }
 
-  private TaskResult withHandover(TaskResult result) {
-    Handover.Builder handover = job.tally.handover().setPlan(job.plan.fingerprint());
-    List<Counter> mapTotals = job.mapTotals();
-    if (mapTotals != null && job.digest().stream().anyMatch(d -> d == result.getDigest())) {
-      handover.setMapsCounted(true).addAllMapCounters(mapTotals);
-    }
-    return result.toBuilder().setHandover(handover).build();
-  }
-
   private void propose(Command.Builder command) {
     propose(command.getKindCase(), () -> command);
   }
 
   private void propose(Command.KindCase kind, Action.Draft draft) {
     inFlight = kind;
-    context.act(new Action.Propose(job.id, draft));
+    context.act(new Action.Propose(job, draft));
   }
 
-  void replied(Reply reply) {
-    Command.KindCase kind = inFlight;
+  /** Returns the refusal, if it is one that the job can't get past. */
+  Optional<Failure> replied(Reply reply) {
+    boolean wasEnd = inFlight == Command.KindCase.END_JOB;
     inFlight = null;
+    Optional<Failure> fatal = Optional.empty();
     if (reply.hasFailure()) {
-      refused(reply.getFailure(), kind);
-    } else if (kind == Command.KindCase.SET_BOUNDARIES) {
-      job.boundariesLogged(reply.getJob());
-    } else if (kind == Command.KindCase.END_JOB) {
+      fatal = refused(reply.getFailure(), wasEnd);
+    } else if (wasEnd) {
       // Nothing more to write: the job is removed when its end is announced.
       retryAt = Long.MAX_VALUE;
     }
     batch.clear();
+    return fatal;
   }
 
-  private void refused(Failure failure, Command.@Nullable KindCase kind) {
+  boolean awaitsBoundaries() {
+    return inFlight == Command.KindCase.SET_BOUNDARIES;
+  }
+
+  private Optional<Failure> refused(Failure failure, boolean wasEnd) {
     if (failure.getCode() == ErrorCode.BLOCK_SEALED) {
       runAgainWhatWasSealed(Set.copyOf(failure.getBlocksList()));
-      return;
+      return Optional.empty();
     }
     retryAt = context.now() + Event.Tick.INTERVAL.toNanos();
     if (PASSING.contains(failure.getCode())) {
       // Safe even if the batch was logged: recording an attempt again changes nothing.
       waiting.addAll(batch.keySet());
-    } else {
-      if (kind == Command.KindCase.END_JOB && end != null && end.getState() == JobState.SUCCEEDED) {
-        end = null;
-      }
-      job.fail(failure.getCode(), "The job's results were refused: " + failure.getMessage());
+      return Optional.empty();
     }
+    if (wasEnd && end != null && end.getState() == JobState.SUCCEEDED) {
+      end = null;
+    }
+    return Optional.of(failure);
   }
 
   private void runAgainWhatWasSealed(Set<Long> sealed) {
@@ -182,7 +174,7 @@ final class Recorder {
                   .flatMap(file -> file.getData().getExtentsList().stream())
                   .anyMatch(extent -> sealed.contains(extent.getBlock()));
           if (hit && result.equals(task.result)) {
-            job.tasks.of(task).undo(task);
+            tasks.of(task).undo(task);
           } else {
             waiting.add(task);
           }

@@ -7,9 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.JobReport;
-import roost.wire.proto.TaskResult;
 
-/** Words and figures about a job, for its user. All of them are bounded. */
+/** Words about a job, for its user. All of them are bounded. */
 final class Reports {
   private static final int MOST_LINES = 10;
   private static final int MOST_LINE_CHARS = 500;
@@ -17,24 +16,6 @@ final class Reports {
   private static final int MOST_LOG_CHARS = 2 << 10;
 
   private Reports() {}
-
-  static JobReport.Builder of(Job job) {
-    JobReport.Builder report =
-        job.tally
-            .report()
-            .setMaps(job.tasks.maps.tasks.size())
-            .setReduces(job.tasks.reduces.tasks.size())
-            .setMapsDone(job.partsDone() ? job.tasks.maps.tasks.size() : job.tasks.maps.done())
-            .setMapShare(job.partsDone() ? 1 : job.tasks.maps.shareDone())
-            .setReduceShare(job.tasks.reduces.shareDone())
-            .setReducesDone(job.tasks.reduces.done())
-            .setAttemptsRunning(job.tasks.attemptsRunning())
-            .addAllCounters(job.counters());
-    if (job.tasks.finisher.complete()) {
-      job.tasks.finisher.results().stream().map(TaskResult::getSummary).forEach(report::setSummary);
-    }
-    return report;
-  }
 
   static JobReport ofRunning(Job job, Roster roster) {
     List<String> statuses =
@@ -44,7 +25,7 @@ final class Reports {
             .limit(MOST_LINES)
             .map(each -> line(each.task + " on " + each.worker.name() + ": " + each.status()))
             .toList();
-    JobReport.Builder report = of(job).setReducing(job.mainStage().equals(job.tasks.reduces));
+    JobReport.Builder report = job.figures().setReducing(job.mainStage().equals(job.tasks.reduces));
     job.forecast.secondsLeft(job.mainStage()).ifPresent(report::setSecondsLeft);
     return report.addAllWaiting(waiting(job, roster)).addAllStatuses(statuses).build();
   }
@@ -105,7 +86,7 @@ final class Reports {
   /** The job's error, when a task has failed for the last time. */
   static String failure(Attempt attempt, AttemptEnded last) {
     Task task = attempt.task;
-    String log = tail(last.getLog().strip(), MOST_LOG_CHARS);
+    String log = Excerpts.tail(last.getLog().strip(), MOST_LOG_CHARS);
     return "Task %s failed %d times, last on %s: %s"
             .formatted(task, task.ownFailures, attempt.worker.name(), messageOf(last))
         + (task.input == null || task.input.label().isEmpty()
@@ -129,18 +110,10 @@ final class Reports {
   }
 
   static String messageOf(AttemptEnded ended) {
-    return head(ended.getFailure().getMessage(), MOST_MESSAGE_CHARS);
+    return Excerpts.head(ended.getFailure().getMessage(), MOST_MESSAGE_CHARS);
   }
 
   private static String line(String text) {
-    return head(text, MOST_LINE_CHARS);
-  }
-
-  static String head(String text, int chars) {
-    return text.length() <= chars ? text : text.substring(0, chars) + "...";
-  }
-
-  static String tail(String text, int chars) {
-    return text.length() <= chars ? text : "..." + text.substring(text.length() - chars);
+    return Excerpts.head(text, MOST_LINE_CHARS);
   }
 }

@@ -54,7 +54,7 @@ public final class SchedulerCore {
       case Event.JobChanged e -> jobs.changed(e.job());
       case Event.Planned e -> jobs.planned(e.job(), e.plan(), e.recorded());
       case Event.PlanFailed e -> jobs.planFailed(e.job(), e.failure());
-      case Event.Replied e -> jobs.update(e.job(), job -> job.recorder.replied(e.reply()));
+      case Event.Replied e -> jobs.update(e.job(), job -> job.replied(e.reply()));
       case Event.Draining e -> roster.setDraining(e.workers());
       case Event.CutOff e -> roster.setCutOff(e.workers());
       case Event.Attached e -> attached(e.session(), e.attach());

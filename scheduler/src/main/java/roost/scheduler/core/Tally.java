@@ -90,8 +90,8 @@ final class Tally {
         AttemptLog.newBuilder()
             .setAttempt(ended.getAttempt())
             .setWorker(worker.name())
-            .setError(Reports.head(ended.getFailure().getMessage(), MOST_LOG_CHARS))
-            .setText(Reports.tail(ended.getLog(), MOST_LOG_CHARS))
+            .setError(Excerpts.head(ended.getFailure().getMessage(), MOST_LOG_CHARS))
+            .setText(Excerpts.tail(ended.getLog(), MOST_LOG_CHARS))
             .build());
     if (logs.size() > (failed ? MOST_FAILURE_LOGS : MOST_OTHER_LOGS)) {
       logs.removeFirst();

@@ -1,0 +1,14 @@
+package roost.scheduler.core;
+
+/** Bounds text that comes from tasks. */
+final class Excerpts {
+  private Excerpts() {}
+
+  static String head(String text, int chars) {
+    return text.length() <= chars ? text : text.substring(0, chars) + "...";
+  }
+
+  static String tail(String text, int chars) {
+    return text.length() <= chars ? text : "..." + text.substring(text.length() - chars);
+  }
+}
