@@ -6,6 +6,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import roost.client.ClientConfig;
+import roost.wire.MetaClient;
+import roost.wire.rpc.Rpc;
 
 /** Names the client file of a cluster. */
 public class ConfOption {
@@ -14,6 +16,19 @@ public class ConfOption {
       paramLabel = "FILE",
       description = "The cluster's client file. Default: the one that ROOST_CONF names.")
   @Nullable Path conf;
+
+  /** What an admin command does with the metadata service. */
+  public interface MetaWork<R> {
+    R with(MetaClient meta) throws IOException, InterruptedException;
+  }
+
+  /** Unlike a whole client, this needs neither a leader nor a worker to begin. */
+  public <R> R onMeta(MetaWork<R> work) throws IOException, InterruptedException {
+    ClientConfig config = config();
+    try (Rpc rpc = config.rpc()) {
+      return work.with(new MetaClient(rpc, config.metaAddresses()));
+    }
+  }
 
   public ClientConfig config() throws IOException {
     return ClientConfig.load(file());

@@ -12,7 +12,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cli.ConfOption;
 import roost.cli.Terminal;
-import roost.client.ClientConfig;
 import roost.wire.Census;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -20,7 +19,6 @@ import roost.wire.methods.MetaMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerNames;
-import roost.wire.rpc.Rpc;
 
 /** {@code roost can-stop}. */
 @Command(
@@ -44,31 +42,33 @@ public final class CanStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClientConfig config = conf.config();
+    Map<String, String> members = MetaCommand.members(conf.config());
+    return conf.onMeta(meta -> awaitConsent(members, meta));
+  }
+
+  private int awaitConsent(Map<String, String> members, MetaClient meta)
+      throws IOException, InterruptedException {
     String names = String.join(", ", nodes);
-    try (Rpc rpc = config.rpc()) {
-      String shown = "";
-      String reasons = objections(config, rpc);
-      while (!reasons.isEmpty()) {
-        if (!wait) {
-          throw new RoostException(
-              ErrorCode.UNAVAILABLE, "Don't stop " + names + " now: " + reasons + ".");
-        }
-        if (!reasons.equals(shown)) {
-          System.err.println(Terminal.printable("Waiting: " + reasons + "."));
-          shown = reasons;
-        }
-        Thread.sleep(POLL);
-        reasons = objections(config, rpc);
+    String shown = "";
+    String reasons = objections(members, meta);
+    while (!reasons.isEmpty()) {
+      if (!wait) {
+        throw new RoostException(
+            ErrorCode.UNAVAILABLE, "Don't stop " + names + " now: " + reasons + ".");
       }
+      if (!reasons.equals(shown)) {
+        System.err.println(Terminal.printable("Waiting: " + reasons + "."));
+        shown = reasons;
+      }
+      Thread.sleep(POLL);
+      reasons = objections(members, meta);
     }
     System.out.println(Terminal.printable(names + " may stop now."));
     return 0;
   }
 
   /** Empty if there are none. */
-  private String objections(ClientConfig config, Rpc rpc) throws IOException {
-    Map<String, String> members = MetaCommand.members(config);
+  private String objections(Map<String, String> members, MetaClient meta) throws IOException {
     List<String> stopping = nodes.stream().filter(members::containsKey).distinct().toList();
     if (stopping.size() > 1) {
       throw new IllegalArgumentException(
@@ -78,7 +78,6 @@ public final class CanStopCommand implements Callable<Integer> {
     nodes.stream().filter(name -> !stopping.contains(name)).forEach(workers::addNames);
     List<String> reasons = new ArrayList<>();
     try {
-      MetaClient meta = new MetaClient(rpc, config.metaAddresses());
       reasons.addAll(meta.call(MetaMethods.CAN_STOP, workers.build()).getReasonsList());
     } catch (RoostException e) {
       if (e.code() != ErrorCode.UNAVAILABLE) {
@@ -87,7 +86,7 @@ public final class CanStopCommand implements Callable<Integer> {
       reasons.add("no metadata leader answers");
     }
     if (!stopping.isEmpty()) {
-      reasons.addAll(membersAway(members, stopping.getFirst(), Census.take(members, rpc)));
+      reasons.addAll(membersAway(members, stopping.getFirst(), Census.take(members, meta.rpc())));
     }
     return String.join("; ", reasons);
   }

@@ -13,7 +13,6 @@ import picocli.CommandLine.Parameters;
 import roost.cli.ConfOption;
 import roost.cli.ProgressLine;
 import roost.cli.Terminal;
-import roost.client.ClientConfig;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -23,7 +22,6 @@ import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.SetDraining;
 import roost.wire.proto.WorkerState;
-import roost.wire.rpc.Rpc;
 
 /** {@code roost drain}. */
 @CommandLine.Command(
@@ -53,20 +51,20 @@ public final class DrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClientConfig config = conf.config();
-    try (Rpc rpc = config.rpc()) {
-      MetaClient meta = new MetaClient(rpc, config.metaAddresses());
-      meta.mutate(
-          Command.newBuilder()
-              .setSetDraining(SetDraining.newBuilder().addAllWorkers(workers).setDraining(!undo)));
-      if (undo || detach) {
-        workers.forEach(name -> say(name, undo ? "is back in service" : "is draining"));
-        return 0;
-      }
-      try (ProgressLine line = ProgressLine.start(() -> progress)) {
-        while (look(meta, line)) {
-          Thread.sleep(POLL);
-        }
+    return conf.onMeta(this::drain);
+  }
+
+  private int drain(MetaClient meta) throws IOException, InterruptedException {
+    meta.mutate(
+        Command.newBuilder()
+            .setSetDraining(SetDraining.newBuilder().addAllWorkers(workers).setDraining(!undo)));
+    if (undo || detach) {
+      workers.forEach(name -> say(name, undo ? "is back in service" : "is draining"));
+      return 0;
+    }
+    try (ProgressLine line = ProgressLine.start(() -> progress)) {
+      while (look(meta, line)) {
+        Thread.sleep(POLL);
       }
     }
     workers.forEach(name -> say(name, "is drained, and may be switched off"));

@@ -7,7 +7,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import roost.cli.ConfOption;
-import roost.client.ClientConfig;
 import roost.consensus.backup.BackupFile;
 import roost.wire.MetaClient;
 import roost.wire.methods.MemberMethods;
@@ -30,11 +29,8 @@ public final class MetaBackupCommand implements Callable<Integer> {
   Path file = Path.of("");
 
   @Override
-  public Integer call() throws IOException {
-    ClientConfig config = conf.config();
-    try (Rpc rpc = config.rpc()) {
-      return new MetaClient(rpc, config.metaAddresses()).retry(address -> save(rpc, address));
-    }
+  public Integer call() throws IOException, InterruptedException {
+    return conf.onMeta(meta -> meta.retry(address -> save(meta.rpc(), address)));
   }
 
   private int save(Rpc rpc, String address) throws IOException {

@@ -6,11 +6,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import roost.cli.ConfOption;
-import roost.client.ClientConfig;
-import roost.wire.MetaClient;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.ReplaceRequest;
-import roost.wire.rpc.Rpc;
 
 /** {@code roost meta replace}. */
 @Command(
@@ -30,14 +27,9 @@ public final class MetaReplaceCommand implements Callable<Integer> {
   String address = "";
 
   @Override
-  public Integer call() throws IOException {
-    ClientConfig config = conf.config();
-    try (Rpc rpc = config.rpc()) {
-      new MetaClient(rpc, config.metaAddresses())
-          .call(
-              MemberMethods.REPLACE,
-              ReplaceRequest.newBuilder().setName(name).setAddress(address).build());
-    }
+  public Integer call() throws IOException, InterruptedException {
+    ReplaceRequest request = ReplaceRequest.newBuilder().setName(name).setAddress(address).build();
+    conf.onMeta(meta -> meta.call(MemberMethods.REPLACE, request));
     System.out.printf(
         "%s is now at %s. Put that address in all nodes' and clients' files.%n", name, address);
     return 0;
