@@ -84,6 +84,15 @@ final class Block {
     return numbers[slot * firstCells.length + row];
   }
 
+  /** Of a cell that is a number. */
+  Grouping.Form form(int row, int column) {
+    return cells.form(firstCells[row] + column);
+  }
+
+  Example example(int row, int column) {
+    return new Example(Spelling.shown(text(row, column)), line(row));
+  }
+
   String text(int row, int column) {
     return cells.text(firstCells[row] + column);
   }

@@ -82,6 +82,10 @@ final class Cells extends CsvCallbackHandler<Cells> {
     return Decimals.parse(bytes, bounds[cell], bounds[cell + 1]);
   }
 
+  Grouping.Form form(int cell) {
+    return Grouping.Form.of(bytes, bounds[cell], bounds[cell + 1]);
+  }
+
   boolean isEmptyOrNa(int cell) {
     int start = bounds[cell];
     int length = bounds[cell + 1] - start;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.text.Decimals;
@@ -25,15 +26,13 @@ final class Column {
   /** Beyond this, sums of squares could overflow. */
   private static final double LARGEST = 1e100;
 
-  /** The first cell of some kind, for messages. */
-  private record Example(String cell, long line) {}
-
   private final TableFile file;
   private final String name;
   private final int index;
   private final Role role;
   private final boolean missingCodeIsNumber;
   private final Values values;
+  private final Grouping grouping;
   private final Levels levels = new Levels();
   private final Map<String, Double> valuesByText = new HashMap<>();
   private @Nullable Example number;
@@ -50,6 +49,7 @@ final class Column {
       boolean missingCodeIsNumber,
       ValueStore store) {
     values = new Values(store);
+    grouping = new Grouping(index);
     this.file = file;
     this.name = name;
     this.index = index;
@@ -63,10 +63,14 @@ final class Column {
       for (int row = 0; row < block.rows() && fault == null; row++) {
         double value = role == Role.CATEGORICAL ? Block.OTHER : block.number(row, slot);
         if (value == Block.OTHER) {
-          values.add(ofText(block, row));
-        } else {
-          values.add(Double.isNaN(value) ? value : ofNumber(value, block, row));
+          value = ofText(block, row);
+        } else if (!Double.isNaN(value)) {
+          value = ofNumber(value, block, row);
+          if (grouping.isPossible() && !Double.isNaN(value)) {
+            grouping.add(value, block.form(row, index), block, row);
+          }
         }
+        values.add(value);
       }
     } catch (BadInputException e) {
       fault = e;
@@ -106,7 +110,11 @@ final class Column {
       boolean missing = Double.isNaN(ofNumber(Math.clamp(value, -LARGEST, LARGEST), block, row));
       value = missing ? Double.NaN : ofLevel(trimmed, block, row);
     } else {
-      return ofNumber(value, block, row);
+      value = ofNumber(value, block, row);
+      if (!Double.isNaN(value)) {
+        grouping.add(value, Grouping.Form.of(bytes, 0, bytes.length), block, row);
+      }
+      return value;
     }
     valuesByText.put(cell, value);
     return value;
@@ -125,7 +133,7 @@ final class Column {
       throw badCell(
           block,
           row,
-          "which is not a plain number. Write numbers like -1234.5, without a decimal comma, grouping or unit"
+          "which is not a plain number. Write numbers like -1234.5, without a decimal comma, thousands separator or unit"
               + (role == Role.COVARIATE ? ", or name the column in --categorical" : ""));
     }
     if (role == Role.PHENOTYPE) {
@@ -150,9 +158,7 @@ final class Column {
   }
 
   private Example first(@Nullable Example earlier, Block block, int row) {
-    return earlier != null
-        ? earlier
-        : new Example(Spelling.shown(block.text(row, index)), block.line(row));
+    return earlier != null ? earlier : block.example(row, index);
   }
 
   private BadInputException badCell(Block block, int row, String cause) {
@@ -182,6 +188,18 @@ final class Column {
           "%s has -9, which may mean missing or be a value like the %s in line %d. Write NA for missing, or give --no-input-missing-phenotype if -9 is a value"
               .formatted(name, nearMissingCode.cell(), nearMissingCode.line()));
     }
+    if (grouping.sign().orElse(null) instanceof Example(String whole, long wholeLine)) {
+      Example pointed = grouping.doubtful().orElseThrow();
+      throw file.error(
+          pointed.line(),
+          "%s is '%s', and its points seem to separate thousands: each has three digits after it, and line %d has %s with none. Save the table without thousands separators, or write %s.000 if they are decimal points"
+              .formatted(name, pointed.cell(), wholeLine, whole, whole));
+    }
+  }
+
+  /** Such as "WEIGHT (3.450)", if nothing in the column shows that its points are decimal. */
+  Optional<String> doubt() {
+    return grouping.doubtful().map(example -> "%s (%s)".formatted(name, example.cell()));
   }
 
   TableFile file() {

@@ -50,11 +50,6 @@ final class Sheet {
       sheet.readPlainRows();
       sheet.readRemainingRows();
       sheet.checkIds();
-      if (text.separator() == ';') {
-        sheet.notes.add(
-            "%s is separated by semicolons. Points were read as decimal points, so 1.234 is not 1234"
-                .formatted(file.name()));
-      }
       return sheet;
     }
   }

@@ -82,6 +82,24 @@ public final class Table {
     covariates = new Covariates(choice.covariates(), ids.size(), byTableRow);
     notes.addAll(covariates.describeLevels());
     addPhenotypes(file, choice.phenotypes(), options);
+    noteDoubtfulPoints(Stream.concat(choice.phenotypes().stream(), choice.covariates().stream()));
+  }
+
+  private void noteDoubtfulPoints(Stream<Column> columns) {
+    List<String> doubts =
+        columns
+            .filter(column -> !skipped.containsKey(column.name()))
+            .flatMap(column -> column.doubt().stream())
+            .toList();
+    if (!doubts.isEmpty()) {
+      notes.add(
+          "Points were read as decimal points, though they could separate thousands, in %s%s"
+              .formatted(
+                  String.join(", ", doubts.subList(0, Math.min(doubts.size(), FAULTS_SHOWN))),
+                  doubts.size() > FAULTS_SHOWN
+                      ? " and %d more columns".formatted(doubts.size() - FAULTS_SHOWN)
+                      : ""));
+    }
   }
 
   /** Gives each row's place in the second table, by IID. */

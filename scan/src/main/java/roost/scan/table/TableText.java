@@ -103,10 +103,6 @@ final class TableText implements Closeable {
     return (char) "\t;,".chars().filter(c -> unquoted.indexOf(c) >= 0).findFirst().orElse(' ');
   }
 
-  char separator() {
-    return separator;
-  }
-
   /** Up to the header's end. */
   long linesRead() {
     return linesRead;

@@ -143,10 +143,9 @@ class TableTextTest extends TableFixture {
   }
 
   @Test
-  void saysHowItReadPointsBetweenSemicolons() throws IOException {
+  void refusesPointsThatSeparateThousandsBetweenSemicolons() {
     text("IID;Y\nA;1.234\nB;950\n");
-    assertThat(values(read(), 0)).containsExactly(1.234, 950);
-    assertThat(read().notes()).singleElement().asString().contains("decimal points");
+    assertFails("line 2: Y is '1.234'", "separate thousands");
   }
 
   @Test
