@@ -82,6 +82,18 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @Test
+  void ofSeveralSymbolicAllelesEachHasItsOwnEnd() throws IOException {
+    batchA("1 10 . N <DEL>,<DEL>,<INS> . . END=510;SVLEN=100,500,40 GT 0/1 2/3 1/2");
+    batchB(
+        "1 10 long N <DEL> . . END=510" + B_CALLS,
+        "1 10 short N <DEL> . . END=110;SVLEN=100" + B_CALLS,
+        "1 10 new N <INS> . . END=10;SVLEN=40" + B_CALLS);
+    assertThat(firstColumns(7))
+        .containsExactly(
+            "1 10 short N <DEL> <DEL> 6", "1 10 long N <DEL> <DEL> 6", "1 10 new N <INS> <INS> 6");
+  }
+
+  @Test
   void noAltCountsForEachVariantThatItsBatchDoesNotList() throws IOException {
     batchA("1 1 . A C,G . . . GT 0/2 0/1 0/1", "1 1 . AT A . . ." + A_CALLS);
     batchB("1 1 . A . . . . GT 0/0 0/0 ./.", "1 2 . C . . . ." + REFERENCE);

@@ -119,12 +119,15 @@ final class SampleDosage {
     if (!(value >= -SLACK && value <= most + SLACK)) {
       throw new MalformedLine(
           "%s '%s' is not a number from 0 to %d%s"
-              .formatted(
-                  name,
-                  Names.shown(text, start, valueEnd),
-                  most,
-                  name.equals("DS") && most == 1 ? ", as a haploid call needs" : ""));
+              .formatted(name, Names.shown(text, start, valueEnd), most, hint(name, most, value)));
     }
     return value;
+  }
+
+  private static String hint(String name, int most, double value) {
+    if (name.equals("GP") && value > most) {
+      return ", and phred-scaled GP, as VCF 4.2 defines it, is not read";
+    }
+    return name.equals("DS") && most == 1 ? ", as a haploid call needs" : "";
   }
 }

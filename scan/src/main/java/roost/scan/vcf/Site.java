@@ -86,11 +86,16 @@ final class Site {
 
   private long symbolicEnd(int alt) throws MalformedLine {
     long end = infoNumber("END", alt);
-    if (end != ABSENT) {
+    if (end != ABSENT && alts == 1) {
       return end;
     }
     long length = infoNumber("SVLEN", alt);
-    return length == ABSENT ? Variant.NO_END : position + length;
+    if (length == ABSENT) {
+      return end == ABSENT ? Variant.NO_END : end;
+    }
+    // The END of several ALTs is the furthest one's. An insertion alone would end where REF does.
+    boolean inserted = Fields.startsWith(text, variant.alt().offset(), altEnd, "<INS");
+    return position + (end != ABSENT && inserted ? variant.ref().length() - 1 : length);
   }
 
   /** An INFO value without its sign. Of a list, it is the one for this ALT, from 0. */
