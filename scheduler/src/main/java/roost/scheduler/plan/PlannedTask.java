@@ -27,7 +27,12 @@ public final class PlannedTask {
   }
 
   static PlannedTask withoutInput(long cost) {
-    return new PlannedTask(NO_GROUP, new FileStarts(), cost, "", () -> ByteString.EMPTY);
+    return withoutInput(NO_GROUP, cost);
+  }
+
+  /** A task that has no splits, but should run where this group is. */
+  static PlannedTask withoutInput(int group, long cost) {
+    return new PlannedTask(group, new FileStarts(), cost, "", () -> ByteString.EMPTY);
   }
 
   public int group() {

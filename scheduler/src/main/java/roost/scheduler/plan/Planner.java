@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
@@ -129,7 +130,10 @@ public final class Planner {
     List<PlannedTask> maps = cuts.stream().flatMap(cut -> cut.maps.stream()).toList();
     checkRange("maps", maps.size(), 0, MOST_MAPS);
     spool.flush();
-    return new Plan(maps, reduces, Sample.join(cuts.stream().map(Cut::sample).toList()), spool);
+    Sample check = sampler == null ? Sample.NONE : Sample.ofCheck(job);
+    Sample sample =
+        Sample.join(Stream.concat(Stream.of(check), cuts.stream().map(Cut::sample)).toList());
+    return new Plan(maps, reduces, sample, spool);
   }
 
   private static int defaultMaps(int groups, long cost) {

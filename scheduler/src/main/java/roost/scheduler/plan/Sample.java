@@ -5,7 +5,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import roost.wire.Frames;
 import roost.wire.proto.Boundaries;
+import roost.wire.proto.FileData;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
 
 /**
@@ -22,7 +26,31 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
   /** All keys are held and sorted on the leader. */
   private static final int MOST_KEYS = 400_000;
 
+  /** More than a task's windows cost, so that the check starts before them. */
+  private static final long CHECK_COST = 4 << 20;
+
   private record WeightedKey(ByteString key, double weight) {}
+
+  /**
+   * The first task runs the job's check, and all maps wait for it. So it gets no window, and runs
+   * where the largest of the job's files is stored. See journal/table-reading.md.
+   */
+  static Sample ofCheck(JobRecord job) {
+    if (job.getSpec().getReferencesCount() == 0) {
+      return NONE;
+    }
+    return job.getStagedList().stream()
+        .filter(file -> !file.getPath().equals(job.getSpec().getJar()))
+        .map(NamedFile::getData)
+        .filter(file -> file.getExtentsCount() > 0)
+        .max(Comparator.comparingLong(FileData::getSize))
+        .map(
+            file ->
+                PlannedTask.withoutInput(
+                    Frames.group(file.getExtents(0).getBlock()), CHECK_COST + file.getSize()))
+        .map(task -> new Sample(List.of(task), List.of()))
+        .orElse(NONE);
+  }
 
   static Sample join(List<Sample> parts) {
     return new Sample(

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.InputSplit;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
@@ -36,6 +37,22 @@ class SampleTest {
         .allMatch(window -> window.getFile().getPath().equals("/in/b"));
     assertThat(tasks.getFirst())
         .allMatch(window -> window.getEnd() - window.getStart() == 64 << 10);
+  }
+
+  @Test
+  void theCheckHasTheFirstTaskToItselfWhereTheLargestReferenceIs() throws IOException {
+    JobRecord job =
+        job(1, ranged(20).addReferences("/small").addReferences("/large")).toBuilder()
+            .addStaged(file("small", extent(7, 1, 0, MIB)))
+            .addStaged(file("large", extent(8, 1, 0, 90 * MIB)))
+            .build();
+
+    Sample sample = plan(job, FILES).sample();
+
+    assertThat(sample.tasks().getFirst().group()).isEqualTo(8);
+    assertThat(splitsOf(sample.tasks()).getFirst()).isEmpty();
+    assertThat(splitsOf(sample.tasks().subList(1, sample.tasks().size())))
+        .isEqualTo(splitsOf(plan(job(1, ranged(20)), FILES).sample().tasks()));
   }
 
   @Test
