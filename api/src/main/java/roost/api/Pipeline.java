@@ -1,5 +1,6 @@
 package roost.api;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,95 +44,29 @@ public record Pipeline<R, K, V>(
   }
 
   public Pipeline<R, K, V> combine(PerTask<Combiner<K, V>> combiner) {
-    return new Pipeline<>(
-        input,
-        keys,
-        values,
-        mapper,
-        combiner,
-        partitioner,
-        reducer,
-        finisher,
-        check,
-        gatherer,
-        keptVersion);
+    return with(steps -> steps.combiner = combiner);
   }
 
   public Pipeline<R, K, V> partition(Partitioner<K> partitioner) {
-    return new Pipeline<>(
-        input,
-        keys,
-        values,
-        mapper,
-        combiner,
-        partitioner,
-        reducer,
-        finisher,
-        check,
-        gatherer,
-        keptVersion);
+    return with(steps -> steps.partitioner = partitioner);
   }
 
   public Pipeline<R, K, V> reduce(PerTask<Reducer<K, V>> reducer) {
-    return new Pipeline<>(
-        input,
-        keys,
-        values,
-        mapper,
-        combiner,
-        partitioner,
-        reducer,
-        finisher,
-        check,
-        gatherer,
-        keptVersion);
+    return with(steps -> steps.reducer = reducer);
   }
 
   public Pipeline<R, K, V> finish(Finisher finisher) {
-    return new Pipeline<>(
-        input,
-        keys,
-        values,
-        mapper,
-        combiner,
-        partitioner,
-        reducer,
-        finisher,
-        check,
-        gatherer,
-        keptVersion);
+    return with(steps -> steps.finisher = finisher);
   }
 
   /** The check runs beside the sample, so it needs {@link Partitioner.ByRange} and a reducer. */
   public Pipeline<R, K, V> check(Check check) {
-    return new Pipeline<>(
-        input,
-        keys,
-        values,
-        mapper,
-        combiner,
-        partitioner,
-        reducer,
-        finisher,
-        check,
-        gatherer,
-        keptVersion);
+    return with(steps -> steps.check = check);
   }
 
   /** Needs a reducer. */
   public Pipeline<R, K, V> gather(PerTask<Gatherer> gatherer) {
-    return new Pipeline<>(
-        input,
-        keys,
-        values,
-        mapper,
-        combiner,
-        partitioner,
-        reducer,
-        finisher,
-        check,
-        gatherer,
-        keptVersion);
+    return with(steps -> steps.gatherer = gatherer);
   }
 
   /**
@@ -149,17 +84,44 @@ public record Pipeline<R, K, V>(
    *     New code in a job's jar needs no new version.
    */
   public Pipeline<R, K, V> keep(String version) {
+    return with(steps -> steps.keptVersion = version);
+  }
+
+  private Pipeline<R, K, V> with(Consumer<Steps<K, V>> change) {
+    Steps<K, V> steps = new Steps<>(this);
+    change.accept(steps);
     return new Pipeline<>(
         input,
         keys,
         values,
         mapper,
-        combiner,
-        partitioner,
-        reducer,
-        finisher,
-        check,
-        gatherer,
-        version);
+        steps.combiner,
+        steps.partitioner,
+        steps.reducer,
+        steps.finisher,
+        steps.check,
+        steps.gatherer,
+        steps.keptVersion);
+  }
+
+  /** A pipeline's optional steps, while one of them is changed. */
+  private static final class Steps<K, V> {
+    @Nullable PerTask<Combiner<K, V>> combiner;
+    Partitioner<K> partitioner;
+    @Nullable PerTask<Reducer<K, V>> reducer;
+    @Nullable Finisher finisher;
+    @Nullable Check check;
+    @Nullable PerTask<Gatherer> gatherer;
+    @Nullable String keptVersion;
+
+    Steps(Pipeline<?, K, V> from) {
+      combiner = from.combiner;
+      partitioner = from.partitioner;
+      reducer = from.reducer;
+      finisher = from.finisher;
+      check = from.check;
+      gatherer = from.gatherer;
+      keptVersion = from.keptVersion;
+    }
   }
 }
