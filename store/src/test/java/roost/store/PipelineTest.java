@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,13 +105,16 @@ class PipelineTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a2", "b1"})
-  void aStalledMemberIsNamedThoughAllSocketsAreFull(String member) throws IOException {
+  void aStalledMemberIsNamedThoughAllSocketsAreFull(String member) throws Exception {
     cluster.stall(member);
     try (Session session = cluster.session()) {
+      // A writer hears the head's signs of life while it sends, or it would give up on the head.
+      FutureTask<WriteAck> verdict = new FutureTask<>(() -> Session.nextAck(session.exchange));
+      Thread.startVirtualThread(verdict);
       for (int i = 0; i < 32; i++) {
         session.send(1 << 20);
       }
-      assertThat(session.sync().getFailedWorker()).isEqualTo(member);
+      assertThat(verdict.get().getFailedWorker()).isEqualTo(member);
     }
   }
 
