@@ -33,10 +33,6 @@ public record ScanOptions(
     Regions.parse(regions); // Refuses a bad one before the job is submitted.
   }
 
-  public ScanOptions(TableOptions table) {
-    this(table, DecodeOptions.DEFAULT, RowFilters.NONE, List.of(), List.of());
-  }
-
   /** Reads the table once on each machine. */
   Table readTable(TaskContext context) throws IOException {
     return context.shared(

@@ -181,7 +181,6 @@ public final class WorkerNode implements AutoCloseable {
         .addAllDisks(folder.disks().stream().map(Path::toString).toList())
         .setBudgetFile(budgets.path().toString())
         .setUplinkFile(uplink == null ? "" : uplink.toAbsolutePath().toString())
-        .setSlots(config.slots())
         .build();
   }
 

@@ -48,12 +48,7 @@ public final class HolderReader {
     this.throttle = throttle;
   }
 
-  /** Reads from the group's holders. Fails with UNAVAILABLE, giving each one's reason. */
-  public void read(ReadRequest request, GroupLocation location, Sink sink) throws IOException {
-    read(request, nearestFirst(request, location), sink);
-  }
-
-  /** Reads from these sources, in their order. */
+  /** Reads from these sources, in their order. Fails with UNAVAILABLE, giving each one's reason. */
   public void read(ReadRequest request, List<Source> sources, Sink sink) throws IOException {
     long start = System.nanoTime();
     new HedgedRead(rpc, throttle, suspects, request, sources).run(sink);

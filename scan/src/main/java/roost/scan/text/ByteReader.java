@@ -39,14 +39,6 @@ public final class ByteReader {
     return value;
   }
 
-  /** Reads one to eight bytes as a number with a sign. */
-  public long getLow(int bytes) {
-    int unused = Long.SIZE - 8 * bytes;
-    long value = peek(0) << unused >> unused;
-    position += bytes;
-    return value;
-  }
-
   /** The eight bytes that start some way ahead. Those past the array's end are 0. */
   public long peek(int ahead) {
     int at = position + ahead;
@@ -58,10 +50,6 @@ public final class ByteReader {
 
   public void skip(int bytes) {
     position += bytes;
-  }
-
-  public double getDouble() {
-    return Double.longBitsToDouble(getLong());
   }
 
   public long getVarint() {

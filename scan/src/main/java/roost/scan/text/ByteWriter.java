@@ -63,10 +63,6 @@ public final class ByteWriter {
     return this;
   }
 
-  public ByteWriter putDouble(double value) {
-    return putLong(Double.doubleToRawLongBits(value));
-  }
-
   /** Writes seven bits a byte. */
   public ByteWriter putVarint(long value) {
     reserve(10);
