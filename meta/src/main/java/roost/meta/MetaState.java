@@ -93,7 +93,7 @@ public final class MetaState implements StateMachine {
     try {
       Restoration.admit(command, cluster);
       reply = execute(command, epoch(term), lastIndex(), store).toByteArray();
-      if (command.getSurvey().getResume()) {
+      if (command.getRelocate().getResume()) {
         cluster = cluster.toBuilder().clearFrozen().build();
       }
     } catch (RoostException refusal) {
@@ -158,8 +158,8 @@ public final class MetaState implements StateMachine {
           jobs.recordResults(command.getRecordResults(), command.getTimeMillis());
       case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
       case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
-      case SURVEY ->
-          new Relocation(topology, groups).apply(command.getSurvey(), command.getTimeMillis());
+      case RELOCATE ->
+          new Relocation(topology, groups).apply(command.getRelocate(), command.getTimeMillis());
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();
         upkeep.getSealList().forEach(groups::seal);

@@ -71,12 +71,12 @@ public final class Restoration {
 
   /** Refuses a command that doesn't suit the cluster's being frozen or not. */
   static void admit(Command command, ClusterRecord cluster) throws RoostException {
-    if (command.hasSurvey() && !cluster.getFrozen()) {
+    if (command.hasRelocate() && !cluster.getFrozen()) {
       throw new RoostException(
           ErrorCode.INVALID, "This cluster has resumed already, or was not restored");
     }
     if (cluster.getFrozen()
-        && !(command.hasSurvey() || command.hasRegisterWorker() || command.hasUpkeep())) {
+        && !(command.hasRelocate() || command.hasRegisterWorker() || command.hasUpkeep())) {
       throw new RoostException(ErrorCode.DENIED, WHY_FROZEN);
     }
   }

@@ -12,8 +12,8 @@ import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Inventory;
+import roost.wire.proto.Relocate;
 import roost.wire.proto.StoredGroup;
-import roost.wire.proto.Survey;
 
 class RelocationTest {
   @Test
@@ -25,7 +25,7 @@ class RelocationTest {
 
     apply(
         cluster,
-        Survey.newBuilder()
+        Relocate.newBuilder()
             .addInventories(has(others.get(0), group.getId(), 1, 100))
             .addInventories(has(others.get(1), group.getId(), 1, 0))
             .addInventories(has(others.get(2), group.getId(), 1, 100)),
@@ -45,7 +45,7 @@ class RelocationTest {
       int id = cluster.write("r1w1").getId();
       apply(
           cluster,
-          Survey.newBuilder()
+          Relocate.newBuilder()
               .setResume(true)
               .addInventories(has("r1w1", id, 5_000_000, 100))
               .addInventories(has("r1w2", 7_000_000, 1, 0)),
@@ -68,10 +68,10 @@ class RelocationTest {
                 .setBytes(bytes));
   }
 
-  private static void apply(TestCluster cluster, Survey.Builder survey, long stampMillis) {
+  private static void apply(TestCluster cluster, Relocate.Builder relocate, long stampMillis) {
     Topology topology = cluster.log.state.topology();
     Groups groups = new Groups(topology, 1000);
-    new Relocation(topology, groups).apply(survey.build(), stampMillis);
+    new Relocation(topology, groups).apply(relocate.build(), stampMillis);
     groups.publish();
   }
 }

@@ -35,7 +35,7 @@ final class Observer {
   private final SortedMap<String, String> members;
   private final boolean tls;
   private final MetaClient meta;
-  private final Recent<Overview> overview = new Recent<>(OVERVIEW_LIFETIME, this::survey);
+  private final Recent<Overview> overview = new Recent<>(OVERVIEW_LIFETIME, this::fetchOverview);
   private final Recent<JobList> jobs =
       new Recent<>(JOBS_LIFETIME, () -> ask(SchedulerMethods.LIST_JOBS, NOTHING));
   private final Map<Long, Recent<JobRecord>> watchedJobs =
@@ -77,20 +77,20 @@ final class Observer {
     return meta.call(method, request);
   }
 
-  private Overview survey() throws IOException {
+  private Overview fetchOverview() throws IOException {
     Census census = Census.take(members, meta.rpc());
-    Overview.Builder survey = Overview.newBuilder();
-    census.addresses().forEach((name, address) -> survey.addMembers(member(name, address, census)));
+    Overview.Builder found = Overview.newBuilder();
+    census.addresses().forEach((name, address) -> found.addMembers(member(name, address, census)));
     if (census.workerList() != null) {
-      survey.setWorkers(census.workerList());
+      found.setWorkers(census.workerList());
       try {
-        survey.setHealth(ask(MetaMethods.HEALTH, NOTHING));
+        found.setHealth(ask(MetaMethods.HEALTH, NOTHING));
       } catch (RoostException e) {
-        survey.addWarnings("The blocks can't be counted just now. " + e.getMessage());
+        found.addWarnings("The blocks can't be counted just now. " + e.getMessage());
       }
     }
-    Findings.addTo(survey);
-    return survey.build();
+    Findings.addTo(found);
+    return found.build();
   }
 
   private Overview.Member.Builder member(String name, String address, Census census) {

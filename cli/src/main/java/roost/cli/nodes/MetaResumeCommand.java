@@ -18,7 +18,7 @@ import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Health;
-import roost.wire.proto.Survey;
+import roost.wire.proto.Relocate;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;
 
@@ -48,12 +48,12 @@ public final class MetaResumeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (RoostClient client = RoostClient.connect(conf.config(), null)) {
       List<String> absent = new ArrayList<>();
-      Survey.Builder survey = survey(client.meta(), absent);
-      log(client.meta(), survey);
+      Relocate.Builder relocate = inventories(client.meta(), absent);
+      log(client.meta(), relocate);
       Health health = settledHealth(client);
       System.out.printf(
           "%d workers have %d of the backup's %d blocks.%n",
-          survey.getInventoriesCount(),
+          relocate.getInventoriesCount(),
           health.getBlocks() - health.getMissing(),
           health.getBlocks());
       if (!absent.isEmpty()) {
@@ -66,30 +66,31 @@ public final class MetaResumeCommand implements Callable<Integer> {
                 + " of files removed since, which `roost fsck --files` lists. Then use --anyway");
       }
       if (!check) {
-        log(client.meta(), survey.setResume(true));
+        log(client.meta(), relocate.setResume(true));
         System.out.println("Resumed.");
       }
     }
     return 0;
   }
 
-  private static Survey.Builder survey(MetaClient meta, List<String> absent) throws IOException {
+  private static Relocate.Builder inventories(MetaClient meta, List<String> absent)
+      throws IOException {
     Empty nothing = Empty.getDefaultInstance();
-    Survey.Builder survey = Survey.newBuilder();
+    Relocate.Builder relocate = Relocate.newBuilder();
     for (WorkerState state : meta.call(MetaMethods.WORKERS, nothing).getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (worker.getSilent()) {
         absent.add(worker.getName());
       } else {
-        survey.addInventories(
+        relocate.addInventories(
             meta.rpc().call(worker.getAddress(), StoreMethods.INVENTORY, nothing, LISTING_TIMEOUT));
       }
     }
-    return survey;
+    return relocate;
   }
 
-  private static void log(MetaClient meta, Survey.Builder survey) throws IOException {
-    meta.mutate(roost.wire.proto.Command.newBuilder().setSurvey(survey));
+  private static void log(MetaClient meta, Relocate.Builder relocate) throws IOException {
+    meta.mutate(roost.wire.proto.Command.newBuilder().setRelocate(relocate));
   }
 
   private static Health settledHealth(RoostClient client) throws IOException {

@@ -128,7 +128,7 @@ final class Peers {
   }
 
   /** The statuses of the other members that answer, asked all at once. */
-  List<MemberStatus> survey() {
+  List<MemberStatus> statuses() {
     List<CompletableFuture<Optional<MemberStatus>>> asked =
         names().stream()
             .filter(name -> !name.equals(self()))

@@ -81,7 +81,7 @@ final class Steward {
   }
 
   Admission.Step decide(Set<String> without) throws IOException {
-    List<MemberStatus> answers = new ArrayList<>(peers.survey());
+    List<MemberStatus> answers = new ArrayList<>(peers.statuses());
     answers.add(status());
     return Admission.decide(peers.names(), peers.group(), answers, without);
   }

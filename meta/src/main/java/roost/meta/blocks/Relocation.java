@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.proto.Inventory;
+import roost.wire.proto.Relocate;
 import roost.wire.proto.StoredGroup;
-import roost.wire.proto.Survey;
 
 /**
  * Fits restored groups to workers that have lived on since the backup.
@@ -39,15 +39,15 @@ public final class Relocation {
   }
 
   /**
-   * Gives each group the holders that the survey found.
+   * Gives each group the holders that the workers' inventories show.
    *
    * @param stampMillis varies the gap, or two restores of one backup would draw the same ids
    */
-  public void apply(Survey survey, long stampMillis) {
+  public void apply(Relocate relocate, long stampMillis) {
     int gap = LEAST_ID_GAP + Math.floorMod(stampMillis, LEAST_ID_GAP);
     Map<Integer, Map<String, StoredGroup>> copies = new HashMap<>();
     int lastGroup = topology.lastGroupId();
-    for (Inventory inventory : survey.getInventoriesList()) {
+    for (Inventory inventory : relocate.getInventoriesList()) {
       for (StoredGroup copy : inventory.getGroupsList()) {
         lastGroup = Math.max(lastGroup, copy.getGroup());
         if (topology.findWorker(inventory.getWorker()) != null) {
@@ -60,18 +60,18 @@ public final class Relocation {
     for (GroupRecord known : topology.groups()) {
       Map<String, StoredGroup> found = copies.getOrDefault(known.getId(), Map.of());
       List<String> holders = bestHolders(known.getHoldersList(), found);
-      if (survey.getResume() || !holders.equals(known.getHoldersList())) {
+      if (relocate.getResume() || !holders.equals(known.getHoldersList())) {
         known.getOpenList().forEach(groups::seal);
         GroupRecord.Builder group = groups.edit(known.getId());
         // A new epoch also starts the workers' delete delay afresh.
         group.clearHolders().addAllHolders(holders).setEpoch(known.getEpoch() + 1);
         group.clearJoining().clearRelieving();
       }
-      if (survey.getResume()) {
+      if (relocate.getResume()) {
         groups.edit(known.getId()).setNextBlock(lastNumber(known, found) + gap);
       }
     }
-    if (survey.getResume()) {
+    if (relocate.getResume()) {
       groups.forgetIdsUpTo(lastGroup + gap);
     }
   }

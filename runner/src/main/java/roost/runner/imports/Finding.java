@@ -7,7 +7,7 @@ import roost.api.Bytes;
 import roost.api.Codec;
 import roost.client.tree.ImportEntry;
 
-/** What the survey tells a copying task. */
+/** What the map tells a copying task. */
 sealed interface Finding {
   Codec<Finding> CODEC = Codec.of(Finding::encode, Finding::decode);
 

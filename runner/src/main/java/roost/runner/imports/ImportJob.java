@@ -20,7 +20,7 @@ import roost.api.Pipeline;
 import roost.runner.attempt.Attempt;
 
 /**
- * Copies a folder that all workers mount. One map surveys it, and each reduce copies a share of the
+ * Copies a folder that all workers mount. One map lists it, and each reduce copies a share of the
  * new files. Reduces commit those files themselves; the job's output only lists the problems.
  */
 public final class ImportJob implements Job {
@@ -76,7 +76,7 @@ public final class ImportJob implements Job {
             args.stream().skip(3).map(Path::of).toList());
     InputFormat<Bytes> nothing = (_, _) -> {};
     return Pipeline.<Bytes, Bytes, Finding>map(
-            nothing, Codec.BYTES, Finding.CODEC, context -> new Survey(order, Attempt.of(context)))
+            nothing, Codec.BYTES, Finding.CODEC, context -> new Deal(order, Attempt.of(context)))
         .reduce(context -> new Copy(order, Attempt.of(context)))
         .finish((_, results) -> summarize(results));
   }

@@ -36,7 +36,7 @@ final class MadeUpCluster implements AutoCloseable {
   private static final long JOB_MILLIS = 65 * MINUTE;
   private static final int MARKS_PER_REPLY = 10_000;
 
-  final AtomicInteger surveys = new AtomicInteger();
+  final AtomicInteger overviews = new AtomicInteger();
   volatile boolean leads = true;
   volatile long missing;
   private final RpcServer server = new RpcServer("127.0.0.1:0", SECRET);
@@ -54,7 +54,7 @@ final class MadeUpCluster implements AutoCloseable {
     server.handle(
         MemberMethods.STATUS,
         _ -> {
-          surveys.incrementAndGet();
+          overviews.incrementAndGet();
           return MemberStatus.newBuilder().setLeader(leads).setCaughtUp(leads).build();
         });
     server.handle(MetaMethods.WORKERS, _ -> workers);

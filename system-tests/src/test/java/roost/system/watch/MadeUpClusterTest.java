@@ -166,7 +166,7 @@ class MadeUpClusterTest {
     assertThat(get(url + "api/overview", metricsToken).statusCode()).isEqualTo(403);
     assertThat(Http.send(Http.request(url + "api/jobs", pageToken).DELETE()).statusCode())
         .isEqualTo(405);
-    assertThat(cluster.surveys).hasValue(0);
+    assertThat(cluster.overviews).hasValue(0);
 
     assertThat(get(url + "api/job?id=x", pageToken).statusCode()).isEqualTo(400);
     assertThat(get(url + "Api.class", pageToken).statusCode()).isEqualTo(404);

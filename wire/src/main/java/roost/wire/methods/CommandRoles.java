@@ -12,7 +12,7 @@ final class CommandRoles {
     return switch (command.getKindCase()) {
       case CREATE_FILES -> Role.TASK;
       case REMOVE, PURGE, RESTORE, MOVE, SUBMIT_JOB -> Role.ANALYST;
-      case CHOWN, SET_DRAINING, SURVEY -> Role.ADMIN;
+      case CHOWN, SET_DRAINING, RELOCATE -> Role.ADMIN;
       case END_JOB ->
           command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;
       case OPEN_BLOCK, REGISTER_WORKER, SET_BOUNDARIES, RECORD_RESULTS, UPKEEP -> Role.NODE;

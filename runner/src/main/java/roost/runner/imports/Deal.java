@@ -8,8 +8,11 @@ import roost.api.TaskContext;
 import roost.client.tree.ImportEntry;
 import roost.runner.attempt.Attempt;
 
-/** The import's map. All pairs have one key, so a reducer gets them in the order of dealing. */
-final class Survey implements Mapper<Bytes, Bytes, Finding> {
+/**
+ * The import's map, which lists the source and deals its new files out. All pairs have one key, so
+ * a reducer gets them in the order of dealing.
+ */
+final class Deal implements Mapper<Bytes, Bytes, Finding> {
   private final Bytes key = new Bytes();
   private final ImportJob.Order order;
   private final Attempt attempt;
@@ -17,7 +20,7 @@ final class Survey implements Mapper<Bytes, Bytes, Finding> {
   private long newBytes;
   private int nextForProblems;
 
-  Survey(ImportJob.Order order, Attempt attempt) {
+  Deal(ImportJob.Order order, Attempt attempt) {
     this.order = order;
     this.attempt = attempt;
   }
@@ -34,15 +37,15 @@ final class Survey implements Mapper<Bytes, Bytes, Finding> {
     progress.run(
         order,
         importer ->
-            importer.survey(
-                order.reduces(), order.excluded(), (share, entry) -> deal(share, entry, out)));
+            importer.deal(
+                order.reduces(), order.excluded(), (share, entry) -> hand(share, entry, out)));
     context.count(ImportJob.FILES_FOUND, progress.filesFound());
     context.count(ImportJob.FILES_NEW, newFiles);
     context.count(ImportJob.BYTES_NEW, newBytes);
   }
 
   /** Neighbouring reducers share a worker, and neighbouring shares must not. */
-  private synchronized void deal(int share, ImportEntry entry, Emitter<Bytes, Finding> out)
+  private synchronized void hand(int share, ImportEntry entry, Emitter<Bytes, Finding> out)
       throws IOException {
     int reducer = share % order.workers() * ImportJob.SHARES_PER_WORKER + share / order.workers();
     out.emitTo(reducer, key, new Finding.Missing(entry));
