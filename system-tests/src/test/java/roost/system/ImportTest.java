@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,6 +90,24 @@ class ImportTest {
   }
 
   @Test
+  void aFileThatCameByPutIsReportedOnceItIsRewrittenAtTheSameSize() throws IOException {
+    Instant now = Instant.now();
+    for (String name : List.of("same", "corrected")) {
+      Files.writeString(source.resolve(name), "0/1");
+      Files.setLastModifiedTime(source.resolve(name), FileTime.from(now.minusSeconds(3600)));
+    }
+    cluster.ok("put", source, "/by-put");
+    Files.writeString(source.resolve("corrected"), "1/1");
+    Files.setLastModifiedTime(source.resolve("corrected"), FileTime.from(now.plusSeconds(3600)));
+
+    TestCluster.Outcome outcome = cluster.roost("import", source, "/by-put", "--json");
+
+    assertThat(outcome.exitCode()).isEqualTo(1);
+    assertThat(counter(outcome, "problems")).isEqualTo(1);
+    assertThat(outcome.err()).contains("corrected: it has changed");
+  }
+
+  @Test
   void eachFolderIsSpreadOverTheWorkersAndJobsCanReadIt() throws IOException {
     for (int i = 0; i < 200; i++) {
       Path file = source.resolve("d" + i / 100 + "/f" + i);
@@ -164,7 +184,7 @@ class ImportTest {
     ClientConfig config = ClientConfig.load(cluster.dir().resolve("client.conf"));
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(source, "/meddled", meddler);
-      importer.survey(1, List.of(), (_, entry) -> entries.add(entry));
+      importer.deal(1, List.of(), (_, entry) -> entries.add(entry));
       importer.copy(entries.iterator(), 0);
 
       assertThat(problems).singleElement().asString().contains("changed during the import");
@@ -183,7 +203,7 @@ class ImportTest {
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(source, "/late", new Progress());
       List<ImportEntry> entries = new ArrayList<>();
-      importer.survey(1, List.of(), (_, entry) -> entries.add(entry));
+      importer.deal(1, List.of(), (_, entry) -> entries.add(entry));
 
       assertThatThrownBy(() -> importer.copy(entries.iterator(), ended))
           .hasMessageContaining("Job " + ended + " is not running");

@@ -33,21 +33,17 @@ public record ImportEntry(String target, boolean folder, long size, long modifie
       String kind = stored.getFolder() ? "folder" : "file";
       return "the " + kind + " " + stored.getPath() + " is in its way";
     }
-    FileData data = stored.getData();
-    boolean sameTime =
-        !data.hasSourceModifiedNanos() || data.getSourceModifiedNanos() == modifiedNanos;
-    return folder || (sameTime && data.getSize() == size) ? null : changed();
+    return folder || (stored.getData().getSize() == size && !modifiedSince(stored))
+        ? null
+        : "it has changed since it was stored. Remove " + target + " to copy it again";
   }
 
-  /** As {@link #differenceFrom}, for a put: it keeps no time of the source, but has its own. */
-  @Nullable String differenceFromPut(Entry stored) {
-    String difference = differenceFrom(stored);
+  /** An import keeps the source's time. A put has only its own, and an earlier release's none. */
+  private boolean modifiedSince(Entry stored) {
+    if (stored.getData().hasSourceModifiedNanos()) {
+      return stored.getData().getSourceModifiedNanos() != modifiedNanos;
+    }
     long saved = stored.getSavedMillis();
-    boolean modifiedSince = !folder && saved != 0 && NANOSECONDS.toMillis(modifiedNanos) > saved;
-    return difference == null && modifiedSince ? changed() : difference;
-  }
-
-  private String changed() {
-    return "it has changed since it was stored. Remove " + target + " to copy it again";
+    return saved != 0 && NANOSECONDS.toMillis(modifiedNanos) > saved;
   }
 }

@@ -30,9 +30,9 @@ import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerInfo;
 
 /**
- * The two halves of an import: {@link #survey} deals the new files out, and each share's worker
- * runs {@link #copy}. The namespace is the only record of what is done, so either half may be
- * repeated, or run twice at once. Whatever is left out goes to {@link Progress#skipped}.
+ * The two halves of an import: {@link #deal} shares the new files out, and each share's worker runs
+ * {@link #copy}. The namespace is the only record of what is done, so either half may be repeated,
+ * or run twice at once. Whatever is left out goes to {@link Progress#skipped}.
  */
 public final class TreeImport {
   /** The source is far away, so its threads mostly wait. */
@@ -74,7 +74,7 @@ public final class TreeImport {
     this.path = path;
     this.progress = progress;
     skips = new Skips(progress);
-    unstored = new Unstored(namespace, source, path, skips, ImportEntry::differenceFrom);
+    unstored = new Unstored(namespace, source, path, skips);
   }
 
   /**
@@ -83,7 +83,7 @@ public final class TreeImport {
    * @param excluded files and folders to pass over, relative to the source. One that is not there
    *     is reported, since a slip in its name would let in what it is meant to keep out
    */
-  public void survey(int count, List<Path> excluded, Shares shares) throws IOException {
+  public void deal(int count, List<Path> excluded, Shares shares) throws IOException {
     Set<Path> unwanted = new HashSet<>();
     for (Path relative : excluded) {
       Path file = source.resolve(relative);

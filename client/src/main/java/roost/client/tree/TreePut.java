@@ -69,7 +69,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   public void resume(Path local, String path) throws IOException {
     BasicFileAttributes attributes = LocalWalk.attributes(local);
     Skips skips = new Skips(progress);
-    Unstored unstored = new Unstored(namespace, local, path, skips, ImportEntry::differenceFromPut);
+    Unstored unstored = new Unstored(namespace, local, path, skips);
     if (!attributes.isDirectory()) {
       LocalFile file =
           new LocalFile(new Source.OnDisk(local, attributes), path, false, attributes.size());

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.wire.proto.Entry;
@@ -19,24 +18,17 @@ import roost.wire.proto.Entry;
 final class Unstored {
   static final int PATHS_PER_LOOK_UP = 4096;
 
-  /** Says how a local entry differs from what holds its path. Null if that is the same one. */
-  interface Comparison {
-    @Nullable String difference(ImportEntry local, Entry stored);
-  }
-
   private final Namespace namespace;
   private final Path source;
   private final String path;
   private final Skips skips;
-  private final Comparison comparison;
   private final AtomicLong lookUps = new AtomicLong();
 
-  Unstored(Namespace namespace, Path source, String path, Skips skips, Comparison comparison) {
+  Unstored(Namespace namespace, Path source, String path, Skips skips) {
     this.namespace = namespace;
     this.source = source;
     this.path = path;
     this.skips = skips;
-    this.comparison = comparison;
   }
 
   <T> List<T> among(List<T> all, Function<T, ImportEntry> describe) throws IOException {
@@ -49,8 +41,7 @@ final class Unstored {
           namespace.occupants(entries.stream().map(ImportEntry::target).toList());
       for (int i = 0; i < some.size(); i++) {
         Entry occupant = stored.get(i);
-        String difference =
-            occupant == null ? null : comparison.difference(entries.get(i), occupant);
+        String difference = occupant == null ? null : entries.get(i).differenceFrom(occupant);
         if (occupant == null) {
           free.add(some.get(i));
         } else if (difference != null) {
