@@ -170,7 +170,10 @@ final class FakeMeta {
   private WorkerList workers() {
     WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(FakeCluster.BLOCK_BYTES);
     for (FakeWorker worker : cluster.workers) {
-      list.addWorkers(WorkerState.newBuilder().setWorker(worker.info).setFull(worker.full));
+      list.addWorkers(
+          WorkerState.newBuilder()
+              .setWorker(worker.info.toBuilder().setCutOff(worker.listedAsCutOff))
+              .setFull(worker.full));
     }
     return list.build();
   }

@@ -58,6 +58,7 @@ final class FakeWorker implements AutoCloseable {
   volatile String refusal;
   volatile boolean full;
   volatile boolean cutOff;
+  volatile boolean listedAsCutOff;
   private boolean stopped;
 
   private final FakeCluster cluster;

@@ -67,6 +67,16 @@ class WriteTest extends ClusterTestBase {
     assertThat(worker(0).writes.getLast().getAvoidList()).containsExactly("w1");
   }
 
+  @Test
+  void leavesAHeadThatIsCutOffAfterOneBrokenPipeline() throws IOException {
+    write(client, "/before", bytes(100));
+    worker(0).listedAsCutOff = true;
+    worker(0).failAfter(0, Fault.MATE_FAILS);
+    write(client, "/f", bytes(2_000_000));
+    assertThat(cluster.meta.data("/f").getExtentsList())
+        .noneMatch(extent -> Frames.group(extent.getBlock()) == 1);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"HANGS_UP", "STALLS"})
   void movesToARackMateWhenTheHeadFails(Fault fault) throws IOException {

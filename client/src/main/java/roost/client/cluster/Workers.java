@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -102,11 +103,11 @@ public final class Workers {
     return meta.call(MetaMethods.MAKE_ROOM, Empty.getDefaultInstance()).getComing();
   }
 
-  /** Whether the leader does not hear from the worker at this moment. */
-  public boolean isSilentNow(String name) throws IOException {
+  /** Whether the leader says so of the worker at this moment. */
+  public boolean isNow(String name, Predicate<WorkerInfo> state) throws IOException {
     return within(FRESH_NANOS).list().getWorkersList().stream()
         .map(WorkerState::getWorker)
-        .anyMatch(worker -> worker.getSilent() && worker.getName().equals(name));
+        .anyMatch(worker -> worker.getName().equals(name) && state.test(worker));
   }
 
   /** Makes the next call ask again, as soon as the list's length allows. */

@@ -53,6 +53,16 @@ final class Pipelines {
     suspects.add(worker);
   }
 
+  /** False if there is no leader to ask. */
+  boolean isCutOff(WorkerInfo head) {
+    workers.forget();
+    try {
+      return workers.isNow(head.getName(), WorkerInfo::getCutOff);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** For a head whose pipelines keep breaking: it may be the one that has lost its links. */
   void distrust(WorkerInfo head) {
     blame(head.getName());
@@ -190,7 +200,7 @@ final class Pipelines {
   private void leaveIfSilent(WriteSession session) {
     String head = session.head().getName();
     try {
-      if (workers.isSilentNow(head) && !session.isGranted()) {
+      if (workers.isNow(head, WorkerInfo::getSilent) && !session.isGranted()) {
         session.breakOff(new BrokenPipeline(head, "it has gone silent"));
       }
     } catch (IOException ignored) {

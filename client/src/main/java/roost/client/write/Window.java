@@ -185,7 +185,7 @@ final class Window {
           "Cannot write: " + breaks + " pipelines broke in a row. " + broken.getMessage(),
           broken);
     }
-    if (breaks > 1 && head != null) {
+    if (head != null && (breaks > 1 || pipelines.isCutOff(head))) {
       pipelines.distrust(head);
     }
     // When many workers die at once, the leader needs a few seconds to stop choosing them.
