@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import roost.folders.Syncs;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
 import roost.wire.access.Tls;
@@ -76,8 +77,9 @@ public record ClientConfig(List<String> metaAddresses, String secret, boolean tl
   public void save(Path file) throws IOException {
     // A temporary file has mode 600 from its first byte on.
     Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), "client", ".tmp");
-    Files.writeString(draft, secretText());
+    Syncs.sync(Files.writeString(draft, secretText()));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Syncs.sync(draft.resolveSibling(""));
   }
 
   /** Leaves the secret out. */

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.consensus.raft.Limits;
-import roost.consensus.storage.Disk;
+import roost.folders.Trees;
 
 class LogAndSnapshotTest {
   private static final Limits SMALL = new Limits(8 << 10, 64 << 10);
@@ -93,8 +93,8 @@ class LogAndSnapshotTest {
   /** Lists names only, since the log is trimmed meanwhile. */
   private static List<Path> segments(Path folder) {
     try {
-      Path group = Disk.list(folder.resolve("replica-1/raft")).getFirst();
-      return Disk.list(group.resolve("current")).stream()
+      Path group = Trees.list(folder.resolve("replica-1/raft")).getFirst();
+      return Trees.list(group.resolve("current")).stream()
           .filter(file -> file.getFileName().toString().startsWith("log_"))
           .sorted(Comparator.comparingLong(LogAndSnapshotTest::firstIndex))
           .toList();

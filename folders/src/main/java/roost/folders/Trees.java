@@ -7,10 +7,19 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Trees of local files. */
 public final class Trees {
   private Trees() {}
+
+  /** A folder's entries, sorted. */
+  public static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.sorted().toList();
+    }
+  }
 
   /**
    * Deletes a file or a folder if it exists, and follows no link. Unlike the libraries, it opens up

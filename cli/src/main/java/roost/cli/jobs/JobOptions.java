@@ -90,7 +90,7 @@ public final class JobOptions {
     Pipeline<?, ?, ?> pipeline = job.define(args);
     JobSpec.Builder spec =
         shape(pipeline)
-            .setKeptForm(Pipelines.keptForm(job, pipeline))
+            .setKeptForm(KeptForm.of(job, pipeline))
             .setName(name)
             .setJobClass(job.getClass().getName())
             .addAllArgs(args)
@@ -139,7 +139,7 @@ public final class JobOptions {
     } else if (reduces != null) {
       spec.setReduces(atLeast(0, reduces, "--reduces"));
     }
-    Pipelines.requireSound(pipeline, !spec.hasReduces() || spec.getReduces() > 0);
+    PipelineRules.requireSound(pipeline, !spec.hasReduces() || spec.getReduces() > 0);
     return spec;
   }
 

@@ -71,7 +71,7 @@ public final class ClusterCommand {
     String row = "%-8s %-7s %-5s %-8s %-6s %s%n";
     System.out.printf(row, "NAME", "ROLE", "RACK", "PID", "STATE", "");
     for (NodeStatus status : statuses) {
-      Layout.Node node = status.process().node();
+      ClusterLayout.Node node = status.process().node();
       Object pid = status.pid() == 0 ? "-" : status.pid();
       System.out.printf(
           row, node.name(), node.role(), node.rack(), pid, state(status), remark(status));

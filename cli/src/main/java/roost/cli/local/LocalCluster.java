@@ -22,23 +22,26 @@ import roost.worker.runners.Confinement;
 final class LocalCluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(25);
   private static final Duration START_PATIENCE = Duration.ofMinutes(2);
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(3);
+
+  /** A worker may take 30 s to save its kept shuffles. */
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(35);
 
   private final ClusterFolder folder;
-  private final Layout layout;
+  private final ClusterLayout layout;
   private final List<NodeProcess> processes;
   private final Rpc rpc;
 
   LocalCluster(ClusterFolder folder) throws IOException {
     this.folder = folder;
-    layout = Layout.load(folder.layout());
+    layout = ClusterLayout.load(folder.layout());
     processes = layout.nodes().stream().map(node -> new NodeProcess(folder, node)).toList();
     rpc = new Rpc(ClientConfig.load(folder.clientFile()).secret());
   }
 
   List<NodeStatus> status() {
     Map<String, String> addresses =
-        layout.metas().stream().collect(toMap(Layout.Node::name, Layout.Node::address));
+        layout.metas().stream()
+            .collect(toMap(ClusterLayout.Node::name, ClusterLayout.Node::address));
     return NodeStatus.of(processes, Census.take(addresses, rpc));
   }
 
@@ -111,8 +114,11 @@ final class LocalCluster implements AutoCloseable {
     processes.forEach(process -> process.running().ifPresent(ProcessHandle::destroy));
     long start = System.nanoTime();
     while (anyRunning()) {
-      if (System.nanoTime() - start > STOP_PATIENCE.toNanos()) {
-        processes.forEach(process -> process.running().ifPresent(ProcessHandle::destroyForcibly));
+      boolean overdue = System.nanoTime() - start > STOP_PATIENCE.toNanos();
+      for (NodeProcess process : processes) {
+        if (overdue || process.isPaused()) {
+          process.running().ifPresent(ProcessHandle::destroyForcibly);
+        }
       }
       Thread.sleep(POLL);
     }

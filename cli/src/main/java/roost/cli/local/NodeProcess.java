@@ -20,16 +20,16 @@ import roost.worker.runners.Confinement;
 /** The process of one node of a local cluster. */
 final class NodeProcess {
   private final ClusterFolder cluster;
-  private final Layout.Node node;
+  private final ClusterLayout.Node node;
   private @Nullable Process launched;
   private long logStart;
 
-  NodeProcess(ClusterFolder cluster, Layout.Node node) {
+  NodeProcess(ClusterFolder cluster, ClusterLayout.Node node) {
     this.cluster = cluster;
     this.node = node;
   }
 
-  Layout.Node node() {
+  ClusterLayout.Node node() {
     return node;
   }
 
@@ -51,8 +51,18 @@ final class NodeProcess {
     }
   }
 
+  /** Whether a signal such as SIGSTOP holds it. */
+  boolean isPaused() {
+    try {
+      Path status = Path.of("/proc", Files.readString(pidFile()).strip(), "status");
+      return Files.readString(status).contains("State:\tT");
+    } catch (IOException gone) {
+      return false;
+    }
+  }
+
   /** Starts it in a session of its own, so that it outlives this command and its terminal. */
-  void launch(Layout layout, Confinement.Level confine) throws IOException {
+  void launch(ClusterLayout layout, Confinement.Level confine) throws IOException {
     int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), layout.workers().size());
     int slots = Math.clamp(share, 2, 8);
     int metaCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16);

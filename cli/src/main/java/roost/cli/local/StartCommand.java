@@ -84,7 +84,7 @@ final class StartCommand implements Callable<Integer> {
         create(folder);
       }
       if (!added.isEmpty()) {
-        Layout.load(folder.layout()).withWorkersIn(added).save(folder.layout());
+        ClusterLayout.load(folder.layout()).withWorkersIn(added).save(folder.layout());
       }
       try (LocalCluster cluster = new LocalCluster(folder)) {
         int started = cluster.start();
@@ -92,7 +92,8 @@ final class StartCommand implements Callable<Integer> {
             "Started %d nodes. To use them: export ROOST_CONF=%s%n", started, folder.clientFile());
         System.err.printf(
             "To watch them: %s, with what 'roost token' prints%n",
-            WebAddresses.url(Layout.load(folder.layout()).metas().getFirst().address(), true));
+            WebAddresses.url(
+                ClusterLayout.load(folder.layout()).metas().getFirst().address(), true));
       }
     }
     return 0;
@@ -104,14 +105,14 @@ final class StartCommand implements Callable<Integer> {
     if (rackCount < 1 || perRack < 1 || (long) rackCount * perRack > MOST_WORKERS) {
       throw new IllegalArgumentException("A local cluster has 1 to " + MOST_WORKERS + " workers");
     }
-    Layout layout = withMemory(withDisks(Layout.create(rackCount, perRack)));
-    List<String> addresses = layout.metas().stream().map(Layout.Node::address).toList();
+    ClusterLayout layout = withMemory(withDisks(ClusterLayout.create(rackCount, perRack)));
+    List<String> addresses = layout.metas().stream().map(ClusterLayout.Node::address).toList();
     new ClientConfig(addresses, HexFormat.of().formatHex(Nonces.next())).save(folder.clientFile());
     layout.withArguments(settings.arguments(), throttles.arguments()).save(folder.layout());
   }
 
   private void update(ClusterFolder folder) throws IOException {
-    Layout old = Layout.load(folder.layout());
+    ClusterLayout old = ClusterLayout.load(folder.layout());
     int perRack = old.workers().size() / old.racks();
     if (Objects.requireNonNullElse(racks, old.racks()) != old.racks()
         || Objects.requireNonNullElse(workersPerRack, perRack) != perRack) {
@@ -119,7 +120,7 @@ final class StartCommand implements Callable<Integer> {
           "The cluster in %s has %d racks of %d workers. Use --add-workers, or another folder."
               .formatted(dir, old.racks(), perRack));
     }
-    Layout layout =
+    ClusterLayout layout =
         withMemory(withDisks(old))
             .withArguments(
                 overlay(old.metaArguments(), settings.arguments()),
@@ -136,13 +137,13 @@ final class StartCommand implements Callable<Integer> {
   }
 
   /** Fails on sizes that no worker could start with, before they are saved. */
-  private Layout withMemory(Layout layout) {
-    Layout changed = layout.withMemory(memory);
+  private ClusterLayout withMemory(ClusterLayout layout) {
+    ClusterLayout changed = layout.withMemory(memory);
     var _ = changed.workerMemory();
     return changed;
   }
 
-  private Layout withDisks(Layout layout) {
+  private ClusterLayout withDisks(ClusterLayout layout) {
     int least = layout.extraDisks() + 1;
     int wanted = Objects.requireNonNullElse(disks, least);
     if (wanted < least || wanted > MOST_DISKS) {

@@ -9,9 +9,9 @@ import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.consensus.raft.Replica;
 import roost.consensus.storage.BufferedTransaction;
-import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
+import roost.folders.Trees;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.StatePage;
@@ -33,7 +33,7 @@ public final class Seed {
       Path backup, Path folder, Collection<String> members, Adjustment adjustment)
       throws IOException {
     try (MemberFolder member = MemberFolder.open(folder, members)) {
-      if (!Disk.list(member.current().state()).isEmpty()) {
+      if (!Trees.list(member.current().state()).isEmpty()) {
         throw new RoostException(
             ErrorCode.ALREADY_EXISTS,
             folder + " holds metadata. Nothing was changed. Restore into an empty folder");

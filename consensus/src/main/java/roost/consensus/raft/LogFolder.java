@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.RaftGroupId;
-import roost.consensus.storage.Disk;
 import roost.consensus.storage.MemberFolder;
 import roost.folders.Syncs;
+import roost.folders.Trees;
 
 /** Ratis's files. It syncs their bytes but never their names, so that is done here. */
 final class LogFolder {
@@ -42,7 +42,7 @@ final class LogFolder {
 
   /** Called before each flush of the log. A listing costs far less than a sync. */
   void syncNewSegments() throws IOException {
-    List<Path> names = Disk.list(directory);
+    List<Path> names = Trees.list(directory);
     if (!names.equals(syncedNames)) {
       sync();
       syncedNames = names;
@@ -62,7 +62,7 @@ final class LogFolder {
 
   long bytes() throws IOException {
     long bytes = 0;
-    for (Path file : Disk.list(directory)) {
+    for (Path file : Trees.list(directory)) {
       bytes += Files.size(file);
     }
     return bytes;

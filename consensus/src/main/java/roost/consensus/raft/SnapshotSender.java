@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import roost.consensus.storage.Disk;
 import roost.folders.Trees;
 import roost.wire.proto.Empty;
 import roost.wire.proto.SnapshotChunk;
@@ -23,7 +22,7 @@ record SnapshotSender(Peers peers, Replica replica, Trimmer trimmer, Path scratc
     try (Exchange exchange = peers.openSnapshot(member, STALL_TIMEOUT)) {
       Path checkpoint = outgoing.resolve("state");
       replica.store().checkpoint(checkpoint);
-      for (Path file : Disk.list(checkpoint)) {
+      for (Path file : Trees.list(checkpoint)) {
         sendFile(exchange, file);
       }
       exchange.send(SnapshotChunk.getDefaultInstance());

@@ -131,7 +131,7 @@ public final class MemberFolder implements AutoCloseable {
   }
 
   private static List<Path> replicas(Path root) throws IOException {
-    return Disk.list(root).stream()
+    return Trees.list(root).stream()
         .filter(path -> path.getFileName().toString().matches(REPLICA + "[0-9]{1,18}"))
         .toList();
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.Trees;
 
 class MemberFolderTest {
   private static final List<String> MEMBERS = List.of("a", "b", "c");
@@ -20,7 +21,7 @@ class MemberFolderTest {
     Path format = Files.writeString(root.resolve("format"), "roost metadata folder, format 2\n");
     assertThatThrownBy(() -> MemberFolder.open(root, MEMBERS))
         .hasMessageContaining("does not know");
-    assertThat(Disk.list(root)).containsExactly(format);
+    assertThat(Trees.list(root)).containsExactly(format);
     assertThat(format).hasContent("roost metadata folder, format 2");
   }
 

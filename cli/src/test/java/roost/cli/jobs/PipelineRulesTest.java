@@ -11,7 +11,7 @@ import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.formats.TextInput;
 
-class PipelinesTest {
+class PipelineRulesTest {
   private static final Pipeline<?, String, String> MAP_ONLY =
       Pipeline.map(TextInput.lines(), Codec.STRING, Codec.STRING, _ -> null);
   private static final Pipeline<?, String, String> HASHED = MAP_ONLY.reduce(_ -> null);
@@ -25,24 +25,24 @@ class PipelinesTest {
     assertRefused(RANGED.keep("1"), false, "--reduces 1 or more");
     assertRefused(HASHED.check(_ -> {}), true, "has a check, so it needs Partitioner.ByRange");
     assertRefused(MAP_ONLY.gather(_ -> null), false, "has a gatherer, so it needs a reducer");
-    Pipelines.requireSound(RANGED.keep("1").check(_ -> {}).gather(_ -> null), true);
+    PipelineRules.requireSound(RANGED.keep("1").check(_ -> {}).gather(_ -> null), true);
   }
 
   @Test
   void aFormChangesWithTheJobsClassAndItsVersion() throws IOException {
     Job one = _ -> RANGED;
     Job other = _ -> RANGED;
-    String form = Pipelines.keptForm(one, RANGED.keep("1"));
+    String form = KeptForm.of(one, RANGED.keep("1"));
 
-    assertThat(Pipelines.keptForm(one, RANGED.keep("1"))).isEqualTo(form);
-    assertThat(Pipelines.keptForm(one, RANGED.keep("2"))).isNotEqualTo(form);
-    assertThat(Pipelines.keptForm(other, RANGED.keep("1"))).isNotEqualTo(form);
-    assertThat(Pipelines.keptForm(one, RANGED)).isEmpty();
+    assertThat(KeptForm.of(one, RANGED.keep("1"))).isEqualTo(form);
+    assertThat(KeptForm.of(one, RANGED.keep("2"))).isNotEqualTo(form);
+    assertThat(KeptForm.of(other, RANGED.keep("1"))).isNotEqualTo(form);
+    assertThat(KeptForm.of(one, RANGED)).isEmpty();
   }
 
   private static void assertRefused(Pipeline<?, ?, ?> pipeline, boolean reduces, String words) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Pipelines.requireSound(pipeline, reduces))
+        .isThrownBy(() -> PipelineRules.requireSound(pipeline, reduces))
         .withMessageContaining(words);
   }
 }

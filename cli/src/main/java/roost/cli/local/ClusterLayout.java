@@ -1,5 +1,7 @@
 package roost.cli.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
@@ -9,7 +11,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import roost.cli.nodes.ClusterSettings;
 import roost.cli.nodes.MemoryOptions;
+import roost.folders.Syncs;
 import roost.worker.WorkerMemory;
 
 /**
@@ -28,7 +30,7 @@ import roost.worker.WorkerMemory;
  * @param memoryBytes of each worker, if the user gave it
  * @param shuffleBytes of each worker, if the user gave it
  */
-record Layout(
+record ClusterLayout(
     int version,
     List<Node> nodes,
     List<String> metaArguments,
@@ -55,7 +57,7 @@ record Layout(
   }
 
   /** Each cluster has a loopback address of its own, so its ports stay free while it is stopped. */
-  static Layout create(int racks, int workersPerRack) throws IOException {
+  static ClusterLayout create(int racks, int workersPerRack) throws IOException {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String host = "127." + random.nextInt(1, 255) + "." + random.nextInt(256) + ".1";
     List<Node> nodes = new ArrayList<>();
@@ -68,11 +70,12 @@ record Layout(
     for (int rack = 1; rack <= racks; rack++) {
       workers.addAll(Collections.nCopies(workersPerRack, "r" + rack));
     }
-    return new Layout(VERSION, nodes, List.of(), List.of(), 0, null, null).withWorkersIn(workers);
+    return new ClusterLayout(VERSION, nodes, List.of(), List.of(), 0, null, null)
+        .withWorkersIn(workers);
   }
 
   /** Adds a worker for each mention of a rack. */
-  Layout withWorkersIn(List<String> racks) throws IOException {
+  ClusterLayout withWorkersIn(List<String> racks) throws IOException {
     List<Node> more = new ArrayList<>(nodes);
     for (String rack : racks) {
       long number = 1 + more.stream().filter(n -> !n.isMeta() && n.rack.equals(rack)).count();
@@ -81,7 +84,7 @@ record Layout(
       int port = freePort(host, Integer.parseInt(last.substring(host.length() + 1)) + 1);
       more.add(new Node(rack + "w" + number, "worker", rack, host + ":" + port));
     }
-    return new Layout(
+    return new ClusterLayout(
         version, more, metaArguments, workerArguments, extraDisks, memoryBytes, shuffleBytes);
   }
 
@@ -97,9 +100,9 @@ record Layout(
     }
   }
 
-  static Layout load(Path file) throws IOException {
+  static ClusterLayout load(Path file) throws IOException {
     try {
-      Layout layout = new Gson().fromJson(Files.readString(file), Layout.class);
+      ClusterLayout layout = new Gson().fromJson(Files.readString(file), ClusterLayout.class);
       if (layout == null || layout.version != VERSION) {
         throw new IOException(file + " is not of version " + VERSION + ", which this Roost reads");
       }
@@ -110,24 +113,22 @@ record Layout(
   }
 
   void save(Path file) throws IOException {
-    Path next = file.resolveSibling(file.getFileName() + ".next");
     Gson gson = new GsonBuilder().setPrettyPrinting().disableHtmlEscaping().create();
-    Files.writeString(next, gson.toJson(this));
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    Syncs.replace(file, gson.toJson(this).getBytes(UTF_8));
   }
 
-  Layout withArguments(List<String> meta, List<String> worker) {
-    return new Layout(version, nodes, meta, worker, extraDisks, memoryBytes, shuffleBytes);
+  ClusterLayout withArguments(List<String> meta, List<String> worker) {
+    return new ClusterLayout(version, nodes, meta, worker, extraDisks, memoryBytes, shuffleBytes);
   }
 
-  Layout withDisks(int disks) {
-    return new Layout(
+  ClusterLayout withDisks(int disks) {
+    return new ClusterLayout(
         version, nodes, metaArguments, workerArguments, disks - 1, memoryBytes, shuffleBytes);
   }
 
   /** What is not given stays as it was. */
-  Layout withMemory(MemoryOptions given) {
-    return new Layout(
+  ClusterLayout withMemory(MemoryOptions given) {
+    return new ClusterLayout(
         version,
         nodes,
         metaArguments,
