@@ -1,4 +1,7 @@
-/** Plain, gzip and BGZF text as job input. */
+/**
+ * Plain and compressed text as job input. The reasons and the measurements are in
+ * journal/text-splits.md and journal/other-compression.md.
+ */
 @NullMarked
 package roost.formats;
 

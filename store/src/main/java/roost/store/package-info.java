@@ -1,4 +1,7 @@
-/** A worker's block store: claims and watches its disks, joins the cluster and starts the rest. */
+/**
+ * A worker's block store: claims and watches its disks, joins the cluster and starts the rest. The
+ * reasons and the measurements are in journal/disks.md.
+ */
 @NullMarked
 package roost.store;
 

@@ -1,4 +1,7 @@
-/** Jobs made of shell commands. */
+/**
+ * Jobs made of shell commands. The reasons and the measurements are in
+ * journal/streaming-processes.md.
+ */
 @NullMarked
 package roost.stream;
 

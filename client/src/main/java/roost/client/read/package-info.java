@@ -1,4 +1,7 @@
-/** Internal: reads verified frames from local block files or from other workers. */
+/**
+ * Internal: reads verified frames from local block files or from other workers. The reasons and the
+ * measurements are in journal/client-reads.md.
+ */
 @NullMarked
 package roost.client.read;
 

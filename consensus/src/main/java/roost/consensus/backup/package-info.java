@@ -1,4 +1,7 @@
-/** Copies of the replicated state, outside the cluster. */
+/**
+ * Copies of the replicated state, outside the cluster. The reasons and the measurements are in
+ * journal/backup-and-restore.md.
+ */
 @NullMarked
 package roost.consensus.backup;
 

@@ -1,4 +1,7 @@
-/** The replicated record of workers, placement groups and the live bytes of blocks. */
+/**
+ * The replicated record of workers, placement groups and the live bytes of blocks. The reasons and
+ * the measurements are in journal/frames-and-live-ranges.md and journal/receipts.md.
+ */
 @NullMarked
 package roost.meta.blocks;
 

@@ -1,4 +1,7 @@
-/** What the leader has heard from workers. None of it is replicated. */
+/**
+ * What the leader has heard from workers. None of it is replicated. The reasons and the
+ * measurements are in journal/slow-is-not-dead.md.
+ */
 @NullMarked
 package roost.meta.liveness;
 

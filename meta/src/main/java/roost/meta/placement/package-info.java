@@ -1,4 +1,7 @@
-/** The choice of machines for new blocks. */
+/**
+ * The choice of machines for new blocks. The reasons and the measurements are in
+ * journal/placement-and-repair.md.
+ */
 @NullMarked
 package roost.meta.placement;
 

@@ -1,4 +1,7 @@
-/** Which groups move, and where to: for repair, for a drain, or for balance. */
+/**
+ * Which groups move, and where to: for repair, for a drain, or for balance. The reasons and the
+ * measurements are in journal/placement-and-repair.md and journal/rebalancing.md.
+ */
 @NullMarked
 package roost.meta.repair;
 

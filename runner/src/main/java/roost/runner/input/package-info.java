@@ -1,4 +1,7 @@
-/** Where a map's records come from: the stored files, or what earlier jobs kept of them. */
+/**
+ * Where a map's records come from: the stored files, or what earlier jobs kept of them. The reasons
+ * and the measurements are in journal/kept-runs.md.
+ */
 @NullMarked
 package roost.runner.input;
 

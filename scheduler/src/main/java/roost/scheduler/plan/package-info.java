@@ -1,4 +1,7 @@
-/** Turns a job's pinned input into tasks. Nothing here knows which workers are alive. */
+/**
+ * Turns a job's pinned input into tasks. Nothing here knows which workers are alive. The reasons
+ * and the measurements are in journal/planning.md.
+ */
 @NullMarked
 package roost.scheduler.plan;
 

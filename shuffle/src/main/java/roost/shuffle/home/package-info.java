@@ -1,4 +1,7 @@
-/** A worker's part as the home of partitions: pulling, writing runs and merging them. */
+/**
+ * A worker's part as the home of partitions: pulling, writing runs and merging them. The reasons
+ * and the measurements are in journal/shuffle-at-homes.md.
+ */
 @NullMarked
 package roost.shuffle.home;
 

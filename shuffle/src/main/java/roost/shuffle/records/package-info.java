@@ -1,4 +1,7 @@
-/** Records in slices and runs: their formats, sorting and merging. No I/O of its own. */
+/**
+ * Records in slices and runs: their formats, sorting and merging. No I/O of its own. The reasons
+ * and the measurements are in journal/task-sort.md.
+ */
 @NullMarked
 package roost.shuffle.records;
 

@@ -1,4 +1,7 @@
-/** Makes each group's folder match its manifest: repair, scrubbing and the return of space. */
+/**
+ * Makes each group's folder match its manifest: repair, scrubbing and the return of space. The
+ * reasons and the measurements are in journal/reconciling.md.
+ */
 @NullMarked
 package roost.store.reconcile;
 

@@ -1,4 +1,7 @@
-/** The write pipeline: the head's open blocks, and each member's hop. */
+/**
+ * The write pipeline: the head's open blocks, and each member's hop. The reasons and the
+ * measurements are in journal/write-pipeline.md.
+ */
 @NullMarked
 package roost.store.write;
 
