@@ -1,41 +1,41 @@
 package roost.scheduler.core;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import roost.wire.AwakeClock;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.SchedulerOrder;
 
 /** The core's view of the outside: its epoch, its clock, groups' holders and the actions so far. */
 final class Context {
   /** Ticks come more often than this, so a longer gap is the scheduler's own pause. */
-  private static final long LONGEST_STEP_NANOS = 3 * Event.Tick.INTERVAL.toNanos();
+  private static final Duration LONGEST_STEP = Event.Tick.INTERVAL.multipliedBy(3);
 
   final long epoch;
   private final IntFunction<GroupLocation> locator;
+  private final AwakeClock clock;
   private List<Action> actions = new ArrayList<>();
   private Map<Integer, List<String>> holders = new HashMap<>();
-  private long lastReading;
-  private long awakeNanos;
 
   Context(long epoch, long startNanos, IntFunction<GroupLocation> locator) {
     this.epoch = epoch;
-    this.lastReading = startNanos;
+    this.clock = new AwakeClock(LONGEST_STEP, startNanos);
     this.locator = locator;
   }
 
   void advanceTo(long nanos) {
-    awakeNanos += Math.clamp(nanos - lastReading, 0, LONGEST_STEP_NANOS);
-    lastReading = nanos;
+    clock.advance(nanos);
     holders = new HashMap<>();
   }
 
   /** Nanoseconds that this scheduler has been awake, so that no one is blamed for its pauses. */
   long now() {
-    return awakeNanos;
+    return clock.nanos();
   }
 
   GroupLocation locate(int group) {

@@ -34,12 +34,19 @@ final class Space {
   private static final long WHILE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long MOMENT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Between refusals this far apart there may have been room, so that time doesn't count. */
+  private static final long UNRELATED_NANOS = Duration.ofMinutes(1).toNanos();
+
   /** Removed bytes stay on the disks for some minutes. */
   private static final long SPARED_NANOS = Duration.ofMinutes(15).toNanos();
 
   private record Full(long since, long last, long heldBytes) {}
 
-  private record Refusals(long since, int triesLeft) {
+  private record Refusals(long since, long last, int triesLeft) {
+    Refusals andOneAt(long now) {
+      return new Refusals(now - last > UNRELATED_NANOS ? now : since, now, triesLeft - 1);
+    }
+
     boolean exhausted() {
       return triesLeft <= 0;
     }
@@ -77,8 +84,9 @@ final class Space {
         .computeIfAbsent(attempt.worker, _ -> new HashMap<>())
         .merge(attempt.task, writtenBytes, Math::max);
     int tries = tasks.isLogged(attempt.stage) ? TRIES_FOR_A_FILE : TRIES_FOR_A_LOG;
-    Refusals before = refusals.getOrDefault(attempt.task, new Refusals(context.now(), tries));
-    Refusals after = new Refusals(before.since, before.triesLeft - 1);
+    long now = context.now();
+    Refusals after =
+        refusals.getOrDefault(attempt.task, new Refusals(now, now, tries)).andOneAt(now);
     refusals.put(attempt.task, after);
     if (after.exhausted()) {
       stuck(after.since, attempt.task + " on " + attempt.worker.name() + ": " + message);

@@ -88,6 +88,19 @@ class SpaceTest {
   }
 
   @Test
+  void twoRefusalsFarApartAreNoLongWait() {
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    script.pass(Duration.ofMinutes(2));
+    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    script.pass(Duration.ofSeconds(2));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.running(MAP)).isNotEmpty();
+  }
+
+  @Test
   void ofTwoJobsOnlyTheOneThatHoldsMoreFails() {
     script.submit(spec().setMaps(1).setReduces(0));
     script.submit(
