@@ -18,6 +18,12 @@ class FileRulesTest extends ScanFixture {
   private static final String THREE_CALLS = "GT 0/0 0/1 1/1";
 
   @Test
+  void refusesLinesThatEndWithCrAlone() throws IOException {
+    file("a.vcf", vcf("A B", "1 1 . A C . . . GT 0/1 0/0").replaceAll("##.*\n", "").replace('\n', '\r'));
+    assertFails("a.vcf, line 1", "LF or CRLF");
+  }
+
+  @Test
   void skipsOtherFilesAndAcceptsThoseWithoutCalls() throws IOException {
     records(record(1, CALLS));
     for (String name : List.of("a.vcf.tbi", ".b.vcf", "_b.vcf", "_old/b.vcf", "b.txt")) {

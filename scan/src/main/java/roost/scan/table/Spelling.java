@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 final class Spelling {
   private static final int SHOWN_CHARS = 80;
   private static final Pattern OUTER_SPACES =
-      Pattern.compile("\\A[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+\\z");
+      Pattern.compile("\\A[\\p{Cc}\\p{Z}\\p{Cf}]+|[\\p{Cc}\\p{Z}\\p{Cf}]+\\z");
   private static final Pattern MISSING = Pattern.compile("|\\.|NONE|(?i:na|nan|#?n/a|null)");
   private static final Pattern INFINITE = Pattern.compile("(?i)[-+]?(inf|infinity|∞)");
 
@@ -27,7 +27,7 @@ final class Spelling {
 
   private Spelling() {}
 
-  /** Also without no-break and zero-width spaces. */
+  /** Also without no-break and zero-width spaces, and the NULs that pad fixed-width exports. */
   static String trimmed(String text) {
     return OUTER_SPACES.matcher(text).replaceAll("");
   }

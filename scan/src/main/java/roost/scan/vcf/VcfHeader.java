@@ -78,6 +78,9 @@ public final class VcfHeader {
     if (!Fields.startsWith(text, from, to, "#CHROM")) {
       throw new MalformedLine("no #CHROM line comes before this one, so it is not VCF text");
     }
+    if (ByteSearch.first(text, from, to, '\r') < to) {
+      throw new MalformedLine("the header holds a lone CR (lines must end with LF or CRLF)");
+    }
     List<String> columns = split(new Bytes().set(text, from, to - from));
     int fixed = Math.min(columns.size(), FIXED_COLUMNS.size());
     if (fixed < FIXED_COLUMNS.size() - 1

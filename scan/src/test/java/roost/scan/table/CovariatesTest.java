@@ -75,6 +75,13 @@ class CovariatesTest extends TableFixture {
   }
 
   @Test
+  void paddingWithNulsMakesNoLevel() throws IOException {
+    covariates = List.of("X");
+    columns(Y, "X a b a\0\0 b a b\0");
+    assertThat(read().covariates().columns()).isEqualTo(1);
+  }
+
+  @Test
   void refusesAColumnOfOverAThousandLevels() {
     StringBuilder text = new StringBuilder("IID,Y,X\n");
     for (int row = 0; row < 2000; row++) {
