@@ -18,13 +18,17 @@ final class BitString {
     return this;
   }
 
-  long[] words() {
+  /** Room for so many bits, which may have any value. */
+  long[] reserve(int bits) {
+    int count = Genotypes.wordsFor(bits) + 1;
+    if (words.length < count) {
+      words = new long[2 * count];
+    }
     return words;
   }
 
-  void or(int at, long bits) {
-    words[at >>> 6] |= bits << at;
-    words[(at >>> 6) + 1] |= bits >>> 1 >>> ~at;
+  long[] words() {
+    return words;
   }
 
   /**
@@ -45,9 +49,7 @@ final class BitString {
   }
 
   static void write(long[] words, int bits, ByteWriter out) {
-    for (int word = 0; word < Genotypes.wordsFor(bits); word++) {
-      out.putLow(words[word], Math.min(Long.BYTES, bytesFor(bits) - Long.BYTES * word));
-    }
+    out.putLow(words, bytesFor(bits));
   }
 
   static int bytesFor(int bits) {

@@ -37,14 +37,25 @@ public final class GenotypeEncoder {
   private void encodeCalls(Genotypes genotypes, ByteWriter out) {
     int count = writeSet(genotypes.carriers(), genotypes.samples(), out);
     if (count > 0) {
-      copies.clear(count);
-      for (int word = 0, at = 0; at < count; word++) {
-        long among = genotypes.carriers()[word];
-        copies.or(at, Long.compress(genotypes.homozygous()[word], among));
-        at += Long.bitCount(among);
-      }
-      writeSet(copies.words(), count, out);
+      writeSet(homozygousAmongCarriers(genotypes, count), count, out);
     }
+  }
+
+  private long[] homozygousAmongCarriers(Genotypes genotypes, int count) {
+    long[] carriers = genotypes.carriers();
+    long[] homozygous = genotypes.homozygous();
+    long[] result = copies.reserve(count);
+    long filling = 0;
+    for (int word = 0, at = 0; at < count; word++) {
+      long bits = Long.compress(homozygous[word], carriers[word]);
+      int next = at + Long.bitCount(carriers[word]);
+      filling |= bits << at;
+      result[at >>> 6] = filling;
+      filling = (filling & ((next >>> 6) - (at >>> 6) - 1)) | bits >>> 1 >>> ~at;
+      result[next >>> 6] = filling;
+      at = next;
+    }
+    return result;
   }
 
   private void encodeDosages(Genotypes genotypes, double[] dosages, ByteWriter out) {

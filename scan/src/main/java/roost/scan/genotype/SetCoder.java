@@ -28,23 +28,35 @@ final class SetCoder {
     }
   }
 
-  /** Overwrites the list. */
+  /** Fills a word of each half in a register. The halves meet within a word. */
   private void writeGaps(int[] indexes, int count, int low, ByteWriter out) {
-    long[] words = code.clear(count * (low + 1) + (indexes[count - 1] >>> low)).words();
-    int at = count * low - 1;
-    long word = 0;
+    long[] words = code.reserve(count * (low + 1) + (indexes[count - 1] >>> low));
+    long lows = 0;
+    int lowAt = 0;
+    int lowWord = 0;
+    long highs = 0;
+    int highAt = (count * low & 63) - 1;
+    int highWord = count * low >>> 6;
     for (int i = 0, next = 0; i < count; i++) {
       int gap = indexes[i] - next;
       next = indexes[i] + 1;
-      indexes[i] = gap & ((1 << low) - 1);
-      int lastWord = at >> 6;
-      at += 1 + (gap >>> low);
-      int sameWord = ((at >> 6) - lastWord - 1) >> 31;
-      word = (word & sameWord) | 1L << at;
-      words[at >>> 6] = word;
+      long field = gap & ((1 << low) - 1);
+      lows |= field << lowAt;
+      lowAt += low;
+      if (lowAt >= Long.SIZE) {
+        words[lowWord++] = lows;
+        lowAt -= Long.SIZE;
+        lows = field >>> (low - lowAt);
+      }
+      for (highAt += 1 + (gap >>> low); highAt >= Long.SIZE; highAt -= Long.SIZE) {
+        words[highWord++] = highs;
+        highs = 0;
+      }
+      highs |= 1L << highAt;
     }
-    code.pack(indexes, count, low);
-    BitString.write(words, at + 1, out);
+    words[highWord] = highs;
+    words[lowWord] |= lows;
+    BitString.write(words, Long.SIZE * highWord + highAt + 1, out);
   }
 
   static boolean isDense(int count, int universe) {

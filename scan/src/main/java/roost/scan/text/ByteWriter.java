@@ -63,6 +63,16 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Writes the first bytes of some numbers, each from its lowest. */
+  public ByteWriter putLow(long[] words, int bytes) {
+    reserve(bytes + Long.BYTES);
+    for (int at = 0; at < bytes; at += Long.BYTES) {
+      WORDS.set(array, length + at, words[at >>> 3]);
+    }
+    length += bytes;
+    return this;
+  }
+
   /** Writes seven bits a byte. */
   public ByteWriter putVarint(long value) {
     reserve(10);
