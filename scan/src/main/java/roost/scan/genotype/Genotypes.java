@@ -17,17 +17,20 @@ public final class Genotypes {
 
   /** Makes every sample called, with no copy of the allele. */
   public void reset(int samples) {
+    resize(samples);
+    Arrays.fill(carriers, 0, words(), 0);
+    Arrays.fill(homozygous, 0, words(), 0);
+    Arrays.fill(missing, 0, words(), 0);
+  }
+
+  /** For a caller that then sets every word. */
+  public void resize(int samples) {
     this.samples = samples;
-    int words = words();
     dosages = null;
-    if (carriers.length < words) {
-      carriers = new long[words];
-      homozygous = new long[words];
-      missing = new long[words];
-    } else {
-      Arrays.fill(carriers, 0, words, 0);
-      Arrays.fill(homozygous, 0, words, 0);
-      Arrays.fill(missing, 0, words, 0);
+    if (carriers.length < words()) {
+      carriers = new long[words()];
+      homozygous = new long[words()];
+      missing = new long[words()];
     }
   }
 

@@ -1,6 +1,7 @@
 package roost.scan.shuffle;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.genotype.GenotypeEncoder;
@@ -26,6 +27,10 @@ import roost.scan.vcf.Variant;
 public final class RecordValue {
   private static final String BASES = "ACGT";
   private static final int LOWER_CASE = 0x20;
+
+  /** By character; -1 for one that is no base. */
+  private static final int[] BASE_CODES =
+      IntStream.range(0, 256).map(character -> BASES.indexOf(character & ~LOWER_CASE)).toArray();
 
   private static final int SPELLED_OUT = 1 << 4;
   private static final int PROVISIONAL = 1 << 5;
@@ -82,8 +87,8 @@ public final class RecordValue {
     if (ref.length() > 1 || alt.length() > 1) {
       return SPELLED_OUT;
     }
-    int refCode = BASES.indexOf(ref.array()[ref.offset()] & ~LOWER_CASE);
-    int altCode = BASES.indexOf(alt.array()[alt.offset()] & ~LOWER_CASE);
+    int refCode = BASE_CODES[ref.array()[ref.offset()] & 0xFF];
+    int altCode = BASE_CODES[alt.array()[alt.offset()] & 0xFF];
     if (refCode >= 0 && alt.array()[alt.offset()] == '.') {
       return refCode << 2 | refCode;
     }

@@ -47,31 +47,31 @@ final class CallParser {
     haploidCalls = 0;
     polyploidCalls = 0;
     halfCalls.clear();
-    firstAlt.reset(header.samples());
+    firstAlt.resize(header.samples());
     if (uncommon.length < firstAlt.words()) {
       uncommon = new long[firstAlt.words()];
     }
   }
 
   /**
-   * Bets that each field but the last is a common call and nothing else, so that no search is
-   * needed to find the next. Returns the index after the line, or -1 if the bet is lost.
+   * Bets that each field is a common call and nothing else, so that no search is needed to find the
+   * next. Returns the index after the line, or -1 if the bet is lost.
    */
-  int parseEvenlySpaced(byte[] text, int from) throws MalformedLine {
-    int columns = header.samples() - 1;
-    for (int word = 0; word < Genotypes.wordsFor(columns); word++) {
-      int at = from + word * CommonCalls.BYTES_PER_WORD;
-      if (CommonCalls.decode(text, at, columnsIn(word, columns), '\t', firstAlt, word) != 0) {
-        return -1;
-      }
-    }
-    int start = from + CommonCalls.BYTES_PER_CALL * columns;
-    int end = Fields.end(text, start);
-    if (text[end] != '\n') {
+  int parseEvenlySpaced(byte[] text, int from) {
+    int samples = header.samples();
+    int end = from + CommonCalls.BYTES_PER_CALL * samples - 1;
+    if (end >= text.length - 1) {
       return -1;
     }
-    parseColumn(text, start, Fields.withoutReturn(text, start, end), columns);
-    return end + 1;
+    byte ender = text[end];
+    int newline = ender == '\r' ? end + 1 : end;
+    if (text[newline] != '\n') {
+      return -1;
+    }
+    text[end] = '\t'; // For now, so that the last call is like the others.
+    boolean common = CommonCalls.decodeAll(text, from, firstAlt);
+    text[end] = ender;
+    return common ? newline + 1 : -1;
   }
 
   /** Parses the fields that have been indexed. */
@@ -80,6 +80,8 @@ final class CallParser {
     for (int word = 0; word < firstAlt.words(); word++) {
       long columns = columnsIn(word, header.samples());
       if (keys.gt == FormatKeys.ABSENT) {
+        firstAlt.carriers()[word] = 0;
+        firstAlt.homozygous()[word] = 0;
         firstAlt.missing()[word] = columns;
         uncommon[word] = 0;
         continue;

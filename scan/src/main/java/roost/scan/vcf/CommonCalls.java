@@ -20,7 +20,8 @@ final class CommonCalls {
           ? ByteVector.SPECIES_512
           : ByteVector.SPECIES_PREFERRED;
 
-  private static final int LANES = BYTES.length() / BYTES_PER_CALL;
+  private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
+  private static final int LANES = INTS.length();
 
   /** The bits in which a 1 differs from a 0. */
   private static final int ALTS = 0x010001;
@@ -30,6 +31,42 @@ final class CommonCalls {
   private static final int TO_PHASED = ('/' ^ '|') << 8;
 
   private CommonCalls() {}
+
+  /** Decodes calls that are each followed by a tab. Returns false if any is something else. */
+  static boolean decodeAll(byte[] calls, int from, Genotypes into) {
+    int whole = into.samples() / Long.SIZE;
+    long[] carriers = into.carriers();
+    long[] homozygous = into.homozygous();
+    long[] missing = into.missing();
+    for (int word = 0; word < whole; word++) {
+      int at = from + word * BYTES_PER_WORD;
+      IntVector changes = IntVector.zero(INTS);
+      long carrying = 0;
+      long doubled = 0;
+      for (int column = 0; column < Long.SIZE; column += LANES) {
+        IntVector change = change(calls, at + BYTES_PER_CALL * column, REFERENCE | '\t' << 24);
+        changes = changes.or(change.blend(0, change.eq(MISSING ^ REFERENCE)));
+        carrying |= change.and(ALTS).compare(VectorOperators.NE, 0).toLong() << column;
+        doubled |= change.compare(VectorOperators.GT, ALTS - 1).toLong() << column;
+      }
+      if (changes.and(~ALTS).compare(VectorOperators.NE, 0).anyTrue()) {
+        return false;
+      }
+      carriers[word] = carrying;
+      homozygous[word] = doubled & carrying;
+      missing[word] = doubled & ~carrying;
+    }
+    long rest = (1L << into.samples()) - 1;
+    return rest == 0 || decode(calls, from + whole * BYTES_PER_WORD, rest, '\t', into, whole) == 0;
+  }
+
+  /** How each call differs from 0/0 or from 0|0, whichever is nearer. */
+  private static IntVector change(byte[] calls, int from, int reference) {
+    IntVector lanes = ByteVector.fromArray(BYTES, calls, from).reinterpretAsInts();
+    return lanes
+        .lanewise(VectorOperators.XOR, reference)
+        .min(lanes.lanewise(VectorOperators.XOR, reference ^ TO_PHASED));
+  }
 
   /**
    * Sets one word of the genotypes from 64 calls.
@@ -44,13 +81,7 @@ final class CommonCalls {
     long notReference = 0;
     long doubled = 0;
     for (int column = 0; column < Long.SIZE; column += LANES) {
-      IntVector lanes =
-          ByteVector.fromArray(BYTES, calls, from + BYTES_PER_CALL * column).reinterpretAsInts();
-      // How each call differs from 0/0 or from 0|0, whichever is nearer.
-      IntVector change =
-          lanes
-              .lanewise(VectorOperators.XOR, reference)
-              .min(lanes.lanewise(VectorOperators.XOR, reference ^ TO_PHASED));
+      IntVector change = change(calls, from + BYTES_PER_CALL * column, reference);
       called |= change.and(~ALTS).eq(0).toLong() << column;
       notReference |= change.compare(VectorOperators.NE, 0).toLong() << column;
       doubled |= change.eq(ALTS).or(change.eq(MISSING ^ REFERENCE)).toLong() << column;
