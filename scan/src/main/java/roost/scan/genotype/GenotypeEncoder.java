@@ -1,5 +1,8 @@
 package roost.scan.genotype;
 
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import roost.scan.text.ByteWriter;
 
 /**
@@ -11,10 +14,14 @@ import roost.scan.text.ByteWriter;
  * number of steps, in as few bits as the largest needs.
  */
 public final class GenotypeEncoder {
+  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
   private final SetCoder sets = new SetCoder();
   private final BitString carriers = new BitString();
   private final BitString copies = new BitString();
-  private int[] units = {};
+
+  /** Lists the carriers, whose units then take their places. */
+  private final IndexList units = new IndexList();
 
   public void encode(Genotypes genotypes, ByteWriter out) {
     int missing = SetCoder.count(genotypes.missing(), genotypes.samples());
@@ -59,32 +66,39 @@ public final class GenotypeEncoder {
   }
 
   private void encodeDosages(Genotypes genotypes, double[] dosages, ByteWriter out) {
-    int samples = genotypes.samples();
-    if (units.length < samples) {
-      units = new int[samples];
+    long[] carrying = carriers.reserve(genotypes.samples());
+    for (int word = 0; word < genotypes.words(); word++) {
+      carrying[word] = aboveZero(dosages, word, genotypes.samples()) & ~genotypes.missing()[word];
     }
-    long[] missing = genotypes.missing();
-    long[] carrying = carriers.clear(samples).words();
-    for (int word = 0, count = 0; word < genotypes.words(); word++) {
-      long bits = 0;
-      for (int column = word << 6; column < Math.min(samples, (word + 1) << 6); column++) {
-        int called = (int) (missing[word] >>> column & 1) - 1;
-        int value = (int) (dosages[column] * Piece.UNITS_PER_COPY + 0.5) & called;
-        int carries = -value >>> 31;
-        units[count] = value;
-        count += carries;
-        bits |= (long) carries << column;
-      }
-      carrying[word] = bits;
-    }
-    int count = writeSet(carrying, samples, out);
+    int count = writeSet(carrying, genotypes.samples(), out);
     if (count > 0) {
-      writeSteps(count, out);
+      units.setTo(carrying, genotypes.words());
+      int[] values = units.indexes();
+      for (int i = 0; i < count; i++) {
+        values[i] = (int) (dosages[values[i]] * Piece.UNITS_PER_COPY + 0.5);
+      }
+      writeSteps(values, count, out);
     }
   }
 
+  /** One word of the columns whose dosage rounds to a unit or more. */
+  private static long aboveZero(double[] dosages, int word, int samples) {
+    int from = word * Long.SIZE;
+    int columns = Math.min(Long.SIZE, samples - from);
+    long bits = 0;
+    int i = 0;
+    for (; i < DOUBLES.loopBound(columns); i += DOUBLES.length()) {
+      DoubleVector copies = DoubleVector.fromArray(DOUBLES, dosages, from + i);
+      bits |= copies.mul(Piece.UNITS_PER_COPY).add(0.5).compare(VectorOperators.GE, 1).toLong() << i;
+    }
+    for (; i < columns; i++) {
+      bits |= dosages[from + i] * Piece.UNITS_PER_COPY + 0.5 >= 1 ? 1L << i : 0;
+    }
+    return bits;
+  }
+
   /** Most files give two or three decimals, which need fewer bits than units would. */
-  private void writeSteps(int count, ByteWriter out) {
+  private void writeSteps(int[] units, int count, ByteWriter out) {
     int pastHundredths = 0;
     int pastThousandths = 0;
     int largest = 0;
