@@ -1,12 +1,11 @@
 package roost.scan.vcf;
 
 import static jdk.incubator.vector.VectorOperators.GT;
-import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
-import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
@@ -21,22 +20,35 @@ import jdk.incubator.vector.VectorSpecies;
 final class ShortNumbers {
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
-  /** A lane's eight digits have one before the point. */
-  private static final long ONE = 10_000_000;
+  /** Numbers are counted in millionths. */
+  private static final long ONE = 1_000_000;
+
+  /** In place of what is no short number. It is beyond any range. */
+  private static final long UNUSUAL = 10 * ONE;
 
   private static final long EACH_BYTE = 0x0101010101010101L;
+
+  /** The text 0.000000, from the lowest byte. */
+  private static final long ZERO = 0x3030303030302E30L;
+
+  /** Sets the top bit of a byte that differs from {@link #ZERO} by more than a digit may. */
+  private static final long PAST_DIGITS = 0x7676767676767F76L;
+
+  /** Adds the tens of each pair of bytes to its ones. The first pair is a digit and the point. */
+  private static final long TO_PAIRS = 0x0A010A010A010100L;
 
   /** A double with these bits set in a small whole number is that number plus the same. */
   private static final double TWO_TO_52 = 0x1p52;
 
+  private static final long[] ZEROS = new long[Long.SIZE];
+
   private final int[] starts = new int[Long.SIZE];
-  private final long[] words = new long[Long.SIZE];
+  private final long[] first = new long[Long.SIZE];
+  private final long[] second = new long[Long.SIZE];
+  private final long[] third = new long[Long.SIZE];
 
-  /** The top bit of the byte that ended each lane's last number. */
-  private final long[] stops = new long[Long.SIZE];
-
-  private final long[] copies = new long[Long.SIZE];
-  private final long[] totals = new long[Long.SIZE];
+  /** Ones in the bytes of each lane's last number and of the character after it. */
+  private final long[] taken = new long[Long.SIZE];
 
   /** Where each sample's list starts. The caller fills it before each call below. */
   int[] starts() {
@@ -45,90 +57,79 @@ final class ShortNumbers {
 
   /** Sets 64 values, and returns the samples that need the general parser. */
   long ds(byte[] text, double[] values, int offset) {
-    clear();
-    return read(text, 1, 2 * ONE, false) | finish(0, values, offset);
+    parse(fetch(text, first), ':', '\t', '\n');
+    return sum(first, ZEROS, ZEROS, ZEROS, 0, 2 * ONE, values, offset);
   }
 
   long hds(byte[] text, double[] values, int offset) {
-    clear();
-    return read(text, 1, ONE, true) | read(text, 1, ONE, false) | finish(0, values, offset);
+    parse(fetch(text, first), ',', ',', ',');
+    parse(fetchNext(text, second), ':', '\t', '\n');
+    return sum(first, second, ZEROS, ZEROS, 0, ONE, values, offset);
   }
 
   long gp(byte[] text, double[] values, int offset) {
-    clear();
-    long unusual = read(text, 0, ONE, true) | read(text, 1, ONE, true) | read(text, 2, ONE, false);
-    return unusual | finish(1, values, offset);
+    parse(fetch(text, first), ',', ',', ',');
+    parse(fetchNext(text, second), ',', ',', ',');
+    parse(fetchNext(text, third), ':', '\t', '\n');
+    return sum(second, third, third, first, 1, ONE, values, offset);
   }
 
-  private void clear() {
-    Arrays.fill(copies, 0);
-    Arrays.fill(totals, 0);
-  }
-
-  /** Adds each list's next number, and returns the lanes in which that is not a short one. */
-  private long read(byte[] text, int weight, long most, boolean moreFollow) {
+  private long[] fetch(byte[] text, long[] lanes) {
     for (int i = 0; i < Long.SIZE; i++) {
-      words[i] = Fields.word(text, starts[i]);
+      lanes[i] = Fields.word(text, starts[i]);
     }
-    long unusual =
-        moreFollow ? parse(weight, most, ',', ',', ',') : parse(weight, most, '\t', ':', '\n');
-    for (int i = 0; moreFollow && i < Long.SIZE; i++) {
-      starts[i] += (Long.numberOfTrailingZeros(stops[i]) + 1) >>> 3;
-    }
-    return unusual;
+    return lanes;
   }
 
-  private long parse(int weight, long most, char ender, char second, char third) {
-    long unusual = 0;
+  private long[] fetchNext(byte[] text, long[] lanes) {
+    for (int i = 0; i < Long.SIZE; i++) {
+      starts[i] += Long.bitCount(taken[i]) >>> 3;
+    }
+    return fetch(text, lanes);
+  }
+
+  /** Replaces each lane's text with its number, which one of three characters must follow. */
+  private void parse(long[] lanes, char ender, char other, char another) {
+    ShortVector toPairs = LongVector.broadcast(LONGS, TO_PAIRS).reinterpretAsShorts();
     for (int i = 0; i < Long.SIZE; i += LONGS.length()) {
-      LongVector word = LongVector.fromArray(LONGS, words, i);
-      VectorMask<Long> hasPoint = word.and(0xFF00).eq('.' << 8);
-      // The point counts as a digit until the end has been found.
-      LongVector digits = word.lanewise(XOR, '0' * EACH_BYTE);
-      digits = digits.blend(digits.and(~0xFF00L), hasPoint);
-      LongVector others = digits.add(0x76 * EACH_BYTE).or(digits).and(EACH_BYTE << 7);
-      LongVector stop = others.and(others.neg());
-      stop.intoArray(stops, i);
-      LongVector before = stop.lanewise(LSHR, 7).sub(1);
-      LongVector follower = stop.lanewise(LSHL, 1).sub(1).sub(before);
-      VectorMask<Long> wrong =
-          word.lanewise(XOR, ender * EACH_BYTE)
-              .and(follower)
-              .compare(NE, 0)
-              .and(word.lanewise(XOR, second * EACH_BYTE).and(follower).compare(NE, 0))
-              .and(word.lanewise(XOR, third * EACH_BYTE).and(follower).compare(NE, 0))
-              .or(before.compare(NE, 0xFF).andNot(hasPoint))
-              .or(stop.and(~0x80L).eq(0));
-      digits = digits.and(before);
-      digits = digits.and(0xFF).or(digits.lanewise(LSHR, 16).lanewise(LSHL, 8));
-      ShortVector pairs = digits.reinterpretAsShorts();
-      IntVector fours = pairs.mul((short) (10 << 8 | 1)).lanewise(LSHR, 8).reinterpretAsInts();
-      LongVector halves = fours.mul(100 << 16 | 1).lanewise(LSHR, 16).reinterpretAsLongs();
-      LongVector number =
-          halves
-              .reinterpretAsInts()
-              .mul(10_000)
-              .reinterpretAsLongs()
-              .and(0xFFFFFFFFL)
-              .add(halves.lanewise(LSHR, 32));
-      unusual |= wrong.or(number.compare(GT, most)).toLong() << i;
-      number.add(LongVector.fromArray(LONGS, totals, i)).intoArray(totals, i);
-      number
-          .reinterpretAsInts()
-          .mul(weight)
+      LongVector word = LongVector.fromArray(LONGS, lanes, i);
+      LongVector digits = word.lanewise(XOR, ZERO);
+      LongVector others = digits.add(PAST_DIGITS).or(digits).and(EACH_BYTE << 7);
+      LongVector withFollower = others.lanewise(XOR, others.sub(1));
+      withFollower.intoArray(taken, i);
+      LongVector number = withFollower.lanewise(LSHR, 8);
+
+      ByteVector bytes = word.reinterpretAsBytes();
+      VectorMask<Byte> enders =
+          bytes.eq((byte) ender).or(bytes.eq((byte) other)).or(bytes.eq((byte) another));
+      LongVector wrongFollower =
+          withFollower.lanewise(XOR, number).reinterpretAsBytes().blend((byte) 0, enders).reinterpretAsLongs();
+      VectorMask<Long> unusual = wrongFollower.or(others.and(0xFF)).compare(NE, 0);
+
+      ShortVector pairs = digits.and(number).reinterpretAsShorts().mul(toPairs).lanewise(LSHR, 8);
+      IntVector fours = pairs.reinterpretAsInts().mul(100 << 16 | 1).lanewise(LSHR, 16);
+      fours
+          .mul(10_000)
           .reinterpretAsLongs()
-          .add(LongVector.fromArray(LONGS, copies, i))
-          .intoArray(copies, i);
+          .and(0xFFFFFFFFL)
+          .add(fours.reinterpretAsLongs().lanewise(LSHR, 32))
+          .blend(UNUSUAL, unusual)
+          .intoArray(lanes, i);
     }
-    return unusual;
   }
 
-  private long finish(long leastTotal, double[] values, int offset) {
+  /**
+   * Sets each value to a + b + c. Returns the lanes where that is over 2, or where the largest of
+   * all four numbers is outside a range.
+   */
+  private static long sum(
+      long[] a, long[] b, long[] c, long[] d, long least, long most, double[] values, int offset) {
     long unusual = 0;
     for (int i = 0; i < Long.SIZE; i += LONGS.length()) {
-      LongVector sum = LongVector.fromArray(LONGS, copies, i);
-      VectorMask<Long> tooLow = LongVector.fromArray(LONGS, totals, i).lt(leastTotal);
-      unusual |= tooLow.or(sum.compare(GT, 2 * ONE)).toLong() << i;
+      LongVector sum = at(a, i).add(at(b, i)).add(at(c, i)).reinterpretAsLongs();
+      LongVector largest = at(a, i).max(at(b, i)).max(at(c, i)).max(at(d, i)).reinterpretAsLongs();
+      VectorMask<Long> outside = largest.lt(least).or(largest.compare(GT, most));
+      unusual |= outside.or(sum.compare(GT, 2 * ONE)).toLong() << i;
       sum.or(Double.doubleToRawLongBits(TWO_TO_52))
           .reinterpretAsDoubles()
           .sub(TWO_TO_52)
@@ -136,5 +137,10 @@ final class ShortNumbers {
           .intoArray(values, offset + i);
     }
     return unusual;
+  }
+
+  /** As ints, of which AVX2 can take the larger. Every other one is 0. */
+  private static IntVector at(long[] numbers, int i) {
+    return LongVector.fromArray(LONGS, numbers, i).reinterpretAsInts();
   }
 }
