@@ -1,20 +1,20 @@
 package roost.scan.table;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 
 /** The ids of a table's rows. */
 final class SampleIds {
-  private final TableFile file;
-  private final List<String> ids = new ArrayList<>();
-  private final Map<String, Integer> rowsById = new HashMap<>();
+  private static final int NO_FAMILY = -1;
 
-  /** Each row's FID, or null. */
-  private final List<@Nullable String> families = new ArrayList<>();
+  /** For a FID that repeats the IID, as most do. */
+  private static final int OWN_FAMILY = -2;
+
+  private final TableFile file;
+  private final NumberedTexts ids = new NumberedTexts();
+  private final NumberedTexts families = new NumberedTexts();
+  private int[] familyOfRow = {};
 
   SampleIds(TableFile file) {
     this.file = file;
@@ -24,20 +24,36 @@ final class SampleIds {
     if (id.isEmpty()) {
       throw file.error(line, "IID is empty. Name the sample, or remove the row");
     }
-    if (rowsById.putIfAbsent(id, ids.size()) != null) {
+    int row = size();
+    if (ids.add(id) != row) {
       throw file.error(
           line, "IID %s is repeated. Keep one row for each sample".formatted(Spelling.shown(id)));
     }
-    ids.add(id);
-    families.add(id.equals(family) ? id : family);
+    if (row == familyOfRow.length) {
+      familyOfRow = Arrays.copyOf(familyOfRow, 2 * row + 1);
+    }
+    setFamily(row, id, family);
+  }
+
+  private void setFamily(int row, String id, @Nullable String family) {
+    familyOfRow[row] =
+        family == null ? NO_FAMILY : family.equals(id) ? OWN_FAMILY : families.add(family);
+  }
+
+  private @Nullable String family(int row) {
+    return switch (familyOfRow[row]) {
+      case NO_FAMILY -> null;
+      case OWN_FAMILY -> id(row);
+      default -> families.get(familyOfRow[row]);
+    };
   }
 
   /** Fills in the FIDs that only the other table has. */
   void takeFamiliesFrom(SampleIds other) {
     for (int row = 0; row < size(); row++) {
-      int otherRow = families.get(row) == null ? other.rowOfIid(id(row)) : Table.NO_ROW;
+      int otherRow = familyOfRow[row] == NO_FAMILY ? other.rowOfIid(id(row)) : Table.NO_ROW;
       if (otherRow != Table.NO_ROW) {
-        families.set(row, other.families.get(otherRow));
+        setFamily(row, id(row), other.family(otherRow));
       }
     }
   }
@@ -52,7 +68,7 @@ final class SampleIds {
 
   /** Whether the ids count up from 0 or 1, as the row names of pandas and R do. */
   boolean areRowNumbers() {
-    int first = ids.getFirst().equals("0") ? 0 : 1;
+    int first = id(0).equals("0") ? 0 : 1;
     for (int row = 0; row < size(); row++) {
       if (!id(row).equals(Integer.toString(first + row))) {
         return false;
@@ -62,7 +78,8 @@ final class SampleIds {
   }
 
   int rowOfIid(String id) {
-    return rowsById.getOrDefault(id, Table.NO_ROW);
+    int row = ids.find(id);
+    return row == NumberedTexts.ABSENT ? Table.NO_ROW : row;
   }
 
   /** The row with this IID, or else with this FID_IID. Either part may hold underscores. */
@@ -88,7 +105,7 @@ final class SampleIds {
 
   /** Where it is given no FID, PLINK takes 0 or the IID for it. */
   private boolean isInFamily(int row, String family) {
-    String known = families.get(row);
+    String known = family(row);
     return known != null ? known.equals(family) : family.equals("0") || family.equals(id(row));
   }
 }
