@@ -19,7 +19,9 @@ class FileRulesTest extends ScanFixture {
 
   @Test
   void refusesLinesThatEndWithCrAlone() throws IOException {
-    file("a.vcf", vcf("A B", "1 1 . A C . . . GT 0/1 0/0").replaceAll("##.*\n", "").replace('\n', '\r'));
+    file(
+        "a.vcf",
+        vcf("A B", "1 1 . A C . . . GT 0/1 0/0").replaceAll("##.*\n", "").replace('\n', '\r'));
     assertFails("a.vcf, line 1", "LF or CRLF");
   }
 

@@ -89,7 +89,8 @@ public final class GenotypeEncoder {
     int i = 0;
     for (; i < DOUBLES.loopBound(columns); i += DOUBLES.length()) {
       DoubleVector copies = DoubleVector.fromArray(DOUBLES, dosages, from + i);
-      bits |= copies.mul(Piece.UNITS_PER_COPY).add(0.5).compare(VectorOperators.GE, 1).toLong() << i;
+      bits |=
+          copies.mul(Piece.UNITS_PER_COPY).add(0.5).compare(VectorOperators.GE, 1).toLong() << i;
     }
     for (; i < columns; i++) {
       bits |= dosages[from + i] * Piece.UNITS_PER_COPY + 0.5 >= 1 ? 1L << i : 0;

@@ -103,7 +103,11 @@ final class ShortNumbers {
       VectorMask<Byte> enders =
           bytes.eq((byte) ender).or(bytes.eq((byte) other)).or(bytes.eq((byte) another));
       LongVector wrongFollower =
-          withFollower.lanewise(XOR, number).reinterpretAsBytes().blend((byte) 0, enders).reinterpretAsLongs();
+          withFollower
+              .lanewise(XOR, number)
+              .reinterpretAsBytes()
+              .blend((byte) 0, enders)
+              .reinterpretAsLongs();
       VectorMask<Long> unusual = wrongFollower.or(others.and(0xFF)).compare(NE, 0);
 
       ShortVector pairs = digits.and(number).reinterpretAsShorts().mul(toPairs).lanewise(LSHR, 8);
