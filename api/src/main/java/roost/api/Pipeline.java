@@ -64,7 +64,7 @@ public record Pipeline<R, K, V>(
     return with(steps -> steps.check = check);
   }
 
-  /** Needs a reducer. */
+  /** Needs a reducer. In a {@link #keep kept} pipeline, the gatherer can't read references. */
   public Pipeline<R, K, V> gather(PerTask<Gatherer> gatherer) {
     return with(steps -> steps.gatherer = gatherer);
   }

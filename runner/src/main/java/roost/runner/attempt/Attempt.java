@@ -208,7 +208,7 @@ public final class Attempt {
     context.values = values;
   }
 
-  /** For a kept pipeline's mapper, which may start before they are on this machine. */
+  /** For a kept pipeline's mapper or gatherer, which may start before they are on this machine. */
   public void withholdReferences() {
     context.referencesWithheld = true;
   }

@@ -85,7 +85,7 @@ final class AttemptContext implements TaskContext {
   public Path reference(String name) {
     if (referencesWithheld) {
       throw new IllegalStateException(
-          "The mapper of a kept pipeline may not read references: what it emits must depend on its files alone");
+          "The mapper and the gatherer of a kept pipeline may not read references: their work must depend on the input files alone");
     }
     if (!referenceNames().contains(name)) {
       throw new IllegalArgumentException(

@@ -84,7 +84,7 @@ public final class Supervisor {
     startWhatFits();
   }
 
-  /** Lets a kept pipeline's maps and samples start, which need its code alone. */
+  /** Lets a kept pipeline's samples, maps and gatherer start, which need its code alone. */
   public void admitWithoutReferences(RunnableJob job) {
     runnable.put(job.id(), job);
     lackingReferences.add(job.id());
@@ -240,7 +240,9 @@ public final class Supervisor {
 
   /** In a kept pipeline. The first sample task runs the job's check, which reads references. */
   public static boolean runsOnCodeAlone(AttemptId id) {
-    return id.getPhase() == Phase.MAP || (id.getPhase() == Phase.SAMPLE && id.getTask() > 0);
+    return id.getPhase() == Phase.MAP
+        || id.getPhase() == Phase.GATHER
+        || (id.getPhase() == Phase.SAMPLE && id.getTask() > 0);
   }
 
   private boolean fits(Attempt candidate) {

@@ -68,6 +68,14 @@ class SupervisorTest {
   }
 
   @Test
+  void aKeptPipelinesGathererStartsWithoutReferences() {
+    RunnerJob job = RunnerJob.newBuilder().setJob(JobRecord.newBuilder().setId(1)).build();
+    supervisor.admitWithoutReferences(new RunnableJob(job, ""));
+    launch(map(0).toBuilder().setPhase(Phase.GATHER).build());
+    assertThat(runner(0).tasksRun()).containsExactly(0);
+  }
+
+  @Test
   void aKilledAttemptThatIsSlowToStopDoesNotCostItsNeighboursTheirWorkAtOnce() {
     admit(1, "");
     launch(map(0), map(1));
