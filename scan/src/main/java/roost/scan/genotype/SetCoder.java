@@ -35,8 +35,8 @@ final class SetCoder {
     int lowAt = 0;
     int lowWord = 0;
     long highs = 0;
-    int highAt = (count * low & 63) - 1;
-    int highWord = count * low >>> 6;
+    int highAt = ((count * low) & 63) - 1;
+    int highWord = (count * low) >>> 6;
     for (int i = 0, next = 0; i < count; i++) {
       int gap = indexes[i] - next;
       next = indexes[i] + 1;
