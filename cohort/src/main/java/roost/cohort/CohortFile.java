@@ -33,7 +33,7 @@ public final class CohortFile {
 
   /** About how many bytes it stores. */
   public long storedBytes() {
-    return Math.round(calls() * piece.encoding().storedBytesPerCall(text.kind()));
+    return text.storedBytes(piece);
   }
 
   public byte[] bytes() {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ public final class CohortWriter {
 
   private static final String WITHDRAWN = "withdrawn.txt";
   private static final int FILES_PER_FOLDER = 1000;
+  private static final int FEWEST_RUNS_PER_PART = 50;
 
   private CohortWriter() {}
 
@@ -55,10 +57,25 @@ public final class CohortWriter {
     List<Batch> batches = recipe.batches().added();
     List<VcfText> texts = batches.stream().map(batch -> new VcfText(recipe, batch)).toList();
     int first = batches.getFirst().index();
-    return new FilePlan(recipe)
-        .pieces()
-        .map(p -> new CohortFile(name(p, flat), p, texts.get(p.batch().index() - first)))
-        .filter(part.dealer(CohortFile::storedBytes));
+    Function<FilePlan.Piece, VcfText> textOf = piece -> texts.get(piece.batch().index() - first);
+    FilePlan plan = new FilePlan(recipe);
+    return plan.runs(runLength(plan.files() / part.of()))
+        .filter(
+            part.dealer(run -> run.stream().mapToLong(p -> textOf.apply(p).storedBytes(p)).sum()))
+        .flatMap(List::stream)
+        .map(piece -> new CohortFile(name(piece, flat), piece, textOf.apply(piece)));
+  }
+
+  /**
+   * A part of many files gets whole folders, as a real source would hand them out. Names that are
+   * scattered over all parts cost the metadata nodes far more: see journal/full-shape.md.
+   */
+  private static int runLength(long filesPerPart) {
+    int length = FILES_PER_FOLDER;
+    while (length > 1 && filesPerPart < (long) FEWEST_RUNS_PER_PART * length) {
+      length /= 10;
+    }
+    return length;
   }
 
   /** Writes files below a local folder, and returns their bytes in all. */

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.special.Erf;
@@ -22,6 +23,8 @@ final class FilePlan {
   private static final double LARGEST_BYTES = 2e9;
   private static final double FLOOR_BYTES = 64 << 10;
   private static final int SITE_COLUMNS_IN_CALLS = 8;
+  private static final int EXACT_RANKS = 1 << 18;
+  private static final int RANKS_PER_WEIGHT = 256;
   private static final Encoding[] ENCODINGS = Encoding.values();
 
   /** A prime above any number of files, so that multiplying by it permutes them. */
@@ -81,7 +84,13 @@ final class FilePlan {
       wishedLines = new float[0];
     }
 
-    Piece piece(int number, boolean scattered) {
+    List<Piece> pieces(int first, int most, boolean scattered) {
+      return IntStream.range(first, Math.min(files, first + most))
+          .mapToObj(number -> piece(number, scattered))
+          .toList();
+    }
+
+    private Piece piece(int number, boolean scattered) {
       int i = scattered ? (int) (number * SCATTER % files) : number;
       return new Piece(batch, number, ENCODINGS[encodings[i]], start(i), ends[i]);
     }
@@ -122,10 +131,17 @@ final class FilePlan {
     return Math.toIntExact(Math.max(variants, Math.ceilDiv(shape.files(), batches.size())));
   }
 
-  /** Batch by batch, in the order of their numbers. */
-  Stream<Piece> pieces() {
+  long files() {
+    return shelves.stream().mapToLong(shelf -> shelf.files).sum();
+  }
+
+  /** Batch by batch, in the order of their numbers, in runs that no two batches share. */
+  Stream<List<Piece>> runs(int length) {
     return shelves.stream()
-        .flatMap(shelf -> IntStream.range(0, shelf.files).mapToObj(n -> shelf.piece(n, scattered)));
+        .flatMap(
+            shelf ->
+                IntStream.range(0, Math.ceilDiv(shelf.files, length))
+                    .mapToObj(run -> shelf.pieces(run * length, length, scattered)));
   }
 
   static double callsPerVariant(Shape shape, Batch batch) {
@@ -155,10 +171,11 @@ final class FilePlan {
     double calls = shelves.stream().mapToDouble(shelf -> shelf.callsPerVariant).sum() * variants;
     double bytes = calls / callsPerByte(kind);
     double floor = Math.min(FLOOR_BYTES, 0.8 * bytes / files);
-    double weights = IntStream.range(0, files).mapToDouble(rank -> weight(rank, files)).sum();
+    IntToDoubleFunction weightOf = weights(files);
+    double weights = IntStream.range(0, files).mapToDouble(weightOf).sum();
     double[] stored = new double[ENCODINGS.length];
     for (int rank = 0; rank < files; rank++) {
-      double weight = weight(rank, files);
+      double weight = weightOf.applyAsDouble(rank);
       double spare = Math.max(0, bytes - floor * (files - rank));
       double size = Math.min(LARGEST_BYTES, floor + spare * weight / Math.max(weight, weights));
       weights -= weight;
@@ -180,6 +197,17 @@ final class FilePlan {
     }
   }
 
+  /**
+   * Far down the ranks, neighbours share a weight: working out each took most of the plan's time.
+   */
+  private IntToDoubleFunction weights(int files) {
+    double[] shared =
+        IntStream.rangeClosed(0, files / RANKS_PER_WEIGHT)
+            .mapToDouble(step -> weight(Math.min(files - 1, step * RANKS_PER_WEIGHT), files))
+            .toArray();
+    return rank -> rank < EXACT_RANKS ? weight(rank, files) : shared[rank / RANKS_PER_WEIGHT];
+  }
+
   private double weight(int rank, int files) {
     if (!kind.realSizes()) {
       return StrictMath.pow(rank + 1, -ZIPF_EXPONENT);
@@ -190,8 +218,15 @@ final class FilePlan {
 
   @SuppressWarnings("EnumOrdinal")
   private Encoding furthestBehind(double[] stored, double size) {
-    return Stream.of(ENCODINGS)
-        .min(Comparator.comparingDouble(e -> (stored[e.ordinal()] + size) / e.share(kind)))
-        .orElseThrow();
+    Encoding furthest = Encoding.PLAIN;
+    double least = Double.POSITIVE_INFINITY;
+    for (Encoding encoding : ENCODINGS) {
+      double filled = (stored[encoding.ordinal()] + size) / encoding.share(kind);
+      if (filled < least) {
+        furthest = encoding;
+        least = filled;
+      }
+    }
+    return furthest;
   }
 }

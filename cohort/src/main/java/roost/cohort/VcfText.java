@@ -33,8 +33,10 @@ final class VcfText {
     return HEADING.length() + batch.samples() * (Batch.sampleName(0).length() + 1);
   }
 
-  Kind kind() {
-    return genome.kind();
+  /** About how many bytes a file stores. */
+  long storedBytes(FilePlan.Piece file) {
+    return Math.round(
+        calls(file.to() - file.from()) * file.encoding().storedBytesPerCall(genome.kind()));
   }
 
   /** About how many calls these variants' lines hold. */
