@@ -107,7 +107,7 @@ final class Scrubber {
   }
 
   private boolean isDiskNeeded() {
-    return demand.isPresent() || !shop.slots().isIdle();
+    return demand.isPresent(System.nanoTime()) || !shop.slots().isIdle();
   }
 
   /** The cursor is a hint, never synced: losing it only starts the pass again. */
