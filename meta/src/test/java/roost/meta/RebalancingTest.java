@@ -129,6 +129,16 @@ class RebalancingTest {
   }
 
   @Test
+  void whatAFewLargeFilesLeaveUnevenIsLeftAlone() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    cluster.workers.get("r1w1").capacityBytes = DISK_BYTES * 5 / 6;
+    cluster.run(3 * REPAIR_SECONDS);
+
+    assertThat(cluster.steps).isEmpty();
+    assertThat(cluster.leader.workers().getUnevenBytes()).isZero();
+  }
+
+  @Test
   void sharesFollowCapacity() throws IOException {
     TestCluster cluster = loaded(4, 3);
     cluster.workers.get("r1w1").capacityBytes = 2 * DISK_BYTES;

@@ -15,7 +15,16 @@ final class Rebalancing {
   private static final double NEAR = 0.05;
   private static final int MOST_SEARCHES = 50;
 
-  private final long leastOffBytes;
+  /**
+   * A large file lies in one group for 8 blocks at a time, so an even load of a small cluster
+   * leaves some workers two such runs off, or up to a third of their share. See
+   * journal/rebalancing.md.
+   */
+  private static final int BLOCKS_BY_CHANCE = 16;
+
+  private static final double SHARE_BY_CHANCE = 1.0 / 3;
+
+  private final long blockBytes;
   private List<String> workers = List.of();
   private long dueSinceMillis;
   private boolean underWay;
@@ -25,9 +34,8 @@ final class Rebalancing {
 
   private long unevenBytes;
 
-  /** A worker within {@code leastOffBytes} of its share is never far from it. */
-  Rebalancing(long leastOffBytes) {
-    this.leastOffBytes = leastOffBytes;
+  Rebalancing(long blockBytes) {
+    this.blockBytes = blockBytes;
   }
 
   /** What workers lack of their shares, or 0 if no rebalancing is due or under way. */
@@ -58,8 +66,11 @@ final class Rebalancing {
   }
 
   private boolean isFar(Load load) {
+    double byChance =
+        Math.min((double) BLOCKS_BY_CHANCE * blockBytes, SHARE_BY_CHANCE * load.shareBytes);
     return load.shareBytes > 0
-        && load.offBytes() > Math.max(FAR * load.shareBytes, (double) leastOffBytes);
+        && load.offBytes()
+            > Math.max(FAR * load.shareBytes, Math.max(byChance, (double) blockBytes));
   }
 
   private static void startMoves(Round round, Shares shares) {
