@@ -20,15 +20,18 @@ import roost.wire.proto.NamedFile;
  * the last one if they are to be spaced out.
  */
 final class Committer implements AutoCloseable {
-  private static final int COMMITS_AT_ONCE = 3;
-  private static final long COMMIT_BYTES = 512 << 10;
+  private static final int BYTES_PER_EXTENT = 20;
+  private static final long MOST_WAITING_BYTES =
+      CommitWindow.MOST_COMMITS * CommitWindow.LARGEST_COMMIT_BYTES;
 
   /** Synced files and empty folders, with the batch that keeps their blocks. */
   record Synced(List<NamedFile> files, List<String> folders, Batch batch) {
+    /** Without receipts, of which a commit carries few. */
     long bytes() {
       long bytes = 0;
       for (NamedFile file : files) {
-        bytes += file.getSerializedSize();
+        bytes +=
+            file.getPath().length() + BYTES_PER_EXTENT * (1L + file.getData().getExtentsCount());
       }
       for (String folder : folders) {
         bytes += folder.length();
@@ -47,9 +50,10 @@ final class Committer implements AutoCloseable {
   private final Progress progress;
 
   /** Twice the size, since a thread is still in the crew for a moment after its last look. */
-  private final Crew crew = new Crew("put-commit", 2 * COMMITS_AT_ONCE);
+  private final Crew crew = new Crew("put-commit", 2 * CommitWindow.MOST_COMMITS);
 
   private final Deque<Synced> waiting = new ArrayDeque<>();
+  private final CommitWindow window = new CommitWindow();
   private long waitingBytes;
   private long spacingNanos;
   private long lastTaken = System.nanoTime();
@@ -72,7 +76,7 @@ final class Committer implements AutoCloseable {
   void add(Synced synced) throws IOException {
     long bytes = synced.bytes();
     synchronized (this) {
-      while (waitingBytes > COMMITS_AT_ONCE * COMMIT_BYTES && !stopped) {
+      while (waitingBytes > MOST_WAITING_BYTES && !stopped) {
         try {
           wait();
         } catch (InterruptedException e) {
@@ -108,7 +112,8 @@ final class Committer implements AutoCloseable {
   private void commitIfDue() throws IOException {
     boolean needsThread;
     synchronized (this) {
-      needsThread = committing < COMMITS_AT_ONCE && isDue();
+      needsThread =
+          isDue() && (committing == 0 || (committing < window.commitsAtOnce() && isFull()));
       committing += needsThread ? 1 : 0;
     }
     if (needsThread) {
@@ -121,13 +126,20 @@ final class Committer implements AutoCloseable {
   private synchronized boolean isDue() {
     return !stopped
         && !waiting.isEmpty()
-        && (waitingBytes >= COMMIT_BYTES || System.nanoTime() - lastTaken >= spacingNanos);
+        && (waitingBytes >= CommitWindow.LARGEST_COMMIT_BYTES
+            || System.nanoTime() - lastTaken >= spacingNanos);
+  }
+
+  private synchronized boolean isFull() {
+    return waitingBytes >= window.commitBytes();
   }
 
   private void commitWaiting() throws IOException {
     try {
       for (List<Synced> group = take(); !group.isEmpty(); group = take()) {
+        long start = System.nanoTime();
         commit(group);
+        note(Duration.ofNanos(System.nanoTime() - start), group);
       }
     } catch (IOException | RuntimeException | Error e) {
       stop();
@@ -157,11 +169,15 @@ final class Committer implements AutoCloseable {
     group.forEach(synced -> synced.batch().close());
   }
 
+  private synchronized void note(Duration time, List<Synced> group) {
+    window.took(time, group.stream().mapToLong(Synced::bytes).sum());
+  }
+
   private synchronized List<Synced> take() {
     List<Synced> group = new ArrayList<>();
     long before = waitingBytes;
-    boolean due = isDue();
-    while (due && !waiting.isEmpty() && before - waitingBytes < COMMIT_BYTES) {
+    boolean due = isDue() && committing <= window.commitsAtOnce();
+    while (due && !waiting.isEmpty() && before - waitingBytes < window.commitBytes()) {
       lastTaken = System.nanoTime();
       group.add(waiting.removeFirst());
       waitingBytes -= group.getLast().bytes();

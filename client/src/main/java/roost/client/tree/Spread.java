@@ -15,7 +15,10 @@ import java.util.PriorityQueue;
  */
 final class Spread {
   private static final int RUNS_PER_SHARE = 32;
-  private static final int LARGE_FILES_PER_SHARE = 64;
+
+  /** Each run costs a session, so a large cluster's shares are not cut as finely. */
+  private static final int MOST_RUNS = 512;
+
   private static final long SHORTEST_RUN_BYTES = 64 << 10;
   private static final long LONGEST_RUN_BYTES = 4 << 20;
   private static final int MOST_FILES_IN_RUN = 2048;
@@ -66,8 +69,8 @@ final class Spread {
     }
     long share = Math.ceilDiv(totalBytes, emptiest.size());
 
-    long largeBytes =
-        Math.clamp(share / LARGE_FILES_PER_SHARE, SHORTEST_RUN_BYTES, longestPieceBytes);
+    long runBytes = Math.max(share / RUNS_PER_SHARE, Math.min(share, totalBytes / MOST_RUNS));
+    long largeBytes = Math.clamp(runBytes / 2, SHORTEST_RUN_BYTES, longestPieceBytes);
     List<LocalFile> large = new ArrayList<>();
     List<LocalFile> small = new ArrayList<>();
     for (LocalFile file : wave) {
@@ -80,7 +83,7 @@ final class Spread {
     for (LocalFile file : large) {
       loads.add(place(file, share));
     }
-    pack(small, share, loads);
+    pack(small, share, Math.clamp(runBytes, SHORTEST_RUN_BYTES, LONGEST_RUN_BYTES), loads);
     return loads;
   }
 
@@ -102,8 +105,7 @@ final class Spread {
         : new Run(pieces.getFirst().worker(), List.of(file));
   }
 
-  private void pack(List<LocalFile> files, long share, List<Load> loads) {
-    long longest = Math.clamp(share / RUNS_PER_SHARE, SHORTEST_RUN_BYTES, LONGEST_RUN_BYTES);
+  private void pack(List<LocalFile> files, long share, long longest, List<Load> loads) {
     for (int first = 0; first < files.size(); ) {
       long runBytes = Math.clamp(share - emptiest.element().bytes(), SHORTEST_RUN_BYTES, longest);
       int end = first;

@@ -2,6 +2,7 @@ package roost.client.write;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,7 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WriteReceipt;
 
 /** Bytes that are written but not committed. Their blocks are kept until it closes. Thread-safe. */
 public final class Batch implements AutoCloseable {
@@ -56,7 +58,7 @@ public final class Batch implements AutoCloseable {
     List<NamedFile> files = synced;
     for (int rewrites = 0; ; rewrites++) {
       try {
-        return writer.meta.mutate(command.apply(files));
+        return writer.meta.mutate(command.apply(withEachReceiptOnce(files)));
       } catch (RoostException e) {
         if (e.code() != ErrorCode.BLOCK_SEALED) {
           throw e;
@@ -112,6 +114,18 @@ public final class Batch implements AutoCloseable {
     if (whole != null) {
       whole.countCrossRack(bytes);
     }
+  }
+
+  /** A receipt counts for its whole command, and is as long as a small file's other fields. */
+  private static List<NamedFile> withEachReceiptOnce(List<NamedFile> files) {
+    Set<WriteReceipt> sent = new HashSet<>();
+    List<NamedFile> lean = new ArrayList<>(files.size());
+    for (NamedFile file : files) {
+      FileData data = file.getData();
+      boolean anyNew = sent.addAll(data.getReceiptsList());
+      lean.add(anyNew ? file : file.toBuilder().setData(data.toBuilder().clearReceipts()).build());
+    }
+    return lean;
   }
 
   private List<NamedFile> rewrite(List<NamedFile> files, Set<Long> refused) throws IOException {

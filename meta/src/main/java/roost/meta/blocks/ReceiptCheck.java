@@ -11,10 +11,12 @@ import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.access.Receipts;
 import roost.wire.proto.Command;
+import roost.wire.proto.CreateFiles;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.SubmitJob;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WriteReceipt;
 
@@ -28,9 +30,6 @@ public final class ReceiptCheck {
 
   private final Receipts receipts;
 
-  /** Thousands of small files share one. */
-  private final Set<WriteReceipt> genuine = new HashSet<>();
-
   private ReceiptCheck(Receipts receipts) {
     this.receipts = receipts;
   }
@@ -39,20 +38,27 @@ public final class ReceiptCheck {
   public static void redeem(Command.Builder command, Receipts receipts) throws RoostException {
     ReceiptCheck check = new ReceiptCheck(receipts);
     if (command.hasCreateFiles()) {
-      check.redeem(command.getCreateFilesBuilder().getFilesBuilderList());
+      CreateFiles.Builder create = command.getCreateFilesBuilder();
+      List<NamedFile> files = check.redeem(create.getFilesList());
+      create.clearFiles().addAllFiles(files);
     } else if (command.hasSubmitJob()) {
-      check.redeem(command.getSubmitJobBuilder().getAttachmentsBuilderList());
+      SubmitJob.Builder submit = command.getSubmitJobBuilder();
+      List<NamedFile> attachments = check.redeem(submit.getAttachmentsList());
+      submit.clearAttachments().addAllAttachments(attachments);
     } else if (command.hasRecordResults()) {
       for (TaskResult.Builder result : command.getRecordResultsBuilder().getResultsBuilderList()) {
-        check.redeem(result.getFilesBuilderList());
+        List<NamedFile> files = check.redeem(result.getFilesList());
+        result.clearFiles().addAllFiles(files);
       }
     }
   }
 
-  private void redeem(List<NamedFile.Builder> files) throws RoostException {
-    for (NamedFile.Builder file : files) {
+  /** Thousands of small files share a receipt, so any file of the list may carry it. */
+  private List<NamedFile> redeem(List<NamedFile> files) throws RoostException {
+    Map<Long, List<WriteReceipt>> byBlock = genuineByBlock(files);
+    List<NamedFile> bare = new ArrayList<>(files.size());
+    for (NamedFile file : files) {
       FileData data = file.getData();
-      Map<Long, List<WriteReceipt>> byBlock = genuineByBlock(data.getReceiptsList());
       for (Extent extent : data.getExtentsList()) {
         if (!covers(byBlock.getOrDefault(extent.getBlock(), List.of()), extent)) {
           throw new RoostException(
@@ -65,14 +71,20 @@ public final class ReceiptCheck {
                       file.getPath(), extent.getOffset(), Frames.blockName(extent.getBlock())));
         }
       }
-      file.setData(data.toBuilder().clearReceipts());
+      bare.add(
+          data.getReceiptsCount() == 0
+              ? file
+              : file.toBuilder().setData(data.toBuilder().clearReceipts()).build());
     }
+    return bare;
   }
 
-  private Map<Long, List<WriteReceipt>> genuineByBlock(List<WriteReceipt> offered) {
+  private Map<Long, List<WriteReceipt>> genuineByBlock(List<NamedFile> files) {
+    Set<WriteReceipt> offered = new HashSet<>();
+    files.forEach(file -> offered.addAll(file.getData().getReceiptsList()));
     Map<Long, List<WriteReceipt>> byBlock = new HashMap<>();
     for (WriteReceipt receipt : offered) {
-      if (genuine.contains(receipt) || (receipts.isGenuine(receipt) && genuine.add(receipt))) {
+      if (receipts.isGenuine(receipt)) {
         byBlock.computeIfAbsent(receipt.getBlock(), _ -> new ArrayList<>()).add(receipt);
       }
     }

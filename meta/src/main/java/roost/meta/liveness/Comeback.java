@@ -1,5 +1,7 @@
 package roost.meta.liveness;
 
+import java.util.List;
+import java.util.Set;
 import roost.meta.blocks.Topology;
 import roost.wire.proto.WorkerInfo;
 
@@ -16,12 +18,19 @@ public final class Comeback {
 
   private static final int FEWEST_AWAY_PERCENT = 10;
 
+  /** So many silent at once, in so many racks, more likely mean that the leader can't hear. */
+  private static final int FEWEST_UNHEARD = 20;
+
+  private static final int FEWEST_RACKS_UNHEARD = 3;
+  private static final long DEAFNESS_MILLIS = 30_000;
+
   private final Topology topology;
   private final Roster roster;
   private final long patienceMillis;
   private long returnsSeen;
   private long fewestAway = Long.MAX_VALUE;
   private long endsAtMillis;
+  private boolean seemedDeaf;
 
   /** A comeback is over once no worker has returned for {@code patienceMillis}. */
   public Comeback(Topology topology, Roster roster, long patienceMillis) {
@@ -51,5 +60,20 @@ public final class Comeback {
       fewestAway = away;
     }
     returnsSeen = roster.returns();
+    boolean deaf = many && seemsDeaf();
+    if (deaf && !seemedDeaf) {
+      endsAtMillis =
+          Math.max(endsAtMillis, roster.nowMillis() + Math.min(patienceMillis, DEAFNESS_MILLIS));
+    }
+    seemedDeaf = deaf;
+  }
+
+  private boolean seemsDeaf() {
+    List<String> racks =
+        topology.workers().stream()
+            .filter(worker -> roster.status(worker.getName()) == Roster.Status.SILENT)
+            .map(WorkerInfo::getRack)
+            .toList();
+    return racks.size() >= FEWEST_UNHEARD && Set.copyOf(racks).size() >= FEWEST_RACKS_UNHEARD;
   }
 }

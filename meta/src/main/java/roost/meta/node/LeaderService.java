@@ -2,6 +2,7 @@ package roost.meta.node;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.Semaphore;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.MetaState;
@@ -31,12 +32,20 @@ final class LeaderService {
   private static final int COMMAND_ID_BYTES = 16;
 
   private static final Duration NEVER = Duration.ofDays(36_500);
+  private static final int FEW_FILES = 16;
+
+  /**
+   * Loaders queue outside the log, so that other commands wait only for this many names. See
+   * journal/full-shape.md.
+   */
+  private static final int BULK_FILES_IN_LOG = 16_000;
 
   private final Office office;
   private final Proposer proposer;
   private final ReplicatedLog log;
   private final MetaState state;
   private final Duration deleteDelay;
+  private final Semaphore bulkRoom = new Semaphore(BULK_FILES_IN_LOG, true);
 
   LeaderService(Office office, Proposer proposer, MetaState state, Duration deleteDelay) {
     this.office = office;
@@ -83,7 +92,25 @@ final class LeaderService {
       // Its id must pass those that the workers remember.
       current.await(Controller::isReadyToPlace);
     }
-    return proposer.await(complete.setFloor(current.ids().floor()));
+    return inTurn(complete.setFloor(current.ids().floor()), bulkOf(command));
+  }
+
+  private static int bulkOf(Command command) {
+    int files = command.getCreateFiles().getFilesCount();
+    return files <= FEW_FILES ? 0 : Math.min(files, BULK_FILES_IN_LOG);
+  }
+
+  private Reply inTurn(Command.Builder command, int bulk)
+      throws RoostException, InterruptedException {
+    if (bulk == 0) {
+      return proposer.await(command);
+    }
+    bulkRoom.acquire(bulk);
+    try {
+      return proposer.await(command);
+    } finally {
+      bulkRoom.release(bulk);
+    }
   }
 
   private static Sender.Builder sender(Caller caller) {

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,6 +37,8 @@ public final class WriteService {
   /** The member before may be throttled for long. If it is lost, nobody is waiting for us. */
   private static final Duration MEMBER_TIMEOUT = Duration.ofMinutes(5);
 
+  private static final Duration LONGEST_WAIT_TO_OPEN = Duration.ofSeconds(35);
+
   private final Site site;
   private final MetaClient meta;
   private final long incarnation;
@@ -42,6 +46,7 @@ public final class WriteService {
   private final Receipts receipts;
   private final LongConsumer onWritten;
   private final OpenBlocks openBlocks = new OpenBlocks();
+  private final Semaphore opening = new Semaphore(1, true);
   private final Replicas replicas;
 
   /** A hop holds a buffer while it waits for the next. With one pool, that could form a cycle. */
@@ -78,10 +83,10 @@ public final class WriteService {
     openBlocks.retireSealed(blocks);
   }
 
-  private void head(WriteRequest request, Exchange exchange) throws IOException {
+  private void head(WriteRequest request, Exchange exchange)
+      throws IOException, InterruptedException {
     WriteGrant lent = openBlocks.lend(request);
-    WriteGrant grant =
-        lent != null ? lent : openBlocks.add(openBlock(request), request, System.nanoTime());
+    WriteGrant grant = lent != null ? lent : lendInTurn(request);
     try {
       exchange.send(grant);
     } catch (RoostException e) {
@@ -109,6 +114,20 @@ public final class WriteService {
       openBlocks.fail(grant, ownFault ? List.of() : List.of(writer.culprit()));
     }
     conclude(writer, end);
+  }
+
+  /** Each call at once costs the leader a handshake, and a load makes all heads call together. */
+  private WriteGrant lendInTurn(WriteRequest request) throws IOException, InterruptedException {
+    if (!opening.tryAcquire(LONGEST_WAIT_TO_OPEN.toSeconds(), TimeUnit.SECONDS)) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE, "Cannot open a block. The metadata service does not answer");
+    }
+    try {
+      WriteGrant lent = openBlocks.lend(request);
+      return lent != null ? lent : openBlocks.add(openBlock(request), request, System.nanoTime());
+    } finally {
+      opening.release();
+    }
   }
 
   private void follow(ReplicateRequest place, Exchange exchange) throws IOException {

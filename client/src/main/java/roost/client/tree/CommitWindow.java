@@ -1,0 +1,35 @@
+package roost.client.tree;
+
+import java.time.Duration;
+
+/**
+ * How many bytes of names one loader may have before the metadata service. Slow commits shrink it,
+ * so the leader's queue stays short however many loaders there are. Not thread-safe. See
+ * journal/full-shape.md.
+ */
+final class CommitWindow {
+  static final int MOST_COMMITS = 3;
+  static final long LARGEST_COMMIT_BYTES = 512 << 10;
+  private static final long FIRST_BYTES = 128 << 10;
+  private static final long FEWEST_BYTES = 16 << 10;
+  private static final Duration SLOW = Duration.ofSeconds(1);
+
+  private long bytes = FIRST_BYTES;
+
+  long commitBytes() {
+    return Math.min(bytes, LARGEST_COMMIT_BYTES);
+  }
+
+  int commitsAtOnce() {
+    return (int) (bytes / commitBytes());
+  }
+
+  /** A quick commit that was far from full says nothing of what the leader could take. */
+  void took(Duration time, long committedBytes) {
+    if (time.compareTo(SLOW) > 0) {
+      bytes = Math.max(FEWEST_BYTES, bytes / 2);
+    } else if (2 * committedBytes >= commitBytes()) {
+      bytes = Math.min(MOST_COMMITS * LARGEST_COMMIT_BYTES, bytes + commitBytes() / 2);
+    }
+  }
+}
