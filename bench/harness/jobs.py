@@ -58,7 +58,7 @@ def follow(cluster: Cluster, command: list[object], fault: Fault | None) -> Resu
 
 def running_job(cluster: Cluster) -> Result:
     jobs = map(json.loads, cluster.attempt("job", "list", "--json").stdout.splitlines())
-    return next((job for job in jobs if job["state"] == "running"), {})
+    return next((job for job in jobs if job["state"] == "running" and not job["output"].startswith("/bystander/")), {})
 
 
 def summary(workers: list[list[Counts]]) -> Result:

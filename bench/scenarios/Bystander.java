@@ -18,6 +18,8 @@ final class Bystander {
   }
 
   private static final Duration PROGRESS_GAP = Duration.ofMillis(200);
+  private static final int SMALL_JOBS_MAPS = 1;
+  private static final byte[] CONTENT = "0123456789abcdef".repeat(256).getBytes(StandardCharsets.UTF_8);
 
   public static void main(String[] args) throws Exception {
     try (RoostClient client = RoostClient.connect(ClientConfig.load(Path.of(args[0])), null)) {
@@ -33,6 +35,9 @@ final class Bystander {
     ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
     every(timer, 20, "ls", () -> list(client));
     every(timer, 100, "write", () -> client.makeFolder("/bystander/0/" + System.nanoTime()));
+    save(client, "/bystander/1/file");
+    every(timer, 100, "read", () -> read(client, "/bystander/1/file"));
+    every(timer, 100, "close", () -> save(client, "/bystander/2/" + System.nanoTime()));
     Thread.startVirtualThread(() -> followJobs(client));
     System.in.readAllBytes();
   }
@@ -46,6 +51,20 @@ final class Bystander {
     }
   }
 
+  private static void save(RoostClient client, String path) throws IOException {
+    try (OutputStream out = client.create(path)) {
+      out.write(CONTENT);
+    }
+  }
+
+  private static void read(RoostClient client, String path) throws IOException {
+    try (InputStream in = client.open(path)) {
+      if (!Arrays.equals(in.readAllBytes(), CONTENT)) {
+        throw new IOException(path + " has the wrong bytes");
+      }
+    }
+  }
+
   private static void list(RoostClient client) throws IOException {
     try (Listing listing = client.list("/bystander", false)) {
       while (listing.next() != null) {}
@@ -56,6 +75,7 @@ final class Bystander {
     try {
       for (JobRecord job : jobs.list()) {
         if (job.getState() == JobState.RUNNING
+            && job.getReport().getMaps() > SMALL_JOBS_MAPS
             && job.getReport().getMapsDone() > 0
             && noted.add(job.getId())) {
           print("first-map", System.currentTimeMillis(), 0);
@@ -76,6 +96,7 @@ final class Bystander {
             call.run();
           } catch (IOException e) {
             outcome = "failed";
+            System.err.println("The bystander's " + kind + " failed: " + e.getMessage());
           }
           print(outcome, startMillis, System.nanoTime() - start);
         };

@@ -52,12 +52,22 @@ class Cohort:
             self.generate_part(self.files)
         cluster.erase()
         cluster.start()
+        return self.load_running()
+
+    def load_running(self) -> Result:
+        cluster = self.cluster
         start = time.monotonic()
         self.put_part(self.files, Path(INPUT).parent)
-        cluster.team.gather()
-        seconds = round(time.monotonic() - start, 2)
-        if not cluster.is_driver:
-            return {}
+        if cluster.is_driver and not cluster.part:
+            self.put_others()
+        loaded = cluster.team.gather(cluster.part and time.monotonic() - start)
+        if cluster.is_driver and cluster.part:
+            self.put_others()
+        return {"seconds": round(max(filter(None, loaded)), 2)} | self.size(INPUT) if cluster.is_driver else {}
+
+    def put_others(self) -> None:
+        """The first night's table, and the cohort that warms up."""
+        cluster = self.cluster
         self.night_file.write_text("1")
         self.put_table(1)
         other = self.options.dir / "warm-up"
@@ -65,7 +75,6 @@ class Cohort:
         flags = run(self.options.generator, "generate", other, "--shape=demo", f"--bytes={20 * min(60, cluster.workers)}m")
         cluster.roost("put", other, WARM_UP)
         (cluster.folder / "warm-up.flags").write_text(flags)
-        return {"seconds": seconds} | self.size(INPUT)
 
     def table_folder(self, night: int) -> Path:
         return self.options.dir / f"table{night}"

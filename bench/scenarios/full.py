@@ -1,0 +1,169 @@
+"""The consortium's whole shape in one sitting, with no restart, since hundreds of machines are dear. A bystander times its requests throughout."""
+
+import json
+import os
+import random
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+from harness.bystander import Bystander
+from harness.cluster import Cluster, Result
+from harness.control import ControlWatch, memory_bytes
+from harness.jobs import Death, disk_seconds, time_job
+from harness.machines import Machines
+from harness.shell import run
+from scenarios import nights
+from scenarios.cohort import INPUT, WARM_UP, Cohort
+from scenarios.overhead import REFERENCE_DISK_SECONDS, read_everywhere
+
+IMPORT_SOURCE = Path("/dev/shm/roost-bench-import")
+IMPORT_FILES_PER_MACHINE, IMPORT_MEAN_BYTES, IMPORT_SIGMA, IMPORT_FILES_COMPARED = 150, 2_000_000, 1.0, 3
+CROWD_FILES_PER_MACHINE, CROWD_BYTES_PER_MACHINE = 15_000, 100_000_000
+LEADER_DIES_AFTER_SECONDS = 25
+SLOWEST_CALL_SECONDS = 10
+
+
+def full(cluster: Cluster) -> Iterator[Result]:
+    """on separate machines: erase, load, nights with and without deaths, a hot reference, an import, and a crowd of loaders"""
+    if not isinstance(cluster, Machines) or not cluster.options.meta:
+        raise SystemExit("full needs separate machines, and --meta")
+    cluster.erase()
+    cluster.start(nights.REPAIR_DELAY)
+    sitting = Sitting(cluster)
+    for step in sitting.steps():
+        sitting.measure(step)
+        yield from sitting.checked(wait=False)
+    yield from sitting.checked(wait=True)
+    if sitting.bystander:
+        sitting.bystander.close()
+
+
+class Sitting:
+    """The driver checks answers beside the next step, so that the other machines don't wait for it."""
+
+    def __init__(self, cluster: Machines):
+        self.cluster, self.cohort = cluster, Cohort(cluster)
+        self.bystander = Bystander(cluster) if cluster.is_driver else None
+        self.checker = ThreadPoolExecutor(1)
+        self.results: list[Future[Result]] = []
+        self.large_job_flags, cluster.options.job_flags = cluster.options.job_flags, []
+
+    def steps(self) -> Iterator[Callable[[], Result]]:
+        """What lies between them is not timed."""
+        cohort, options = self.cohort, self.cluster.options
+        yield self.load
+        cohort.deliver_next()
+        cohort.warm_up()
+        self.start_small_jobs()
+        yield lambda: self.night("first night")
+        yield lambda: cohort.advance() | self.night("later night")
+        yield lambda: self.reference(1000)
+        yield lambda: self.reference(int(REFERENCE_DISK_SECONDS * options.disk_mib_s * 2**20 / options.workers_per_machine))
+        yield lambda: self.night("later night, two deaths at the start", Death(2, 0))
+        yield lambda: self.night("first night, a further death at the end", Death(3, nights.LAST_MAPS), "--no-reuse")
+        sizes = make_import_source(self.cluster)
+        yield lambda: self.import_tree(sizes)
+        shutil.rmtree(IMPORT_SOURCE)
+        yield self.night_without_leader
+        yield self.crowd
+
+    def measure(self, step: Callable[[], Result]) -> None:
+        nodes = self.cluster.nodes
+        watches = [ControlWatch(node.pid) for name, node in nodes.items() if name.startswith("meta")]
+        start = time.time()
+        result = step()
+        end = time.time()
+        workers = [memory_bytes(Path(f"/proc/{node.pid}"), "VmRSS") for name, node in nodes.items() if name.startswith("worker")]
+        heard = self.cluster.team.gather({"metas": [watch.stop() for watch in watches], "workers": workers})
+        if self.cluster.is_driver:
+            result["busiest_metadata_node"] = max((meta for each in heard for meta in each["metas"]), key=lambda meta: meta["bytes_sent"])
+            result["largest_worker_bytes"] = max(size for each in heard for size in each["workers"])
+            self.results.append(self.checker.submit(self.check, result, start, end))
+
+    def check(self, result: Result, start: float, end: float) -> Result:
+        assert self.bystander
+        result["unsettled_after"] = self.leader()["remark"]
+        if output := result.pop("output", None):
+            result |= {"right": False} if "failure" in result else self.cohort.check(result["night"], output)
+        time.sleep(max(0, end + SLOWEST_CALL_SECONDS - time.time()))
+        return result | {"bystander": self.bystander.figures(start, end)}
+
+    def checked(self, wait: bool) -> Iterator[Result]:
+        while self.results and (wait or self.results[0].done()):
+            yield self.results.pop(0).result()
+
+    def leader(self) -> Result:
+        nodes = map(json.loads, self.cluster.attempt("status", "--json").stdout.splitlines())
+        return next((node for node in nodes if node["state"] == "leader"), {"remark": "no leader"})
+
+    def load(self) -> Result:
+        return {"run": "load"} | self.cohort.load_running()
+
+    def start_small_jobs(self) -> None:
+        if self.bystander:
+            flags = (self.cluster.folder / "warm-up.flags").read_text().split()
+            self.bystander.start_jobs("scan", f"--input={WARM_UP}/vcf/batch0/run0/{self.one_file()}", f"--pheno={WARM_UP}/pheno.tsv", "--no-reuse", "--maps=1", *flags)
+
+    def one_file(self) -> str:
+        return min((self.cluster.options.dir / "warm-up/vcf/batch0/run0").iterdir(), key=lambda file: file.stat().st_size).name
+
+    def night(self, name: str, death: Death | None = None, *flags: str) -> Result:
+        return nights.scan(self.cohort, name, death, *self.large_job_flags, *flags)
+
+    def night_without_leader(self) -> Result:
+        cluster = self.cluster
+        address = cluster.team.announce(cluster.is_driver and self.leader()["address"])
+        if address.startswith(f"{cluster.host}:"):
+            threading.Timer(LEADER_DIES_AFTER_SECONDS, cluster.die).start()
+        return self.night("later night, the leader dies")
+
+    def reference(self, size: int) -> Result:
+        return read_everywhere(self.cluster, size, declared=True) | {"run": "reference"}
+
+    def import_tree(self, sizes: dict[str, int]) -> Result:
+        cluster = self.cluster
+        result = {"run": "import", "files": len(sizes), "input_bytes": sum(sizes.values()), "three_writes_seconds": disk_seconds(cluster, 3 * sum(sizes.values()))}
+        result |= time_job(cluster, ["import", IMPORT_SOURCE, "/imported"])
+        if cluster.is_driver:
+            entries = map(json.loads, cluster.roost("ls", "-R", "/imported", "--json").splitlines())
+            stored = {entry["path"].removeprefix("/imported/"): entry["size"] for entry in entries if entry["type"] == "file"}
+            result["right"] = stored == sizes and all(self.is_copied(name) for name in random.sample(list(sizes), IMPORT_FILES_COMPARED))
+        return result
+
+    def is_copied(self, name: str) -> bool:
+        copy = self.cluster.options.dir / "copy"
+        copy.unlink(missing_ok=True)
+        self.cluster.roost("get", f"/imported/{name}", copy)
+        return copy.read_bytes() == (IMPORT_SOURCE / name).read_bytes()
+
+    def crowd(self) -> Result:
+        """Every machine loads small files at once, each spreading its own over all workers."""
+        cluster, machines = self.cluster, len(self.cluster.hosts)
+        start = time.monotonic()
+        if cluster.part and cluster.nodes:
+            run(cluster.options.generator, "generate", cluster.options.dir / "crowd", "--shape=full", f"--files={CROWD_FILES_PER_MACHINE * machines}",
+                f"--bytes={CROWD_BYTES_PER_MACHINE * machines}", "--part", cluster.part, "--put=/crowd", env=cluster.env)
+        cluster.team.gather()
+        return {"run": "crowd", "seconds": round(time.monotonic() - start, 1)} | (self.cohort.size("/crowd") if cluster.is_driver else {})
+
+
+def make_import_source(cluster: Machines) -> dict[str, int]:
+    """The same sparse tree on every machine stands in for shared storage. Each file begins with its name."""
+    draw = random.Random(cluster.options.seed)
+    shutil.rmtree(IMPORT_SOURCE, ignore_errors=True)
+    sizes = {f"batch{number // 1000}/file{number}": 100 + round(IMPORT_MEAN_BYTES * draw.lognormvariate(-IMPORT_SIGMA**2 / 2, IMPORT_SIGMA))
+             for number in range(IMPORT_FILES_PER_MACHINE * len(cluster.hosts))}
+    for name, size in sizes.items():
+        file = IMPORT_SOURCE / name
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(name)
+        os.truncate(file, size)
+        os.utime(file, (0, 0))
+    return sizes
+
+
+SCENARIOS = [full]
