@@ -169,7 +169,7 @@ public final class MetaState implements StateMachine {
         upkeep.getForgetWorkersMap().forEach(groups::forgetWorker);
         new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).oldestPin());
         jobs.sweep(upkeep.getReap());
-        new FolderTotals(store).count(upkeep.getCount());
+        new FolderTotals(store, index).count(upkeep.getCount());
       }
       case KIND_NOT_SET ->
           throw new IllegalStateException(

@@ -1,5 +1,6 @@
 package roost.meta;
 
+import roost.meta.namespace.WalkMemory;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,6 +55,7 @@ final class TestLog {
   final MemoryStore store = new MemoryStore();
   final List<JobRecord> jobChanges = new ArrayList<>();
   MetaState state = new MetaState(jobChanges::add);
+  WalkMemory walks = new WalkMemory(1 << 20);
   long term = 1;
   long timeMillis = 1_800_000_000_000L;
   long block;
@@ -241,7 +243,7 @@ final class TestLog {
 
   List<NamedFile> input(JobRecord job) throws IOException {
     List<NamedFile> files = new ArrayList<>();
-    new JobRecords(store).walkInput(job, ForkJoinPool.commonPool(), () -> collectorInto(files));
+    new JobRecords(store).walkInput(job, ForkJoinPool.commonPool(), walks, () -> collectorInto(files));
     return files;
   }
 

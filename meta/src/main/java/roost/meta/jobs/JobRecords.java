@@ -1,5 +1,6 @@
 package roost.meta.jobs;
 
+import roost.meta.namespace.WalkMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,10 +88,10 @@ public final class JobRecords {
   }
 
   /** Walks a running job's input as it was at submission, with help from {@code readers}. */
-  public void walkInput(JobRecord job, Executor readers, FileSink files) throws IOException {
+  public void walkInput(JobRecord job, Executor readers, WalkMemory memory, FileSink files) throws IOException {
     requireRunning(job.getId());
     for (String input : JobInputs.of(job.getSpec())) {
-      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, files);
+      FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, memory, files);
     }
   }
 

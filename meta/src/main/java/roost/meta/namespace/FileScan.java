@@ -2,6 +2,7 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -39,23 +40,25 @@ public final class FileScan {
 
   private final Tree tree;
   private final Executor readers;
+  private final WalkMemory memory;
   private final FileSink files;
   private final Deque<Step> queue = new ArrayDeque<>();
 
-  private FileScan(Tree tree, Executor readers, FileSink files) {
+  private FileScan(Tree tree, Executor readers, WalkMemory memory, FileSink files) {
+    this.memory = memory;
     this.tree = tree;
     this.readers = readers;
     this.files = files;
   }
 
   /** Collects each stretch of files on a reader's thread, and finishes it on the caller's. */
-  public static void run(Tree tree, FilePath start, Executor readers, FileSink files)
+  public static void run(Tree tree, FilePath start, Executor readers, WalkMemory memory, FileSink files)
       throws IOException {
     Link top = tree.get(start);
     if (top.hasFile()) {
       files.accept(named(start.toString(), top));
     } else {
-      new FileScan(tree, readers, files).scan(Span.all(top.getFolder(), start.toString()));
+      new FileScan(tree, readers, memory, files).scan(Span.all(top.getFolder(), start.toString()));
     }
   }
 
@@ -105,21 +108,42 @@ public final class FileScan {
   }
 
   private Read read(Span span) {
-    FileSink.Collector stretch = files.beginStretch();
-    Walk.Visitor collect =
-        (path, link) -> {
-          if (link.extents == 1) {
-            stretch.add(path, link.block, link.offset, link.length);
-          } else if (!link.isFolder) {
-            stretch.add(named(new String(path, UTF_8), link.parse()));
-          }
-        };
     try {
-      List<Span> rest = new Walk(tree, true, collect, STRETCH_LINKS).run(span);
-      return new Read(stretch.finish(), rest);
+      WalkMemory.Stretch stretch = recallOrWalk(span);
+      FileSink.Collector collector = files.beginStretch();
+      stretch.files().replay(collector);
+      return new Read(collector.finish(), stretch.rest());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private WalkMemory.Stretch recallOrWalk(Span span) throws IOException {
+    OptionalLong changed = tree.lastChange(span.folder);
+    if (changed.isEmpty()) {
+      return walk(span, 0);
+    }
+    WalkMemory.Stretch stretch = memory.recall(span, changed.getAsLong());
+    if (stretch == null) {
+      stretch = walk(span, changed.getAsLong());
+      memory.keep(span, stretch);
+    }
+    return stretch;
+  }
+
+  private WalkMemory.Stretch walk(Span span, long changed) throws IOException {
+    PackedFiles found = new PackedFiles();
+    Walk.Visitor collect =
+        (path, link) -> {
+          if (link.extents == 1) {
+            found.add(path, link.block, link.offset, link.length);
+          } else if (!link.isFolder) {
+            found.add(named(new String(path, UTF_8), link.parse()));
+          }
+        };
+    List<Span> rest = new Walk(tree, true, collect, STRETCH_LINKS).run(span);
+    found.endRun();
+    return new WalkMemory.Stretch(changed, found, rest);
   }
 
   private static NamedFile named(String path, Link link) {

@@ -1,5 +1,6 @@
 package roost.meta.namespace;
 
+import java.util.OptionalLong;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -56,9 +57,9 @@ public final class FolderTotals {
       parent = stored.hasParent() ? stored.getParent() : null;
     }
 
-    FolderRecord stored() {
+    FolderRecord stored(long changed) {
       below.owned.values().removeIf(entries -> entries == 0);
-      FolderRecord.Builder stored = FolderRecord.newBuilder().putAllOwned(below.owned);
+      FolderRecord.Builder stored = FolderRecord.newBuilder().setChanged(changed).putAllOwned(below.owned);
       stored
           .getTotalsBuilder()
           .setFiles(below.files)
@@ -69,6 +70,7 @@ public final class FolderTotals {
   }
 
   private final Transaction store;
+  private final long index;
   private final Map<Long, Folder> changed = new HashMap<>();
 
   /** Changes that have reached neither the folder nor those above it. */
@@ -76,8 +78,9 @@ public final class FolderTotals {
 
   private byte @Nullable [] countedUntil;
 
-  public FolderTotals(Transaction store) {
+  public FolderTotals(Transaction store, long index) {
     this.store = store;
+    this.index = index;
   }
 
   public static boolean areComplete(View view) {
@@ -93,6 +96,11 @@ public final class FolderTotals {
     return areComplete(view)
         ? Optional.of(read(view, link.getFolder()).getTotals())
         : Optional.empty();
+  }
+
+  /** The log index of the last change below a folder. Empty until the totals are complete. */
+  static OptionalLong lastChange(View view, long folder) {
+    return areComplete(view) ? OptionalLong.of(read(view, folder).getChanged()) : OptionalLong.empty();
   }
 
   /** How many entries below the folder each owner has. */
@@ -158,7 +166,7 @@ public final class FolderTotals {
       }
     }
     changed.forEach(
-        (id, folder) -> store.put(Table.FOLDERS.key(id), folder.stored().toByteArray()));
+        (id, folder) -> store.put(Table.FOLDERS.key(id), folder.stored(index).toByteArray()));
     changed.clear();
   }
 

@@ -47,7 +47,7 @@ public final class Namespace {
     this.root = root;
     this.actor = actor;
     this.tree = Tree.current(store, root);
-    this.totals = new FolderTotals(store);
+    this.totals = new FolderTotals(store, index);
   }
 
   public Link get(FilePath path) throws RoostException {

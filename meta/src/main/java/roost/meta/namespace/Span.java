@@ -78,6 +78,20 @@ final class Span {
     return end;
   }
 
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Span span
+        && folder == span.folder
+        && path.equals(span.path)
+        && Arrays.equals(from, span.from)
+        && Arrays.equals(until, span.until);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(folder) + Arrays.hashCode(from);
+  }
+
   Span resumed(byte[] next) {
     return new Span(folder, path, next, until);
   }

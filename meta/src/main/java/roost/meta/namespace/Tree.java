@@ -2,6 +2,7 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,11 @@ public final class Tree {
       Child first = children.next();
       return first != null && Arrays.equals(first.name, bytes) ? first.link.parse() : null;
     }
+  }
+
+  /** When anything below a folder last changed. Empty if that is unknown, or after this moment. */
+  OptionalLong lastChange(long folder) {
+    return FolderTotals.lastChange(view, folder).stream().filter(at -> at <= index).findAny();
   }
 
   boolean isEmpty(long folder) {

@@ -53,7 +53,7 @@ record Ledger(Proposer proposer, MetaState state, Office office, Rpc rpc) implem
   @Override
   public void walkInput(JobRecord job, FileSink files) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      new JobRecords(snapshot).walkInput(job, READERS, files);
+      new JobRecords(snapshot).walkInput(job, READERS, office.term().walks(), files);
     }
   }
 

@@ -1,5 +1,6 @@
 package roost.meta.node;
 
+import roost.meta.namespace.WalkMemory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -55,6 +56,7 @@ final class Term implements AutoCloseable {
   private final Proposer proposer;
   private final Rpc rpc;
   private final TrashCollector trash;
+  private final WalkMemory walks = new WalkMemory(Runtime.getRuntime().maxMemory() / 4);
   private final ReentrantLock lock = new ReentrantLock();
   private final CountDownLatch over = new CountDownLatch(1);
 
@@ -76,6 +78,10 @@ final class Term implements AutoCloseable {
 
   Set<String> cutOff() {
     return controller.cutOff();
+  }
+
+  WalkMemory walks() {
+    return walks;
   }
 
   IdGuard ids() {

@@ -3,6 +3,7 @@ package roost.simulation.meta;
 import static roost.simulation.world.World.MILLI;
 import static roost.simulation.world.World.SECOND;
 
+import roost.meta.namespace.WalkMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -32,6 +33,7 @@ final class SchedulerShell {
   private final Leader leader;
   private final World world;
   private final MetaService.Parts parts;
+  private final WalkMemory walks = new WalkMemory(1 << 20);
   private final SchedulerCore core;
   private final Map<Long, SchedulerLink.Session> sessions = new TreeMap<>();
   private Set<String> draining = Set.of();
@@ -137,7 +139,7 @@ final class SchedulerShell {
   }
 
   private void plan(JobRecord job) {
-    Planner.Input input = files -> records().walkInput(job, parts.readers(), files);
+    Planner.Input input = files -> records().walkInput(job, parts.readers(), walks, files);
     try {
       var plan = parts.meter().time(Meter.Work.PLANNING, () -> parts.planner().plan(job, input));
       post(new Event.Planned(job.getId(), plan, records().results(job.getId())));

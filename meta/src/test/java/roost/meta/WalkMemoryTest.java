@@ -1,0 +1,52 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.meta.namespace.WalkMemory;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.NamedFile;
+
+class WalkMemoryTest {
+  private final List<JobRecord> jobs = new ArrayList<>();
+  private final List<List<NamedFile>> inputs = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {50_000, 100_000_000})
+  void everyJobSeesItsOwnInputWhateverEarlierWalksFound(int bytes) throws IOException {
+    TestLog log = TestLog.withBlock();
+    log.countAll();
+    log.walks = new WalkMemory(bytes);
+    log.put(IntStream.range(0, 20_000).mapToObj(i -> "/in/b%d/r%d/f%d".formatted(i / 10_000, i / 5_000, i)).toArray(String[]::new));
+    submitAndCheckAll(log);
+    log.put("/in/b1/r3/z");
+    submitAndCheckAll(log);
+    log.run(TestLog.toTrash("/in/b0/r0/f999"));
+    submitAndCheckAll(log);
+    // The totals above stay as they were.
+    log.run(TestLog.move("/in/b0/r1/f9999", "/in/b0/r1/g"));
+    submitAndCheckAll(log);
+    log.run(TestLog.move("/in/b1", "/in/b2"));
+    submitAndCheckAll(log);
+    log.run(TestLog.remove("/in/b0", true));
+    submitAndCheckAll(log);
+  }
+
+  private void submitAndCheckAll(TestLog log) throws IOException {
+    jobs.add(log.submit(JobSpec.newBuilder().setInput("/in").setOutput("/out" + jobs.size())));
+    inputs.add(
+        log.entries().entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith("/in/") && !entry.getKey().endsWith("/"))
+            .map(entry -> NamedFile.newBuilder().setPath(entry.getKey()).setData(entry.getValue()).build())
+            .toList());
+    for (int job = 0; job < jobs.size(); job++) {
+      assertThat(log.input(jobs.get(job)).equals(inputs.get(job))).as("job %d of %d", job, jobs.size()).isTrue();
+    }
+  }
+}
