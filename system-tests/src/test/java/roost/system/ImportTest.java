@@ -185,7 +185,7 @@ class ImportTest {
     try (RoostClient client = RoostClient.connect(config, "r1w1")) {
       TreeImport importer = client.importer(source, "/meddled", meddler);
       importer.deal(1, List.of(), (_, entry) -> entries.add(entry));
-      importer.copy(entries.iterator(), 0);
+      importer.copy(entries.iterator(), 0, 1, 0);
 
       assertThat(problems).singleElement().asString().contains("changed during the import");
       assertThat(client.exists("/meddled/torn")).isFalse();
@@ -205,7 +205,7 @@ class ImportTest {
       List<ImportEntry> entries = new ArrayList<>();
       importer.deal(1, List.of(), (_, entry) -> entries.add(entry));
 
-      assertThatThrownBy(() -> importer.copy(entries.iterator(), ended))
+      assertThatThrownBy(() -> importer.copy(entries.iterator(), 0, 1, ended))
           .hasMessageContaining("Job " + ended + " is not running");
       assertThat(client.exists("/late/late")).isFalse();
     }

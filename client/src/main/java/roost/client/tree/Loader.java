@@ -18,7 +18,12 @@ import roost.wire.proto.NamedFile;
 import roost.wire.proto.WorkerInfo;
 
 /** Writes planned loads of local files to their workers, and hands them to the committer. */
-record Loader(List<WorkerInfo> heads, Committer committer, Skips skips, Progress progress) {
+record Loader(Heads heads, Committer committer, Skips skips, Progress progress) {
+  /** Finds the worker that a {@link Spread} knows by its number. */
+  interface Heads {
+    WorkerInfo get(int worker) throws IOException;
+  }
+
   /** A failure of the local source, as opposed to one of the cluster. */
   static final class Unreadable extends Exception {
     private static final long serialVersionUID = 1;

@@ -107,16 +107,18 @@ public final class TreeImport {
   }
 
   /**
-   * Saves those of a share's entries that are still missing, with this worker as their head. Once
-   * the job has ended, nothing more is saved. With job 0, there is no such limit.
+   * Saves those of a share's entries that are still missing. Once the job has ended, nothing more
+   * is saved. With job 0, there is no such limit.
+   *
+   * @param place of this share among {@code places}, which decides the workers that head its blocks
    */
-  public void copy(Iterator<ImportEntry> share, long job) throws IOException {
-    WorkerInfo own = Objects.requireNonNull(workers.own(), "An import runs on a worker");
+  public void copy(Iterator<ImportEntry> share, int place, int places, long job) throws IOException {
+    ShareHeads heads = new ShareHeads(place, places);
     Committer.Naming naming = (batch, files, folders) -> nameUnstored(job, batch, files, folders);
     try (Batch all = writer.batch();
         Committer committer = new Committer(writer, progress, COMMIT_EVERY, naming)) {
       new Intake(
-              Spread.ofWholeFiles(1), new Loader(List.of(own), committer, skips, progress), LANES)
+              Spread.ofWholeFiles(1), new Loader(_ -> heads.next(liveHeads()), committer, skips, progress), LANES)
           .load(() -> nextWave(share), all);
       crossRackBytes += all.crossRackBytes();
     }
@@ -128,6 +130,11 @@ public final class TreeImport {
         .setMetadataCalls(commits.get() + unstored.lookUps())
         .setCrossRackOutput(crossRackBytes)
         .build();
+  }
+
+  private List<WorkerInfo> liveHeads() throws IOException {
+    List<WorkerInfo> live = workers.heads();
+    return live.isEmpty() ? List.of(Objects.requireNonNull(workers.own(), "own worker")) : live;
   }
 
   private List<LocalFile> nextWave(Iterator<ImportEntry> share) throws IOException {

@@ -202,7 +202,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       lanes = Math.min(lanes, LANES_PER_CORE * Runtime.getRuntime().availableProcessors());
       new Intake(
               new Spread(heads.size(), workers.blockSize()),
-              new Loader(heads, committer, skips, progress),
+              new Loader(heads::get, committer, skips, progress),
               Math.clamp(lanes, FEWEST_LANES, MOST_LANES))
           .load(waves, all);
       skips.failIfAny();

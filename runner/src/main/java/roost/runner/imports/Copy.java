@@ -37,7 +37,7 @@ final class Copy implements Reducer<Bytes, Finding> {
                   }
                 })
             .iterator();
-    progress.run(order, importer -> importer.copy(share, attempt.id().getJob()));
+    progress.run(order, importer -> importer.copy(share, attempt.id().getTask(), order.reduces(), attempt.id().getJob()));
   }
 
   @Override
