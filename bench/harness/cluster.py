@@ -114,7 +114,9 @@ class Cluster(ABC):
         """Runs a client program on the measured version's libraries."""
         root = self.options.roost.resolve().parents[1]
         home = root if (root / "lib").exists() else root / "build/current"
-        return [f"{home}/jdk/bin/java", f"@{home}/jvm/common.options", "-XX:+UseParallelGC", "-cp", f"{home}/lib/*", source, self.env["ROOST_CONF"]]
+        # The archive's Java has no compiler.
+        jdk = os.environ.get("JAVA_HOME", f"{home}/jdk")
+        return [f"{jdk}/bin/java", f"@{home}/jvm/common.options", "-XX:+UseParallelGC", "-cp", f"{home}/lib/*", source, self.env["ROOST_CONF"]]
 
     def example(self, name: str) -> list[object]:
         home = self.options.roost.resolve().parents[1]

@@ -1,5 +1,6 @@
 package roost.client;
 
+import roost.wire.proto.WriteReceipt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -95,12 +96,12 @@ final class FakeMeta {
     }
   }
 
-  private static boolean hasReceipts(FileData data, Extent extent) {
+  private static boolean hasReceipts(Set<WriteReceipt> offered, Extent extent) {
     return LongStream.iterate(
             extent.getOffset(), at -> at < Frames.storedEnd(extent), at -> at + Frames.FULL_BYTES)
         .allMatch(
             frame ->
-                data.getReceiptsList().stream()
+                offered.stream()
                     .filter(receipt -> receipt.getBlock() == extent.getBlock())
                     .anyMatch(receipt -> receipt.getStart() <= frame && frame < receipt.getEnd()));
   }
@@ -110,13 +111,15 @@ final class FakeMeta {
     if (commitsLeft.getAndDecrement() <= 0) {
       failure.setCode(ErrorCode.UNAVAILABLE).setMessage("No quorum");
     }
+    Set<WriteReceipt> offered = new HashSet<>();
+    command.getFilesList().forEach(file -> offered.addAll(file.getData().getReceiptsList()));
     Set<String> paths = new HashSet<>();
     for (NamedFile file : command.getFilesList()) {
       if (entries.containsKey(file.getPath()) || !paths.add(file.getPath())) {
         failure.setCode(ErrorCode.ALREADY_EXISTS).setMessage(file.getPath() + " exists");
       }
       for (Extent extent : file.getData().getExtentsList()) {
-        if (!hasReceipts(file.getData(), extent)) {
+        if (!hasReceipts(offered, extent)) {
           failure.setCode(ErrorCode.INVALID).setMessage("No receipt for " + extent);
         }
         if (sealed.contains(extent.getBlock())) {

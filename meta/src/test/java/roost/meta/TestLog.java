@@ -1,6 +1,5 @@
 package roost.meta;
 
-import roost.meta.namespace.WalkMemory;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.TrashListing;
 import roost.meta.namespace.Tree;
+import roost.meta.namespace.WalkMemory;
 import roost.meta.stored.Link;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
@@ -243,7 +243,8 @@ final class TestLog {
 
   List<NamedFile> input(JobRecord job) throws IOException {
     List<NamedFile> files = new ArrayList<>();
-    new JobRecords(store).walkInput(job, ForkJoinPool.commonPool(), walks, () -> collectorInto(files));
+    new JobRecords(store)
+        .walkInput(job, ForkJoinPool.commonPool(), walks, () -> collectorInto(files));
     return files;
   }
 

@@ -2,8 +2,8 @@ package roost.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,10 @@ class WalkMemoryTest {
     TestLog log = TestLog.withBlock();
     log.countAll();
     log.walks = new WalkMemory(bytes);
-    log.put(IntStream.range(0, 20_000).mapToObj(i -> "/in/b%d/r%d/f%d".formatted(i / 10_000, i / 5_000, i)).toArray(String[]::new));
+    log.put(
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> "/in/b%d/r%d/f%d".formatted(i / 10_000, i / 5_000, i))
+            .toArray(String[]::new));
     submitAndCheckAll(log);
     log.put("/in/b1/r3/z");
     submitAndCheckAll(log);
@@ -43,10 +46,17 @@ class WalkMemoryTest {
     inputs.add(
         log.entries().entrySet().stream()
             .filter(entry -> entry.getKey().startsWith("/in/") && !entry.getKey().endsWith("/"))
-            .map(entry -> NamedFile.newBuilder().setPath(entry.getKey()).setData(entry.getValue()).build())
+            .map(
+                entry ->
+                    NamedFile.newBuilder()
+                        .setPath(entry.getKey())
+                        .setData(entry.getValue())
+                        .build())
             .toList());
     for (int job = 0; job < jobs.size(); job++) {
-      assertThat(log.input(jobs.get(job)).equals(inputs.get(job))).as("job %d of %d", job, jobs.size()).isTrue();
+      assertThat(log.input(jobs.get(job)).equals(inputs.get(job)))
+          .as("job %d of %d", job, jobs.size())
+          .isTrue();
     }
   }
 }

@@ -112,13 +112,16 @@ public final class TreeImport {
    *
    * @param place of this share among {@code places}, which decides the workers that head its blocks
    */
-  public void copy(Iterator<ImportEntry> share, int place, int places, long job) throws IOException {
+  public void copy(Iterator<ImportEntry> share, int place, int places, long job)
+      throws IOException {
     ShareHeads heads = new ShareHeads(place, places);
     Committer.Naming naming = (batch, files, folders) -> nameUnstored(job, batch, files, folders);
     try (Batch all = writer.batch();
         Committer committer = new Committer(writer, progress, COMMIT_EVERY, naming)) {
       new Intake(
-              Spread.ofWholeFiles(1), new Loader(_ -> heads.next(liveHeads()), committer, skips, progress), LANES)
+              Spread.ofWholeFiles(1),
+              new Loader(_ -> heads.next(liveHeads()), committer, skips, progress),
+              LANES)
           .load(() -> nextWave(share), all);
       crossRackBytes += all.crossRackBytes();
     }

@@ -1,6 +1,5 @@
 package roost.meta.jobs;
 
-import roost.meta.namespace.WalkMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import roost.consensus.View;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FileScan;
 import roost.meta.namespace.Tree;
+import roost.meta.namespace.WalkMemory;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
@@ -88,7 +88,8 @@ public final class JobRecords {
   }
 
   /** Walks a running job's input as it was at submission, with help from {@code readers}. */
-  public void walkInput(JobRecord job, Executor readers, WalkMemory memory, FileSink files) throws IOException {
+  public void walkInput(JobRecord job, Executor readers, WalkMemory memory, FileSink files)
+      throws IOException {
     requireRunning(job.getId());
     for (String input : JobInputs.of(job.getSpec())) {
       FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, memory, files);

@@ -2,13 +2,13 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -52,7 +52,8 @@ public final class FileScan {
   }
 
   /** Collects each stretch of files on a reader's thread, and finishes it on the caller's. */
-  public static void run(Tree tree, FilePath start, Executor readers, WalkMemory memory, FileSink files)
+  public static void run(
+      Tree tree, FilePath start, Executor readers, WalkMemory memory, FileSink files)
       throws IOException {
     Link top = tree.get(start);
     if (top.hasFile()) {

@@ -1,12 +1,12 @@
 package roost.meta.namespace;
 
-import java.util.OptionalLong;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,8 @@ public final class FolderTotals {
 
     FolderRecord stored(long changed) {
       below.owned.values().removeIf(entries -> entries == 0);
-      FolderRecord.Builder stored = FolderRecord.newBuilder().setChanged(changed).putAllOwned(below.owned);
+      FolderRecord.Builder stored =
+          FolderRecord.newBuilder().setChanged(changed).putAllOwned(below.owned);
       stored
           .getTotalsBuilder()
           .setFiles(below.files)
@@ -100,7 +101,9 @@ public final class FolderTotals {
 
   /** The log index of the last change below a folder. Empty until the totals are complete. */
   static OptionalLong lastChange(View view, long folder) {
-    return areComplete(view) ? OptionalLong.of(read(view, folder).getChanged()) : OptionalLong.empty();
+    return areComplete(view)
+        ? OptionalLong.of(read(view, folder).getChanged())
+        : OptionalLong.empty();
   }
 
   /** How many entries below the folder each owner has. */

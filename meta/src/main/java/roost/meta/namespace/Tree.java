@@ -2,9 +2,9 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.Children.Child;

@@ -1,6 +1,5 @@
 package roost.meta.node;
 
-import roost.meta.namespace.WalkMemory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +16,7 @@ import roost.meta.MetaState;
 import roost.meta.leader.Controller;
 import roost.meta.liveness.Roster;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.WalkMemory;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;

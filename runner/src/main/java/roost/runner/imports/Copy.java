@@ -37,7 +37,10 @@ final class Copy implements Reducer<Bytes, Finding> {
                   }
                 })
             .iterator();
-    progress.run(order, importer -> importer.copy(share, attempt.id().getTask(), order.reduces(), attempt.id().getJob()));
+    progress.run(
+        order,
+        importer ->
+            importer.copy(share, attempt.id().getTask(), order.reduces(), attempt.id().getJob()));
   }
 
   @Override
