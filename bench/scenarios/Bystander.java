@@ -35,8 +35,9 @@ final class Bystander {
     ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
     every(timer, 20, "ls", () -> list(client));
     every(timer, 100, "write", () -> client.makeFolder("/bystander/0/" + System.nanoTime()));
-    save(client, "/bystander/1/file");
-    every(timer, 100, "read", () -> read(client, "/bystander/1/file"));
+    String file = "/bystander/1/" + System.nanoTime();
+    save(client, file);
+    every(timer, 100, "read", () -> read(client, file));
     every(timer, 100, "close", () -> save(client, "/bystander/2/" + System.nanoTime()));
     Thread.startVirtualThread(() -> followJobs(client));
     System.in.readAllBytes();

@@ -4,7 +4,6 @@ import json
 import os
 import random
 import shutil
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,7 +12,8 @@ from pathlib import Path
 from harness.bystander import Bystander
 from harness.cluster import Cluster, Result
 from harness.control import ControlWatch, memory_bytes
-from harness.jobs import Death, disk_seconds, time_job
+from harness.faults import AT_THE_LAST_MAPS, AT_THE_START, Fault, leader_dies, two_die
+from harness.jobs import disk_seconds, time_job
 from harness.machines import Machines
 from harness.shell import run
 from scenarios import nights
@@ -23,15 +23,16 @@ from scenarios.overhead import REFERENCE_DISK_SECONDS, read_everywhere
 IMPORT_SOURCE = Path("/dev/shm/roost-bench-import")
 IMPORT_FILES_PER_MACHINE, IMPORT_MEAN_BYTES, IMPORT_SIGMA, IMPORT_FILES_COMPARED = 150, 2_000_000, 1.0, 3
 CROWD_FILES_PER_MACHINE, CROWD_BYTES_PER_MACHINE = 15_000, 100_000_000
-LEADER_DIES_AFTER_SECONDS = 25
 SLOWEST_CALL_SECONDS = 10
+STEPS = "load", "nights", "reference", "import", "deaths", "leader", "crowd"
 
 
 def full(cluster: Cluster) -> Iterator[Result]:
     """on separate machines: erase, load, nights with and without deaths, a hot reference, an import, and a crowd of loaders"""
     if not isinstance(cluster, Machines) or not cluster.options.meta:
         raise SystemExit("full needs separate machines, and --meta")
-    cluster.erase()
+    if "load" in cluster.options.steps:
+        cluster.erase()
     cluster.start(nights.REPAIR_DELAY)
     sitting = Sitting(cluster)
     for step in sitting.steps():
@@ -55,21 +56,28 @@ class Sitting:
     def steps(self) -> Iterator[Callable[[], Result]]:
         """What lies between them is not timed."""
         cohort, options = self.cohort, self.cluster.options
-        yield self.load
-        cohort.deliver_next()
+        if "load" in options.steps:
+            yield self.load
+            cohort.deliver_next()
         cohort.warm_up()
         self.start_small_jobs()
-        yield lambda: self.night("first night")
-        yield lambda: cohort.advance() | self.night("later night")
-        yield lambda: self.reference(1000)
-        yield lambda: self.reference(int(REFERENCE_DISK_SECONDS * options.disk_mib_s * 2**20 / options.workers_per_machine))
-        yield lambda: self.night("later night, two deaths at the start", Death(2, 0))
-        yield lambda: self.night("first night, a further death at the end", Death(3, nights.LAST_MAPS), "--no-reuse")
-        sizes = make_import_source(self.cluster)
-        yield lambda: self.import_tree(sizes)
-        shutil.rmtree(IMPORT_SOURCE)
-        yield self.night_without_leader
-        yield self.crowd
+        if "nights" in options.steps:
+            yield lambda: self.night("first night")
+            yield lambda: cohort.advance() | self.night("later night")
+        if "reference" in options.steps:
+            yield lambda: self.reference(1000)
+            yield lambda: self.reference(int(REFERENCE_DISK_SECONDS * options.disk_mib_s * 2**20 / options.workers_per_machine))
+        if "import" in options.steps:
+            sizes = make_import_source(self.cluster)
+            yield lambda: self.import_tree(sizes)
+            shutil.rmtree(IMPORT_SOURCE)
+        if "deaths" in options.steps:
+            yield lambda: self.night("later night, two deaths at the start", Fault(two_die, AT_THE_START))
+            yield lambda: self.night("first night, a further death at the end", Fault(one_in_another_rack_dies, AT_THE_LAST_MAPS), "--no-reuse")
+        if "leader" in options.steps:
+            yield lambda: self.night("later night, the leader dies", Fault(leader_dies, AT_THE_LAST_MAPS))
+        if "crowd" in options.steps:
+            yield self.crowd
 
     def measure(self, step: Callable[[], Result]) -> None:
         nodes = self.cluster.nodes
@@ -86,7 +94,6 @@ class Sitting:
 
     def check(self, result: Result, start: float, end: float) -> Result:
         assert self.bystander
-        result["unsettled_after"] = self.leader()["remark"]
         if output := result.pop("output", None):
             result |= {"right": False} if "failure" in result else self.cohort.check(result["night"], output)
         time.sleep(max(0, end + SLOWEST_CALL_SECONDS - time.time()))
@@ -95,10 +102,6 @@ class Sitting:
     def checked(self, wait: bool) -> Iterator[Result]:
         while self.results and (wait or self.results[0].done()):
             yield self.results.pop(0).result()
-
-    def leader(self) -> Result:
-        nodes = map(json.loads, self.cluster.attempt("status", "--json").stdout.splitlines())
-        return next((node for node in nodes if node["state"] == "leader"), {"remark": "no leader"})
 
     def load(self) -> Result:
         return {"run": "load"} | self.cohort.load_running()
@@ -111,15 +114,8 @@ class Sitting:
     def one_file(self) -> str:
         return min((self.cluster.options.dir / "warm-up/vcf/batch0/run0").iterdir(), key=lambda file: file.stat().st_size).name
 
-    def night(self, name: str, death: Death | None = None, *flags: str) -> Result:
-        return nights.scan(self.cohort, name, death, *self.large_job_flags, *flags)
-
-    def night_without_leader(self) -> Result:
-        cluster = self.cluster
-        address = cluster.team.announce(cluster.is_driver and self.leader()["address"])
-        if address.startswith(f"{cluster.host}:"):
-            threading.Timer(LEADER_DIES_AFTER_SECONDS, cluster.die).start()
-        return self.night("later night, the leader dies")
+    def night(self, name: str, fault: Fault | None = None, *flags: str) -> Result:
+        return nights.scan(self.cohort, name, fault, *self.large_job_flags, *flags)
 
     def reference(self, size: int) -> Result:
         return read_everywhere(self.cluster, size, declared=True) | {"run": "reference"}
@@ -149,6 +145,11 @@ class Sitting:
                 f"--bytes={CROWD_BYTES_PER_MACHINE * machines}", "--part", cluster.part, "--put=/crowd", env=cluster.env)
         cluster.team.gather()
         return {"run": "crowd", "seconds": round(time.monotonic() - start, 1)} | (self.cohort.size("/crowd") if cluster.is_driver else {})
+
+
+def one_in_another_rack_dies(cluster: Cluster) -> None:
+    """No group spans three racks, so none is lost even if the first two deaths are not yet repaired."""
+    cluster.silence([cluster.machines // 2])
 
 
 def make_import_source(cluster: Machines) -> dict[str, int]:
