@@ -18,7 +18,6 @@ final class Bystander {
   }
 
   private static final Duration PROGRESS_GAP = Duration.ofMillis(200);
-  private static final int SMALL_JOBS_MAPS = 1;
   private static final byte[] CONTENT = "0123456789abcdef".repeat(256).getBytes(StandardCharsets.UTF_8);
 
   public static void main(String[] args) throws Exception {
@@ -76,7 +75,7 @@ final class Bystander {
     try {
       for (JobRecord job : jobs.list()) {
         if (job.getState() == JobState.RUNNING
-            && job.getReport().getMaps() > SMALL_JOBS_MAPS
+            && !job.getSpec().getOutput().startsWith("/bystander/")
             && job.getReport().getMapsDone() > 0
             && noted.add(job.getId())) {
           print("first-map", System.currentTimeMillis(), 0);

@@ -17,8 +17,8 @@ from harness.jobs import disk_seconds, time_job
 from harness.machines import Machines
 from harness.shell import run
 from scenarios import nights
-from scenarios.cohort import INPUT, WARM_UP, Cohort
-from scenarios.overhead import REFERENCE_DISK_SECONDS, read_everywhere
+from scenarios.cohort import Cohort
+from scenarios.overhead import ONE_FILE, REFERENCE_DISK_SECONDS, read_everywhere
 
 IMPORT_SOURCE = Path("/dev/shm/roost-bench-import")
 IMPORT_FILES_PER_MACHINE, IMPORT_MEAN_BYTES, IMPORT_SIGMA, IMPORT_FILES_COMPARED = 150, 2_000_000, 1.0, 3
@@ -108,11 +108,11 @@ class Sitting:
 
     def start_small_jobs(self) -> None:
         if self.bystander:
-            flags = (self.cluster.folder / "warm-up.flags").read_text().split()
-            self.bystander.start_jobs("scan", f"--input={WARM_UP}/vcf/batch0/run0/{self.one_file()}", f"--pheno={WARM_UP}/pheno.tsv", "--no-reuse", "--maps=1", *flags)
-
-    def one_file(self) -> str:
-        return min((self.cluster.options.dir / "warm-up/vcf/batch0/run0").iterdir(), key=lambda file: file.stat().st_size).name
+            folder, path = self.cluster.options.dir / "small", f"/bystander/4/{time.time_ns()}"
+            shutil.rmtree(folder, ignore_errors=True)
+            flags = run(self.cluster.options.generator, "generate", folder, *ONE_FILE).split()
+            self.cluster.roost("put", folder, path)
+            self.bystander.start_jobs("scan", f"--input={path}/vcf", f"--pheno={path}/pheno.tsv", "--no-reuse", *flags)
 
     def night(self, name: str, fault: Fault | None = None, *flags: str) -> Result:
         return nights.scan(self.cohort, name, fault, *self.large_job_flags, *flags)

@@ -13,6 +13,7 @@ from scenarios.cohort import INPUT, Cohort
 
 RESCANS, ONE_FILE_RUNS, TINY_FILES = 6, 5, 300_000
 REFERENCE_DISK_SECONDS = 10
+ONE_FILE = "--shape=small", "--files=1", "--samples=100", "--bytes=1m"
 
 
 def rescan(cluster: Cluster) -> list[Result]:
@@ -32,7 +33,7 @@ def one_file(cluster: Cluster) -> list[Result]:
     scratch = fresh(cluster)
     if not cluster.is_driver:
         return []
-    flags = run(cluster.options.generator, "generate", scratch / "cohort", "--shape=small", "--files=1", "--samples=100", "--bytes=1m").split()
+    flags = run(cluster.options.generator, "generate", scratch / "cohort", *ONE_FILE).split()
     results = []
     for name in (f"run{number}" for number in range(ONE_FILE_RUNS)):
         cluster.roost("put", scratch / "cohort", f"/{name}")

@@ -1,6 +1,5 @@
 package roost.client;
 
-import roost.wire.proto.WriteReceipt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +33,7 @@ import roost.wire.proto.RoomReply;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
+import roost.wire.proto.WriteReceipt;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.RpcServer;
 
