@@ -43,15 +43,20 @@ final class LoadFaults {
 
   /** Only a TCP that speeds up until it loses a packet fills such queues, and BBR does not. */
   static void longQueues(Stage stage) throws IOException, InterruptedException {
-    List<Machine> workers = stage.cluster().workers();
-    each(workers, worker -> Racks.useCubic(worker.name, worker.rack));
-    // Their connections keep the kind of TCP that they began with.
-    each(workers, Machine::kill);
-    each(workers, Machine::start);
-    stage.requireWhole("the workers are back");
+    restartWithCubic(stage, true);
     long millis = flood(stage, stage.random().nextInt(500, 1000), 0);
     stage.check("a queue grew long", Result.unless(millis <= LONG_QUEUE_MILLIS, millis + " ms"));
     Racks.restoreUplinks();
+    restartWithCubic(stage, false);
+  }
+
+  /** A connection keeps the kind of TCP that it began with. */
+  private static void restartWithCubic(Stage stage, boolean cubic) throws InterruptedException {
+    List<Machine> workers = stage.cluster().workers();
+    each(workers, worker -> Racks.useCubic(worker.name, worker.rack, cubic));
+    each(workers, Machine::kill);
+    each(workers, Machine::start);
+    stage.requireWhole("the workers are back");
   }
 
   /** Returns the longest queue that it saw, in milliseconds. */

@@ -72,9 +72,11 @@ final class Racks {
         "root tbf rate %dmbit burst 32kb latency %dms".formatted(megabits, queueMillis));
   }
 
-  /** Gives a machine's new connections to other racks Linux's usual TCP, whatever the host has. */
-  static void useCubic(String machine, String rack) throws IOException, InterruptedException {
-    Shell.run("ip -n $1 route replace default via $2.254 congctl cubic", machine, subnet(rack));
+  /** Gives a machine's new connections to other racks CUBIC, or else the host's kind of TCP. */
+  static void useCubic(String machine, String rack, boolean cubic)
+      throws IOException, InterruptedException {
+    String tcp = cubic ? "congctl cubic" : "";
+    Shell.run("ip -n $1 route replace default via $2.254 $3", machine, subnet(rack), tcp);
   }
 
   /** Of all that passes from one rack to another. */
