@@ -18,6 +18,7 @@ import roost.api.TaskContext;
 final class RunningCommand implements AutoCloseable {
   private static final Duration THREAD_GRACE = Duration.ofSeconds(1);
   private static final int SIGNALLED = 128;
+  private static final int LAST_SIGNAL = 64;
 
   /** Reads one of the command's outputs to its end. */
   interface Consumer {
@@ -123,7 +124,10 @@ final class RunningCommand implements AutoCloseable {
         switch (status) {
           case 126 -> " (not executable)";
           case 127 -> " (not found: send scripts with --file)";
-          default -> status > SIGNALLED ? " (signal " + (status - SIGNALLED) + ")" : "";
+          default ->
+              status > SIGNALLED && status <= SIGNALLED + LAST_SIGNAL
+                  ? " (signal " + (status - SIGNALLED) + ")"
+                  : "";
         };
     String tail = stderr.tail();
     return "%s exited with status %d%s. %s"

@@ -123,9 +123,28 @@ class DailyUseTest {
         .allMatch(line -> line.contains("  bob  ") && line.contains("/keep"));
     TestCluster.Outcome slip = cluster.roost("import", source, "/imported", "--exclude=bacth");
     assertThat(slip.exitCode()).isEqualTo(1);
-    assertThat(slip.out() + slip.err()).contains("bacth: it is excluded, but is not in the source");
+    assertThat(slip.err()).contains(": bacth. Nothing was copied");
+    assertThat(cluster.ok("ls", "-R", "/imported").out().lines()).hasSize(2);
     assertThat(cluster.roost("import", source, "/imported", "--exclude=/imported/batch").exitCode())
         .isEqualTo(2);
+  }
+
+  @Test
+  void aScanRefusesToExcludeAFolderByItsBareName() throws IOException {
+    cluster.ok("put", tree("batches", "old/a.vcf", "new/b.vcf"), "/batches");
+    for (String folder : List.of("old", "old/")) {
+      TestCluster.Outcome scan =
+          cluster.roost(
+              "scan",
+              "--input=/batches",
+              "--exclude",
+              folder,
+              "--pheno=/t",
+              "--pheno-name=Y",
+              "--output=/never");
+      assertThat(scan.exitCode()).isEqualTo(2);
+      assertThat(scan.err()).contains("--exclude 'old/*'");
+    }
   }
 
   @Test

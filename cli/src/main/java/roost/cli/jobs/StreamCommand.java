@@ -24,7 +24,7 @@ import roost.stream.StreamSpec.Feed;
       "%nExamples:",
       "  roost stream --input /books --output /words --file map.py --file sum.py \\",
       "      --mapper ./map.py --combiner ./sum.py --reducer ./sum.py",
-      "  roost stream --input /cohort --output /stats --whole-file --reduces 0 \\",
+      "  roost stream --input /cohort/vcf --output /stats --whole-file --reduces 0 \\",
       "      --mapper 'bcftools stats \"$1\"'"
     })
 public final class StreamCommand implements Callable<Integer> {

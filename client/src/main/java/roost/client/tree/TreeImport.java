@@ -1,15 +1,13 @@
 package roost.client.tree;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -80,17 +78,10 @@ public final class TreeImport {
   /**
    * Walks the source, and deals what is new into this many shares of equal bytes.
    *
-   * @param excluded files and folders to pass over, relative to the source. One that is not there
-   *     is reported, since a slip in its name would let in what it is meant to keep out
+   * @param excluded files and folders to pass over, relative to the source
    */
   public void deal(int count, List<Path> excluded, Shares shares) throws IOException {
-    Set<Path> unwanted = new HashSet<>();
-    for (Path relative : excluded) {
-      Path file = source.resolve(relative);
-      if (unwanted.add(file) && !Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-        skips.add(file, "it is excluded, but is not in the source. Correct or drop the exclusion");
-      }
-    }
+    Set<Path> unwanted = excluded.stream().map(source::resolve).collect(toSet());
     Spread spread = Spread.ofWholeFiles(count);
     try (LocalWalk walk = new LocalWalk(source, unwanted, path, WALK_THREADS, skips, progress)) {
       for (var wave = walk.take(Intake.WAVE_FILES);

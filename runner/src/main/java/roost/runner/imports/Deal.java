@@ -36,9 +36,11 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
     TaskProgress progress = new TaskProgress(attempt, problem -> pass(problem, out));
     progress.run(
         order,
-        importer ->
-            importer.deal(
-                order.reduces(), order.excluded(), (share, entry) -> hand(share, entry, out)));
+        importer -> {
+          order.checkExclusions();
+          importer.deal(
+              order.reduces(), order.excluded(), (share, entry) -> hand(share, entry, out));
+        });
     context.count(ImportJob.FILES_FOUND, progress.filesFound());
     context.count(ImportJob.FILES_NEW, newFiles);
     context.count(ImportJob.BYTES_NEW, newBytes);

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Codec;
 import roost.api.Finisher;
@@ -63,6 +65,20 @@ public final class ImportJob implements Job {
       }
       throw new IOException(
           source + " is empty or is not a folder on this worker. Mount it on every worker.");
+    }
+
+    /** A slip in a name would let in what it is meant to keep out. */
+    void checkExclusions() throws BadInputException {
+      List<String> absent =
+          excluded.stream()
+              .filter(path -> !Files.exists(source.resolve(path), LinkOption.NOFOLLOW_LINKS))
+              .map(Path::toString)
+              .toList();
+      if (!absent.isEmpty()) {
+        throw new BadInputException(
+            "Excluded, but not in %s: %s. Nothing was copied. Correct or drop each exclusion."
+                .formatted(source, String.join(", ", absent)));
+      }
     }
   }
 
