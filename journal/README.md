@@ -15,6 +15,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [Design review: the storage side](design-review-storage.md)
 - [One queue for each disk](disk-queue.md)
 - [Several disks in one worker](disks.md)
+- [What became of the review of release `0058348`](review-follow-up.md)
 - [The fault runner](fault-runner.md)
 - [Following the manual on separate machines](following-the-manual.md)
 - [Blocks as self-checking frames, lent to one writer at a time](frames-and-live-ranges.md)

@@ -112,7 +112,7 @@ load of 18 to 40. With the usual heap nothing spills, and the job's input and ou
 | Before, `422ed2b` | 30,491, 36.8 | 25,690, 51.5 |
 | Shelves, and reducers that follow them, `150de7a` | 14,620, 21.4; 10,151, 19.1 | **37,493**, 40.2; **33,506**, 38.6 |
 
-[The manual](../docs/shuffle.md#a-shuffle-larger-than-memory) has the final figures.
+[The manual](shuffle-at-homes.md) has the final figures.
 
 **The choice.** Merging spills would keep the protocol, but reads and writes everything once more: 260 GB each way on a real night, or 43 minutes, to
 save 7 minutes of seeks. Dealing slices into buckets of maps as they arrive needs about 1,000 buckets, which leaves 300 KB for each write. So the order
