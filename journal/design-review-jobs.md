@@ -40,7 +40,7 @@ Before, the job failed after 40 minutes. A job may be delayed, so waiting is rig
 - The architecture page lists the job side's packages. The shuffle's page said that tasks spill to the first disk only, which was no longer so.
 
 A search for names and job-side proto fields that are never read or never written found none that is dead. `Codec.DOUBLE` is
-public API, and the web page reads `Mark.scheduler`. `duplicates` listed 285 pairs in the repository, 282 of them alike in shape
+public API, and the web page reads `Mark.scheduler`. A search for repeated lines listed 285 pairs in the repository, 282 of them alike in shape
 only. The repeats above were found by reading.
 
 ## Left alone

@@ -29,7 +29,7 @@ depth, since tests may run as root, to whom no folder is locked.
 - Gone: a password check that the page never used, `Suspects.forgive`, an argument that no reader used, and `Manifest.revision`.
 
 commons-io was the obvious way to delete a tree once, and was the first defect's cause. So the one copy is hand-made.
-Nearly all that `duplicates` lists on this side is the same shape only: protobuf messages, options and fields.
+Nearly all that a search for repeated lines lists on this side is the same shape only: protobuf messages, options and fields.
 
 ## Left as it is
 

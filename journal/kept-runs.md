@@ -20,7 +20,7 @@ A cell's counters and notices are kept with its source and repeated by the map t
 
 ## Parts that don't depend on what is kept
 
-The design note suggests that homes reduce their own ranges and a part joins their outputs. That needs a join in the commit, and a reducer that
+Homes could reduce their own ranges, with a part joining their outputs. That needs a join in the commit, and a reducer that
 may be cut at any key. Instead a reduce is still a part, and reads its key range from the kept partitions that it overlaps, through a sparse index
 in each section. The overhang comes from a neighbouring home. The cost is that the sample still runs every night.
 

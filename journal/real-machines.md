@@ -6,7 +6,7 @@
 ## The benchmark
 | Question | Choice | Why |
 |---|---|---|
-| File sizes | Log-normal, σ = 1.8, each file to the batch with most room | It gives the brief's 64 KB to 2 GB around 13 MB. Zipf's law put a sixth in one file |
+| File sizes | Log-normal, σ = 1.8, each file to the batch with most room | It gives a real cohort's 64 KB to 2 GB around 13 MB. Zipf's law put a sixth in one file |
 | Making 57 GB quickly | A part for each machine, a file's slices on all cores, and libdeflate | 80 core-seconds a GB, where zlib took 190 |
 | Driving many machines | The same command on all, kept in step by one socket | The earlier timetable by the clock wasted its slack, and voided late runs |
 | Keeping runs out of the cache | Drop only what was just written | Dropping everything would also drop a reader's read-ahead, and count it twice. A memory cgroup would have hidden the nodes from the machines' fault tools |

@@ -11,8 +11,8 @@ On twelve machines with capped links the same code ran 494 maps again, of 279, w
 ## The roofline
 
 Three crossings: a write at the home, a second write elsewhere so that a death doesn't rerun every map, and one read. For 34 GB at 200 MB/s that
-is 8.5 minutes. With memory M and n merges at once, runs of M/2 give 2S/M runs, and half of M shared among them gives requests of M²/(4nS). The design
-note's 0.5 GB is for n = 1 and no double buffering; 8 slots need 3 GB for 8 MiB requests, and get 1 MiB from 1 GB.
+is 8.5 minutes. With memory M and n merges at once, runs of M/2 give 2S/M runs, and half of M shared among them gives requests of M²/(4nS). The usual
+square root, 0.5 GB, is for n = 1 and no double buffering; 8 slots need 3 GB for 8 MiB requests, and get 1 MiB from 1 GB.
 
 ## Decisions
 
