@@ -89,7 +89,7 @@ final class CaseControlFit implements Reference {
     return 0.02 + 0.01 * Math.abs(z());
   }
 
-  /** Spans every method that the specification allows for this many carriers. */
+  /** Spans every method that docs/statistics.md allows for this many carriers. */
   DoubleSummaryStatistics allowedLog10P() {
     boolean altIsMinor = called.altCopies() <= called.size();
     double[] minor = Arrays.stream(called.g()).map(g -> altIsMinor ? g : 2 - g).toArray();

@@ -2,7 +2,7 @@ package roost.cohort;
 
 import java.util.Optional;
 
-/** The right statistics for one phenotype and variant, with the specification's tolerances. */
+/** The right statistics for one phenotype and variant, with docs/statistics.md's tolerances. */
 interface Reference {
   /** Where the variant can't be tested. */
   Reference NA =
