@@ -65,6 +65,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [The write pipeline: who gets the blame, and who gets the next block](write-pipeline.md)
 - [The shuffle: homes pull, sort once and merge once](shuffle-at-homes.md)
 - [Later nights: keep the runs, and let maps adopt them](kept-runs.md)
+- [The second copy: a log at the source, or a copy at the home's mate](second-copy.md)
 - [Reduces that start only when their partitions are whole](ready-reduces.md)
 - [Which kept shuffle a job takes](kept-choice.md)
 - [Jobs on a cluster that stays cut](lasting-cuts.md)

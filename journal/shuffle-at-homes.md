@@ -21,7 +21,7 @@ square root, 0.5 GB, is for n = 1 and no double buffering; 8 slots need 3 GB for
 | Where to sort | In the map, then merge slices at the home, then merge runs; or only at the home | Only at the home. With 2,000 partitions a 32 MiB batch has slices of 16 KiB, so the home's "merge" would be 8,000-way: a second sort. The map now only appends. Reasoned, not measured |
 | Who merges | The reducer's runner, from the home's files; or the home, as a stream | The home. All shuffle memory is then in one process under one budget, and a reduce can run anywhere, which shares out the tail with no fetch logic. The cost: the worker's JVM needs the optimising compiler |
 | Push or pull | Sender pushes with credits and an offer of what it has; or the home pulls | Pull. The home knows what it lacks, so one mechanism serves first delivery, a moved partition, a damaged run and a kept output. Asking only when there is room is the credit. The cost is polls that find nothing: at most 125 a second for a lot |
-| The second copy | A log at the source; or a copy at a mate of the home | The log. It costs no link bytes. Any set of deaths loses only slices whose source and home both died, so only the dead workers' own maps run again. With a mate, two deaths in one pair lose a partition of every map |
+| The second copy | A log at the source; or a copy at a mate of the home | The log. [Both were built and timed](second-copy.md): they tie on a clean night, and the mate is a tenth quicker after a death among eight workers. But with the log any deaths rerun only those workers' own maps, while the loss of a pair, or of a rack, reruns every map |
 | When a reduce starts | At once, waiting in its slot; or when its home says ready | When ready. Waiting reducers held slots from other jobs |
 | What a damaged run costs | That run's slices; or the whole lot | The lot. A receipt is then one number for each output, the next batch, and runs stay in order of arrival, so no record carries a batch number |
 
