@@ -60,6 +60,7 @@ public final class ShuffleFile {
     folder.disks.requireRoom(disk, length);
     long start = file.append(traffic, bytes, offset, length);
     count(length);
+    Moved.WRITTEN.add(length);
     return start;
   }
 
@@ -85,6 +86,7 @@ public final class ShuffleFile {
       throws RoostException {
     try {
       file.read(traffic, position, into, offset, length);
+      Moved.READ.add(length);
     } catch (IOException e) {
       throw new RoostException(ErrorCode.CORRUPT, "Cannot read " + path() + ": " + e, e);
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import roost.shuffle.files.Moved;
 import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.files.ShuffleFolder;
@@ -195,6 +196,7 @@ public final class Output {
         }
       }
       unsynced = true;
+      Moved.LOGGED.add(held.bytes.length);
       long position = append(held.bytes, traffic);
       synchronized (this) {
         batches.set(number, new Held(held.index, null, position));

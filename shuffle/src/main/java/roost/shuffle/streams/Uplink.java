@@ -1,6 +1,7 @@
 package roost.shuffle.streams;
 
 import java.util.concurrent.atomic.AtomicLong;
+import roost.shuffle.files.Moved;
 import roost.throttle.Throttle;
 import roost.wire.proto.Traffic;
 
@@ -25,6 +26,10 @@ public final class Uplink {
     if (Throttle.crossesRacks(rack, fromRack)) {
       received.addAndGet(bytes);
       throttle.receiveAcrossRacks(Traffic.FOREGROUND, bytes);
+      Moved.CROSS_RACK.add(bytes);
+    } else {
+      // With what a home pulls from its own worker.
+      Moved.IN_RACK.add(bytes);
     }
   }
 
