@@ -22,6 +22,7 @@ import roost.shuffle.streams.Uplink;
 import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
+import roost.wire.proto.CopyPull;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
@@ -78,11 +79,17 @@ public final class JobShuffle implements AutoCloseable {
     homes = setup.getHomesList();
     Set<Integer> own = new HashSet<>();
     Set<Integer> elsewhere = new HashSet<>();
+    String self = services.self().getName();
+    WorkerInfo mate = null;
     for (PartitionHome home : homes) {
-      boolean here = home.getWorker().getName().equals(services.self().getName());
-      (here ? own : elsewhere).addAll(home.getPartitionsList());
+      if (home.getWorker().getName().equals(self)) {
+        own.addAll(home.getPartitionsList());
+        mate = home.hasMate() ? home.getMate() : null;
+      } else if (!home.getMate().getName().equals(self)) {
+        elsewhere.addAll(home.getPartitionsList());
+      }
     }
-    known.home.assign(own, elsewhere, setup.getMappersList());
+    known.home.assign(own, elsewhere, setup.getMappersList(), mate);
     if (named != null) {
       known.home.name(named);
     }
@@ -172,6 +179,10 @@ public final class JobShuffle implements AutoCloseable {
 
   void put(long output, Exchange runner) throws IOException, InterruptedException {
     parts().source.put(output, runner);
+  }
+
+  void copy(CopyPull request, Exchange home) throws RoostException, InterruptedException {
+    parts().home.copy(request, home);
   }
 
   /** Serves a partition from here, or passes it on from its home if a runner asks. */

@@ -28,6 +28,7 @@ import roost.wire.WorkerFolder;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.AskOutputs;
+import roost.wire.proto.CopyPull;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptQuestion;
@@ -98,6 +99,7 @@ public final class Shuffle implements Closeable {
     server.stream(RunnerMethods.READ_PARTITION, (request, runner) -> read(request, runner, true));
     server.handle(RunnerMethods.FIND_KEPT, request -> KeptSearch.ask(services.rpc(), request));
     server.stream(ShuffleMethods.PULL, this::answerPull);
+    server.stream(ShuffleMethods.COPY, this::copy);
     server.stream(ShuffleMethods.READ_SECTION, (request, peer) -> read(request, peer, false));
     server.handle(
         ShuffleMethods.FIND_KEPT,
@@ -149,6 +151,11 @@ public final class Shuffle implements Closeable {
     home.timeout(HOME_TIMEOUT);
     JobShuffle job = jobs.get(pull.getJob());
     new PullAnswer(services.outputs(), pull, home, uplink).send(job == null ? null : job.log());
+  }
+
+  private void copy(CopyPull request, Exchange home) throws IOException, InterruptedException {
+    home.timeout(HOME_TIMEOUT);
+    job(request.getJob()).copy(request, home);
   }
 
   private LiveOutputs liveOutputs(AskOutputs request) {

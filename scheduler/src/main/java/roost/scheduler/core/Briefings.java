@@ -3,6 +3,7 @@ package roost.scheduler.core;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Amendments;
@@ -66,6 +67,7 @@ final class Briefings {
     homes.retainAll(Set.copyOf(collecting));
     for (Worker home : collecting) {
       involve(home);
+      Optional.ofNullable(latest.mateOf(home)).ifPresent(this::involve);
       if (homes.add(home)) {
         sendOutputs(home);
       }

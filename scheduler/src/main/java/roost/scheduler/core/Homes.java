@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.PartitionHome;
@@ -19,14 +20,12 @@ import roost.wire.proto.PartitionsReady;
 
 /** Who collects each partition of a job, and for which map outputs it has all of it. */
 final class Homes {
-  /** A partition that moves is read again from every mapper's log, on the night's critical path. */
-  private static final int PARTITIONS_PER_MOVE = 32;
-
   private final long job;
   private final Crew crew;
   private final int notices;
   private final @Nullable Worker[] homes;
   private final Map<Worker, SortedSet<Integer>> byHome = new HashMap<>();
+  private final Map<Worker, Worker> mates = new HashMap<>();
   private final Map<Integer, Long> readyDigests = new HashMap<>();
   private final Map<Worker, Map<Integer, Long>> bytesByReduce = new HashMap<>();
 
@@ -40,10 +39,6 @@ final class Homes {
 
   int notices() {
     return notices;
-  }
-
-  boolean isEmpty() {
-    return byHome.isEmpty();
   }
 
   @Nullable Worker of(int partition) {
@@ -119,16 +114,43 @@ final class Homes {
     }
   }
 
-  /** Gives a few partitions of the fullest homes to workers with far less than their share. */
-  void evenOut(List<Worker> workers) {
-    for (int moves = Math.ceilDiv(notices, PARTITIONS_PER_MOVE); moves > 0; moves--) {
-      List<Worker> turns = emptiestFirst(workers);
-      int fewest = count(turns.getFirst());
-      if (2L * fewest * workers.size() >= notices || count(turns.getLast()) < fewest + 2) {
-        return;
+  /** Pairs each rack's workers, which come in name order. An odd one leans on its neighbour. */
+  void pair(List<Worker> workers) {
+    for (List<Worker> rack :
+        workers.stream().collect(Collectors.groupingBy(Worker::rack)).values()) {
+      for (int i = 0; i < rack.size() && rack.size() > 1; i++) {
+        mates.put(rack.get(i), rack.get((i ^ 1) < rack.size() ? i ^ 1 : i - 1));
       }
-      move(partitionsOn(turns.getLast()).getFirst(), turns.getFirst());
     }
+  }
+
+  /** A worker has kept a copy of this partition. It becomes the home if there is none. */
+  void keepCopy(int partition, Worker holder) {
+    keep(partition, holder);
+    Worker home = homes[partition];
+    if (home != null && !home.equals(holder)) {
+      mates.put(home, holder);
+    }
+  }
+
+  @Nullable Worker mateOf(Worker home) {
+    return mates.get(home);
+  }
+
+  /** The pair's other half goes on without a second copy. Returns whether there was one. */
+  boolean unpair(Worker worker) {
+    mates.remove(worker);
+    return mates.values().removeIf(worker::equals);
+  }
+
+  /** Returns false if the home has no mate to take its partitions. */
+  boolean handOver(Worker home) {
+    Worker mate = mates.get(home);
+    if (mate == null || !crew.has(mate)) {
+      return false;
+    }
+    partitionsOn(home).forEach(partition -> move(partition, mate));
+    return true;
   }
 
   /** Equals take turns by rack. */
@@ -156,13 +178,13 @@ final class Homes {
   }
 
   List<PartitionHome> toList() {
-    return workers().stream()
-        .map(
-            home ->
-                PartitionHome.newBuilder()
-                    .setWorker(home.info())
-                    .addAllPartitions(partitionsOn(home))
-                    .build())
-        .toList();
+    return workers().stream().map(this::describe).toList();
+  }
+
+  private PartitionHome describe(Worker home) {
+    PartitionHome.Builder described =
+        PartitionHome.newBuilder().setWorker(home.info()).addAllPartitions(partitionsOn(home));
+    Worker mate = mates.get(home);
+    return (mate == null ? described : described.setMate(mate.info())).build();
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -104,11 +105,34 @@ final class KeptSurvey {
     // The time tells this job from one that had its id before the metadata was restored.
     long newId = new SplittableRandom(job.getSubmittedMillis() << 20 ^ job.getId()).nextLong() | 1;
     return new KeptChoice(
-            layouts.values().stream().map(layout -> candidate(layout, input)).toList(),
+            layouts.values().stream()
+                .filter(this::isWhole)
+                .map(layout -> candidate(layout, input))
+                .toList(),
             input.values().stream().mapToLong(Long::longValue).sum(),
             crew.inService().size(),
             newId)
         ::addTo;
+  }
+
+  /** A partition that nobody has can only be made again from every file. */
+  private boolean isWhole(KeptLayout layout) {
+    Set<Integer> held = new HashSet<>();
+    for (KeptHolding holding : holdingsOf(layout.getId()).values()) {
+      held.addAll(holding.getOutputsByPartitionMap().keySet());
+      held.addAll(holding.getCopiedPartitionsList());
+    }
+    return held.size() > layout.getKeysCount();
+  }
+
+  /** For each partition that has a second copy, who holds it. */
+  Map<Integer, Worker> copies() {
+    Map<Integer, Worker> holders = new TreeMap<>();
+    holdingsOf(chosen)
+        .forEach(
+            (worker, holding) ->
+                holding.getCopiedPartitionsList().forEach(each -> holders.put(each, worker)));
+    return holders;
   }
 
   private KeptChoice.Candidate candidate(KeptLayout layout, Map<Integer, Long> input) {

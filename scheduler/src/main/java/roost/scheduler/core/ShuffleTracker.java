@@ -90,13 +90,13 @@ final class ShuffleTracker {
   void startCollecting() {
     if (!collecting) {
       collecting = true;
-      boolean begunEarlier = !homes.isEmpty();
       kept.bestHomes().forEach(homes::keep);
+      kept.copies().forEach(homes::keepCopy);
+      if (kept.bestHomes().isEmpty()) {
+        homes.pair(crew.inService());
+      }
       kept.sources().forEach(this::addMapper);
       houseHomeless();
-      if (!begunEarlier && !crew.inService().isEmpty()) {
-        homes.evenOut(crew.inService());
-      }
       setupChanged = true;
       announceSetup();
     }
@@ -224,7 +224,14 @@ final class ShuffleTracker {
     sources.mapsOn(worker).forEach(sources::orphan);
     setupChanged |= mappers.remove(worker);
     kept.forget(worker);
-    evict(worker);
+    List<Integer> partitions = homes.partitionsOn(worker);
+    if (homes.handOver(worker)) {
+      setupChanged = true;
+      stopReaders(partitions);
+    } else {
+      evict(worker);
+    }
+    setupChanged |= homes.unpair(worker);
   }
 
   /**
@@ -248,6 +255,20 @@ final class ShuffleTracker {
     homes.vacate(worker);
     setupChanged |= !partitions.isEmpty();
     refill(partitions);
+    if (partitions.stream().anyMatch(this::isNeeded)) {
+      runAllAgain();
+    }
+  }
+
+  /** Sources have let go of what a lost partition had, also of running maps and earlier jobs. */
+  private void runAllAgain() {
+    tasks.maps.killAll();
+    for (Task map : tasks.maps.tasks) {
+      kept.sources().forEach(source -> map.barredSources.add(source.name()));
+      if (map.done()) {
+        runAgain(map.index);
+      }
+    }
   }
 
   /** One that no task needs stays without a home, as filling it could make maps run again. */
@@ -263,14 +284,18 @@ final class ShuffleTracker {
 
   /** These partitions start from nothing, so their readers stop and every output is needed. */
   private void refill(List<Integer> partitions) {
+    stopReaders(partitions);
+    if (partitions.stream().anyMatch(this::isNeeded)) {
+      sources.orphans().forEach(this::runAgain);
+    }
+  }
+
+  private void stopReaders(List<Integer> partitions) {
     for (int partition : partitions) {
       for (Task reader : readersOf(partition)) {
         List.copyOf(reader.attempts).forEach(tasks.of(reader)::kill);
       }
       reconsiderReaders(partition);
-    }
-    if (partitions.stream().anyMatch(this::isNeeded)) {
-      sources.orphans().forEach(this::runAgain);
     }
   }
 

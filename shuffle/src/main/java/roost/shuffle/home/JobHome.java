@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -19,15 +20,20 @@ import roost.shuffle.records.KeyRange;
 import roost.shuffle.streams.Uplink;
 import roost.wire.Layout;
 import roost.wire.RoostException;
+import roost.wire.proto.CopyPull;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.LogCursor;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.Pulled;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.ShuffleOutOfSpace;
+import roost.wire.proto.WantedOutput;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Exchange;
 
 /**
  * One job's partitions on this worker: keeps their lots pulling, and tells the scheduler when they
@@ -56,6 +62,8 @@ public final class JobHome implements AutoCloseable {
     long heldBytes();
   }
 
+  private record CopiedEnd(PullPlan.Order order, Pulled message) {}
+
   private final long job;
   private final Layout layout;
   private final Puller puller;
@@ -66,6 +74,11 @@ public final class JobHome implements AutoCloseable {
   private Set<Integer> partitions = Set.of();
   private Map<String, WorkerInfo> mappers = Map.of();
   private @Nullable MapOutputs named;
+  private @Nullable WorkerInfo mate;
+
+  /** As a mate, the ends that the home has seen, whose sources may be dead when it takes over. */
+  private final List<CopiedEnd> copiedEnds = new ArrayList<>();
+
   private PartitionsReady reported = PartitionsReady.getDefaultInstance();
   private long spaceReportDue = System.nanoTime();
   private boolean closed;
@@ -82,7 +95,11 @@ public final class JobHome implements AutoCloseable {
   }
 
   public synchronized void assign(
-      Set<Integer> assigned, Set<Integer> elsewhere, List<WorkerInfo> liveMappers) {
+      Set<Integer> assigned,
+      Set<Integer> elsewhere,
+      List<WorkerInfo> liveMappers,
+      @Nullable WorkerInfo liveMate) {
+    mate = liveMate;
     shelves.scratch.giveUp(elsewhere);
     if (shelves.alone.getAsBoolean()) {
       shelves.records.giveUp(elsewhere);
@@ -123,12 +140,17 @@ public final class JobHome implements AutoCloseable {
     long now = System.nanoTime();
     takesClaims.forEach(
         (lot, claims) -> {
+          boolean fresh = !plans.containsKey(lot);
+          lot.isCopy = false;
           PullPlan plan =
               plans.computeIfAbsent(
                   lot, _ -> new PullPlan(lot::receipt, claims, lot.partitions().getFirst()));
           plan.mappers(mappers.keySet(), now);
           if (named != null) {
             plan.name(named, now);
+          }
+          if (fresh) {
+            copiedEnds.forEach(end -> plan.received(end.order, end.message, now));
           }
         });
     notifyAll();
@@ -170,12 +192,52 @@ public final class JobHome implements AutoCloseable {
     Puller.Outcome outcome = new Puller.Outcome(false, 0);
     try {
       outcome =
-          puller.pull(job, lot, order, source, uplink, message -> received(plan, order, message));
+          puller.pull(
+              job,
+              lot,
+              order,
+              source,
+              this::mate,
+              uplink,
+              message -> received(plan, order, message));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
       ended(plan, order, outcome);
     }
+  }
+
+  private synchronized Optional<WorkerInfo> mate() {
+    return Optional.ofNullable(closed ? null : mate);
+  }
+
+  /** As a mate, takes what a home has pulled. */
+  public void copy(CopyPull request, Exchange home) throws RoostException, InterruptedException {
+    keepCopy(request, puller.receiveCopy(home, uplink));
+    home.send(Empty.getDefaultInstance());
+  }
+
+  private synchronized void keepCopy(CopyPull request, Delivery delivery) {
+    if (closed) {
+      return;
+    }
+    Lots shelf = request.getPartitions(0) == shelves.notices ? shelves.scratch : shelves.records;
+    Lot lot = shelf.covering(Set.copyOf(request.getPartitionsList())).getFirst();
+    // A receipt stands for all of a lot's partitions.
+    if (lot.partitions().equals(request.getPartitionsList())) {
+      lot.isCopy = !plans.containsKey(lot);
+      delivery.giveTo(lot, request.getSource());
+    }
+    PullPlan.Order order =
+        new PullPlan.Order(
+            request.getSource(),
+            LogCursor.getDefaultInstance(),
+            request.getByName() ? List.of(WantedOutput.getDefaultInstance()) : List.of(),
+            false);
+    delivery.messages().stream()
+        .filter(Pulled::hasEnd)
+        .forEach(
+            end -> copiedEnds.add(new CopiedEnd(order, end.toBuilder().clearCursor().build())));
   }
 
   private synchronized void received(PullPlan plan, PullPlan.Order order, Pulled message) {

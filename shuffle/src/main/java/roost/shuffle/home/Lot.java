@@ -52,6 +52,10 @@ public final class Lot {
 
   private volatile List<Integer> partitions;
   private final AtomicLong arrivedBytes = new AtomicLong();
+
+  /** Whether this worker is the mate of the partitions' home. */
+  volatile boolean isCopy;
+
   private volatile boolean discarded;
   private volatile boolean outOfSpace;
   private int readers;
@@ -75,6 +79,7 @@ public final class Lot {
       throws IOException {
     Lot lot = new Lot(saved.getPartitionsList(), folder, memory);
     lot.receipts.putAll(saved.getReceiptsMap());
+    lot.isCopy = saved.getCopy();
     for (RunIndex index : saved.getRunsList()) {
       folder.find(index.getFile()).ifPresent(file -> lot.runs.add(new Run(index, file)));
     }
@@ -111,6 +116,10 @@ public final class Lot {
 
   public synchronized boolean isEmpty() {
     return receipts.isEmpty();
+  }
+
+  public boolean isCopy() {
+    return isCopy;
   }
 
   boolean discarded() {
@@ -207,7 +216,7 @@ public final class Lot {
   /** Puts the lot on the disk, and describes it as it was when the call began. */
   public SavedLot save() throws IOException {
     synchronized (writing) {
-      SavedLot.Builder saved = SavedLot.newBuilder();
+      SavedLot.Builder saved = SavedLot.newBuilder().setCopy(isCopy);
       List<Batch> batches;
       synchronized (this) {
         batches = List.copyOf(arrivals);

@@ -162,6 +162,10 @@ public final class KeptShuffle {
     KeptHolding.Builder holding =
         KeptHolding.newBuilder().setLayout(layout).putAllInputBytesByGroup(bytesByGroup);
     for (Lot lot : lots.all()) {
+      if (lot.isCopy()) {
+        holding.addAllCopiedPartitions(lot.partitions());
+        continue;
+      }
       int whole = (int) lot.receipts().values().stream().filter(Receipt::getWhole).count();
       lot.partitions().forEach(partition -> holding.putOutputsByPartition(partition, whole));
     }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.records.Batch;
 import roost.shuffle.source.Output;
@@ -67,8 +66,8 @@ public final class Mirrors {
     if (mate == null) {
       return;
     }
-    Set<Integer> partitions = new TreeSet<>();
-    shuffle.lots().all().forEach(lot -> partitions.addAll(lot.partitions()));
+    // Every slice is at a home and its mate already, so only the cells are at risk.
+    Set<Integer> partitions = Set.of();
     MirrorOffer offer =
         MirrorOffer.newBuilder()
             .setForm(shuffle.form)

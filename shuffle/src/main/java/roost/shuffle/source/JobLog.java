@@ -86,10 +86,13 @@ public final class JobLog {
   }
 
   /** A home that needed the log's file is behind, and memory no longer waits for it. */
-  synchronized void served(Pull pull, int next, boolean fromMemory) {
-    Follower follower = Objects.requireNonNull(followers.get(pull.getPartitions(0)));
-    follower.next = next;
-    follower.keepsUp = fromMemory;
+  synchronized void served(Pull pull, boolean fromMemory) {
+    Objects.requireNonNull(followers.get(pull.getPartitions(0))).keepsUp = fromMemory;
+  }
+
+  /** The home and its mate have all before this place. */
+  synchronized void confirmed(Pull pull, int next) {
+    Objects.requireNonNull(followers.get(pull.getPartitions(0))).next = next;
   }
 
   synchronized void endPull(Pull pull) {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +33,7 @@ import roost.wire.proto.Traffic;
  */
 public final class Output {
   private static final long NOT_LOGGED = -1;
+  private static final Held GONE = new Held(BatchIndex.getDefaultInstance(), null, NOT_LOGGED);
 
   private final long id;
   private final ShuffleFolder folder;
@@ -39,6 +42,9 @@ public final class Output {
   private final @Nullable Set<Integer> only;
 
   private final List<Held> batches = new ArrayList<>();
+
+  /** For each partition, how many batches are at its home and mate, and no longer here. */
+  private final Map<Integer, Integer> released = new HashMap<>();
 
   /** Held while the file is written, and taken before the output's own lock. */
   private final Object logging = new Object();
@@ -80,7 +86,9 @@ public final class Output {
       output.batches.add(new Held(saved.getBatches(i), null, saved.getPositions(i)));
     }
     output.file = folder.find(saved.getFile()).orElse(null);
-    return output.file != null || output.batches.isEmpty() ? Optional.of(output) : Optional.empty();
+    output.released.putAll(saved.getReleasedMap());
+    boolean needsFile = output.batches.stream().anyMatch(held -> held.position != NOT_LOGGED);
+    return output.file != null || !needsFile ? Optional.of(output) : Optional.empty();
   }
 
   /** Makes a finished output that is all in its log, as background work. */
@@ -103,6 +111,32 @@ public final class Output {
 
   public boolean has(List<Integer> partitions) {
     return only == null || only.containsAll(partitions);
+  }
+
+  /** Slices only ever go, so a true answer also holds for a read that has already ended. */
+  synchronized boolean stillHas(int number, List<Integer> partitions) {
+    return partitions.stream().allMatch(partition -> stillHas(number, partition));
+  }
+
+  private synchronized boolean stillHas(int number, int partition) {
+    return released.getOrDefault(partition, 0) <= number;
+  }
+
+  /** Lets go of these partitions' slices up to this batch. Returns whether that freed the batch. */
+  synchronized boolean release(int number, List<Integer> partitions) {
+    partitions.forEach(partition -> released.merge(partition, number + 1, Math::max));
+    Held held = batches.get(number);
+    boolean frees =
+        held.bytes != null
+            && held.index.getPartitionsList().stream().noneMatch(each -> stillHas(number, each));
+    if (frees) {
+      batches.set(number, GONE);
+    }
+    return frees;
+  }
+
+  private synchronized Map<Integer, Integer> released() {
+    return Map.copyOf(released);
   }
 
   public long id() {
@@ -182,11 +216,18 @@ public final class Output {
     return Objects.requireNonNull(file);
   }
 
-  /** Moves a batch from memory to the log. */
+  /** Moves what is left of a batch from memory to the log. */
   void evict(int number, Traffic traffic) throws IOException {
     synchronized (logging) {
       Held held = held(number);
       if (held.bytes == null || dropped()) {
+        return;
+      }
+      Batch left = read(number, partition -> stillHas(number, partition), traffic);
+      if (left.bytes().length == 0) {
+        synchronized (this) {
+          batches.set(number, GONE);
+        }
         return;
       }
       if (file == null) {
@@ -196,10 +237,10 @@ public final class Output {
         }
       }
       unsynced = true;
-      Moved.LOGGED.add(held.bytes.length);
-      long position = append(held.bytes, traffic);
+      Moved.LOGGED.add(left.bytes().length);
+      long position = append(left.bytes(), traffic);
       synchronized (this) {
-        batches.set(number, new Held(held.index, null, position));
+        batches.set(number, new Held(left.index(), null, position));
       }
     }
   }
@@ -236,32 +277,37 @@ public final class Output {
       }
     }
     // With its claims, since its job may still be running, and a home may ask for it.
-    return saved.setEnd(Objects.requireNonNull(end()));
+    return saved.putAllReleased(released()).setEnd(Objects.requireNonNull(end()));
   }
 
   /** A copy of a finished output, in a log of its own, without the records of these cells. */
   public Output without(BitSet cells) throws IOException {
     OutputEnd last = Objects.requireNonNull(end());
-    return write(
-        id,
-        folder,
-        only,
-        last.toBuilder().setPurged(BitSets.union(last.getPurged(), BitSets.bytes(cells))).build(),
-        number -> {
-          Batch batch = read(number, _ -> true, Traffic.REPAIR);
-          if (dropped()) {
-            throw new IOException("It was dropped while it was copied");
-          }
-          return batch.filter(
-              origin -> origin.cell() == Origin.NO_CELL || !cells.get(origin.cell()));
-        });
+    Output copy =
+        write(
+            id,
+            folder,
+            only,
+            last.toBuilder()
+                .setPurged(BitSets.union(last.getPurged(), BitSets.bytes(cells)))
+                .build(),
+            number -> {
+              Batch batch = read(number, _ -> true, Traffic.REPAIR);
+              if (dropped()) {
+                throw new IOException("It was dropped while it was copied");
+              }
+              return batch.filter(
+                  origin -> origin.cell() == Origin.NO_CELL || !cells.get(origin.cell()));
+            });
+    copy.released.putAll(released());
+    return copy;
   }
 
   /** Doesn't wait for the disk. */
   void drop() {
     synchronized (this) {
       dropped = true;
-      batches.replaceAll(held -> new Held(BatchIndex.getDefaultInstance(), null, NOT_LOGGED));
+      batches.replaceAll(_ -> GONE);
     }
     PlatformThreads.start(
         () -> {

@@ -2,7 +2,9 @@ package roost.shuffle.source;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.records.Batch;
@@ -28,6 +30,7 @@ public final class PullAnswer {
   private final Exchange home;
   private final Uplink uplink;
   private final BitSet partitions = new BitSet();
+  private final List<JobLog.Entry> unconfirmed = new ArrayList<>();
   private long sent;
 
   public PullAnswer(Outputs outputs, Pull pull, Exchange home, Uplink uplink) {
@@ -50,6 +53,20 @@ public final class PullAnswer {
       last.setCursor(follow(log));
     }
     home.send(last.setLast(full()).build());
+    if (!unconfirmed.isEmpty()) {
+      home.receive(Empty.parser());
+    }
+    boolean freed = false;
+    for (JobLog.Entry entry : unconfirmed) {
+      freed |= entry.output().release(entry.number(), pull.getPartitionsList());
+    }
+    if (freed) {
+      outputs.forgetEvicted();
+    }
+    if (log != null && last.hasCursor()) {
+      log.confirmed(pull, last.getCursor().getNext());
+      outputs.recheck();
+    }
   }
 
   private boolean full() {
@@ -69,13 +86,13 @@ public final class PullAnswer {
           sendEnd(output, message);
         } else {
           boolean inMemory = output.inMemory(entry.number());
-          sendBatch(output, entry.number(), message);
-          log.served(pull, next, inMemory);
-          outputs.recheck();
+          if (sendBatch(output, entry.number(), message)) {
+            log.served(pull, inMemory);
+          }
         }
       }
       if (!full()) {
-        log.served(pull, next, true);
+        log.served(pull, true);
       }
       return log.cursorAt(next);
     } finally {
@@ -111,10 +128,14 @@ public final class PullAnswer {
 
   /** Returns false if there is no good copy. */
   private boolean sendBatch(Output output, int number, Pulled.Builder message) throws IOException {
-    Batch batch = outputs.read(output, number, partitions::get, Traffic.FOREGROUND).orElse(null);
-    if (batch == null) {
+    if (!output.stillHas(number, pull.getPartitionsList())) {
       return false;
     }
+    Batch batch = outputs.read(output, number, partitions::get, Traffic.FOREGROUND).orElse(null);
+    if (batch == null || !output.stillHas(number, pull.getPartitionsList())) {
+      return false;
+    }
+    unconfirmed.add(new JobLog.Entry(output, number));
     uplink.send(pull.getRack(), batch.bytes().length);
     message.setOutput(output.id()).setBatch(number).setSlices(batch.index());
     Payloads.send(home, message.build(), ByteBuffer.wrap(batch.bytes()));

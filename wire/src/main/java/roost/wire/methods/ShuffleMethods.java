@@ -2,6 +2,8 @@ package roost.wire.methods;
 
 import roost.wire.access.Role;
 import roost.wire.proto.AskOutputs;
+import roost.wire.proto.CopyPull;
+import roost.wire.proto.Empty;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
 import roost.wire.proto.LiveOutputs;
@@ -31,6 +33,10 @@ public final class ShuffleMethods {
   /** A stream. */
   public static final Method<MirrorOffer, AskOutputs> MIRROR =
       new Method<>(84, Role.NODE, MirrorOffer::parser, AskOutputs::parser);
+
+  /** A stream. */
+  public static final Method<CopyPull, Empty> COPY =
+      new Method<>(85, Role.NODE, CopyPull::parser, Empty::parser);
 
   private ShuffleMethods() {}
 }
