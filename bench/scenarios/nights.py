@@ -7,7 +7,6 @@ from harness.jobs import Death, disk_seconds, summary, time_job
 from harness.shell import wait_until
 from scenarios.cohort import INPUT, Cohort
 
-REPAIR_DELAY = "--repair-delay=5"
 LAST_MAPS = 0.9
 
 
@@ -43,26 +42,26 @@ def later(cluster: Cluster) -> list[Result]:
 
 def death(cluster: Cluster) -> list[Result]:
     """a first night on which workers die silently as the last maps run, with repair 5 s later"""
-    cohort = prepare(cluster, REPAIR_DELAY)
+    cohort = prepare(cluster, repair_delay(cluster))
     return checked(cohort, scan(cohort, "first night, death at the end", Death(cluster.options.deaths, LAST_MAPS)))
 
 
 def early_death(cluster: Cluster) -> list[Result]:
     """the same with deaths at the start, so that repair runs beside the whole scan"""
-    cohort = prepare(cluster, REPAIR_DELAY)
+    cohort = prepare(cluster, repair_delay(cluster))
     return checked(cohort, scan(cohort, "first night, death at the start", Death(cluster.options.deaths, 0)))
 
 
 def later_death(cluster: Cluster) -> list[Result]:
     """a first night, and a later one at whose start workers die silently, with repair 5 s later"""
-    cohort = prepare(cluster, REPAIR_DELAY, deliver=True)
+    cohort = prepare(cluster, repair_delay(cluster), deliver=True)
     return checked(cohort, scan(cohort, "first night"), next_night(cohort, "later night, death at the start", Death(cluster.options.deaths, 0)))
 
 
 def repair(cluster: Cluster) -> list[Result]:
     """workers of an idle cluster die silently; the time until every block has three copies again"""
     cluster.stop()
-    cluster.start(REPAIR_DELAY)
+    cluster.start(repair_delay(cluster))
     result: Result = {}
     with cluster.watching() as counts:
         start = time.monotonic()
@@ -72,6 +71,10 @@ def repair(cluster: Cluster) -> list[Result]:
             wait_until(lambda: cluster.attempt("fsck").returncode == 0, "repair", cluster.options.limit)
             result["seconds"] = round(time.monotonic() - start, 1)
     return [result | summary(counts)]
+
+
+def repair_delay(cluster: Cluster) -> str:
+    return f"--repair-delay={cluster.options.repair_delay}"
 
 
 def prepare(cluster: Cluster, *meta_flags: str, deliver: bool = False) -> Cohort:
