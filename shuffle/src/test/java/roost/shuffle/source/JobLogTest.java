@@ -16,7 +16,8 @@ class JobLogTest {
   private void pull(int partition, int upTo, boolean fromMemory) {
     Pull pull = Pull.newBuilder().addPartitions(partition).build();
     log.beginPull(pull);
-    log.served(pull, upTo, fromMemory);
+    log.served(pull, fromMemory);
+    log.confirmed(pull, upTo);
     log.endPull(pull);
   }
 
