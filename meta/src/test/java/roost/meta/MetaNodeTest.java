@@ -41,6 +41,7 @@ import roost.wire.proto.OpenBlock;
 import roost.wire.proto.OpenedBlock;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.RegisterWorker;
+import roost.wire.proto.Reply;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.SubmitJob;
@@ -172,6 +173,16 @@ class MetaNodeTest {
         ErrorCode.UNAVAILABLE,
         "needs 3 machines",
         () -> meta.mutate(Command.newBuilder().setOpenBlock(again)));
+  }
+
+  @Test
+  void reportsThatCameWhileAWriterQueuedNeedNotComeAgain() throws IOException {
+    openBlock("a", "b", "c");
+    OpenBlock.Builder again =
+        OpenBlock.newBuilder().setHead("a").setIncarnation(incarnations.get("a")).addAvoid("c");
+
+    Reply reply = meta.mutate(Command.newBuilder().setOpenBlock(again.setQueuedMillis(60_000)));
+    assertThat(reply.getOpenedBlock().getPipelineCount()).isEqualTo(3);
   }
 
   private OpenedBlock openBlock(String... workers) throws IOException {

@@ -110,7 +110,12 @@ final class Term implements AutoCloseable {
 
   /** Waits until each worker has reported anew, or is silent. */
   void awaitFreshReports() throws RoostException, InterruptedException {
-    long asked = call(Controller::nowMillis);
+    awaitReportsNewerThan(0);
+  }
+
+  /** The same for a question that was asked this long ago. */
+  void awaitReportsNewerThan(long ageMillis) throws RoostException, InterruptedException {
+    long asked = call(Controller::nowMillis) - ageMillis;
     if (!await(leader -> leader.hasHeardSince(asked))) {
       throw stillListening();
     }

@@ -118,13 +118,16 @@ public final class WriteService {
 
   /** Each call at once costs the leader a handshake, and a load makes all heads call together. */
   private WriteGrant lendInTurn(WriteRequest request) throws IOException, InterruptedException {
+    long arrival = System.nanoTime();
     if (!opening.tryAcquire(LONGEST_WAIT_TO_OPEN.toSeconds(), TimeUnit.SECONDS)) {
       throw new RoostException(
           ErrorCode.UNAVAILABLE, "Cannot open a block. The metadata service does not answer");
     }
     try {
       WriteGrant lent = openBlocks.lend(request);
-      return lent != null ? lent : openBlocks.add(openBlock(request), request, System.nanoTime());
+      return lent != null
+          ? lent
+          : openBlocks.add(openBlock(request, arrival), request, System.nanoTime());
     } finally {
       opening.release();
     }
@@ -144,12 +147,13 @@ public final class WriteService {
     conclude(previous, relay(place, previous));
   }
 
-  private OpenedBlock openBlock(WriteRequest request) throws IOException {
+  private OpenedBlock openBlock(WriteRequest request, long arrivalNanos) throws IOException {
     OpenBlock.Builder open =
         OpenBlock.newBuilder()
             .setHead(site.self().getName())
             .setIncarnation(incarnation)
             .addAllAvoid(request.getAvoidList())
+            .setQueuedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos))
             .setPreferGroup(request.getPreferGroup());
     OpenedBlock opened;
     try {
