@@ -65,7 +65,9 @@ Any one runner may run all of a worker's tasks, so each may take all of the runn
 | Divide it among the runners | A running JVM can't be given less |
 | Stop the largest when the sum is passed | A heap holds garbage too, so sound jobs would fail |
 | A cgroup of the worker's own making | Needs rights that a worker doesn't have |
-| **Stop idle runners once 70% is taken** | Chosen. Busy ones and streamed programs can still pass the bound, which the manual says |
+| **Stop idle runners once 70% is taken** | Chosen |
+| **Past the bound, start nothing and stop the youngest attempt, without blame** | Chosen too. Garbage then costs an attempt's work and no job. Streamed programs are counted, and looked for every 2 s, since that reads the table of processes |
+| Fail a task that passes the bound alone | It would break streaming jobs that ran under the release, whose programs had no bound |
 
 ## What I got wrong
 

@@ -18,6 +18,10 @@ record Footprint(List<Long> pids) {
         Stream.concat(Stream.of(root), root.descendants()).map(ProcessHandle::pid).toList());
   }
 
+  Footprint without(Footprint others) {
+    return new Footprint(pids.stream().filter(pid -> !others.pids.contains(pid)).toList());
+  }
+
   long bytes() {
     return pids.stream().mapToLong(Footprint::bytesOf).sum();
   }

@@ -10,7 +10,7 @@ public interface Runner {
   /** Whether it has come up. Orders may be sent before. */
   boolean attached();
 
-  /** How much of the memory for all runners it has taken, where 1 is all. */
+  /** How much of the memory for all runners it and its programs have taken, where 1 is all. */
   double memoryShare();
 
   void send(RunnerOrder order);

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ final class RunnerProcess implements Runner {
   /** A runner that is silent but busy is left to its tasks' own timeouts. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofHours(1);
 
+  private static final Duration FIND_PROGRAMS_EVERY = Duration.ofSeconds(2);
   private static final Duration EXIT_WAIT = Duration.ofSeconds(1);
   private static final String SILENT = "stopped answering";
   private static final int TAIL_BYTES = 4096;
@@ -45,6 +47,8 @@ final class RunnerProcess implements Runner {
   private final CompletableFuture<String> ending = new CompletableFuture<>();
   private final CompletableFuture<Boolean> attached = new CompletableFuture<>();
   private volatile Footprint footprint = Footprint.NONE;
+  private volatile Footprint programs = Footprint.NONE;
+  private volatile boolean measured;
   private volatile boolean heard;
   private volatile byte[] tail = {};
 
@@ -66,7 +70,9 @@ final class RunnerProcess implements Runner {
 
   @Override
   public double memoryShare() {
-    return (double) footprint.bytes() / runnersBytes;
+    measured = true;
+    // A JVM is sized to fit, and if it doesn't quite, fewer tasks would not make it smaller.
+    return (double) (Math.min(footprint.bytes(), runnersBytes) + programs.bytes()) / runnersBytes;
   }
 
   @Override
@@ -99,8 +105,7 @@ final class RunnerProcess implements Runner {
         Thread.ofPlatform().daemon().name("runner-output").start(() -> keepTail(process));
     var _ = process.onExit().thenRun(() -> ending.complete(exitCause(process)));
     var _ =
-        attached.thenRunAsync(
-            () -> footprint = Footprint.of(process.toHandle()), Thread::startVirtualThread);
+        attached.thenRunAsync(() -> followPrograms(process.toHandle()), Thread::startVirtualThread);
     String cause;
     List<ProcessHandle> family;
     try (var input = process.getOutputStream()) {
@@ -138,6 +143,17 @@ final class RunnerProcess implements Runner {
               .reduce(Duration.ZERO, Duration::plus);
       if (attached() && !heard && cpu.equals(before)) {
         ending.complete(SILENT);
+      }
+    }
+  }
+
+  private void followPrograms(ProcessHandle runner) {
+    footprint = Footprint.of(runner);
+    while (!ending.isDone()) {
+      LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos());
+      if (measured) {
+        measured = false;
+        programs = Footprint.of(runner).without(footprint);
       }
     }
   }

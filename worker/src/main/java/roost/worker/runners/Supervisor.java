@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -34,6 +35,9 @@ public final class Supervisor {
 
   private static final int MOST_ALONE = 2;
   private static final int MOST_STARTS = 4;
+
+  /** Of the runners' memory. The margin is for small programs beside a JVM that is full. */
+  private static final double MOST_MEMORY = 1.05;
 
   private static final class Attempt {
     final Launch launch;
@@ -65,6 +69,7 @@ public final class Supervisor {
   private final Map<Long, RunnableJob> runnable = new HashMap<>();
   private final Set<Long> lackingReferences = new HashSet<>();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private boolean overMemory;
 
   public Supervisor(int slots, Supplier<Runner> starter, Consumer<AttemptEnded> ends) {
     this.slots = slots;
@@ -170,6 +175,7 @@ public final class Supervisor {
   /** Call once a second. */
   public void tick() {
     pool.tick();
+    keepWithinMemory();
     for (Attempt attempt : select(_ -> true)) {
       Runner runner = attempt.runner;
       if (runner == null || !runner.attached()) {
@@ -185,6 +191,36 @@ public final class Supervisor {
             "The task made no progress for %d s. If it needs longer, raise --task-timeout"
                 .formatted(attempt.timeoutSeconds));
       }
+    }
+  }
+
+  /**
+   * Stops the youngest attempt while they all take too much, first outside the oldest one's runner.
+   * The oldest goes on, so every job ends. See journal/memory.md.
+   */
+  private void keepWithinMemory() {
+    List<Attempt> running = select(attempt -> attempt.runner != null);
+    boolean wasOver = overMemory;
+    overMemory =
+        running.stream()
+                .map(attempt -> Objects.requireNonNull(attempt.runner))
+                .distinct()
+                .mapToDouble(Runner::memoryShare)
+                .sum()
+            > MOST_MEMORY;
+    if (overMemory
+        && running.size() > 1
+        && running.stream().allMatch(each -> each.verdict == null)) {
+      List<Attempt> elsewhere =
+          running.stream()
+              .filter(each -> !Objects.equals(each.runner, running.getFirst().runner))
+              .toList();
+      stop(
+          (elsewhere.isEmpty() ? running : elsewhere).getLast(),
+          Blame.CLUSTER,
+          "The worker's tasks together took more than its --memory allows, so this one gave way");
+    } else if (wasOver && !overMemory) {
+      startWhatFits();
     }
   }
 
@@ -254,7 +290,8 @@ public final class Supervisor {
         alone += other.alone ? 1 : 0;
       }
     }
-    return (candidate.launch.getAtOnce() || slotsTaken < slots)
+    return !overMemory
+        && (candidate.launch.getAtOnce() || slotsTaken < slots)
         && (!candidate.alone || alone < MOST_ALONE);
   }
 

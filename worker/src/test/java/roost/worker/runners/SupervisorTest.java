@@ -205,6 +205,46 @@ class SupervisorTest {
     assertThat(runners.stream().filter(r -> !r.killed)).containsExactly(runner(0));
   }
 
+  @Test
+  void tasksThatTakeTooMuchMemoryTogetherGiveWayToTheOldestWithoutBlame() {
+    admit(1, "jar1");
+    admit(2, "jar2");
+    AttemptId other = map(0).toBuilder().setJob(2).build();
+    launch(map(0), other);
+    runner(0).memoryShare = 0.6;
+    runner(1).memoryShare = 0.4;
+    tick(2);
+    assertThat(ends).isEmpty();
+
+    runner(1).memoryShare = 0.6;
+    tick(1);
+    succeed(runner(1), other);
+    assertThat(onlyFailure().getBlame()).isEqualTo(Blame.CLUSTER);
+    assertThat(onlyFailure().getMessage()).contains("--memory");
+    launch(map(1));
+    assertThat(runner(0).tasksRun()).containsExactly(0);
+
+    tick(2);
+    assertThat(runner(1).killed).isTrue();
+    assertThat(runner(0).tasksRun()).containsExactly(0, 1);
+  }
+
+  @Test
+  void aTaskWhoseProgramsTakeTooMuchByThemselvesRunsAlone() {
+    admit(1, "");
+    launch(map(0));
+    runner(0).memoryShare = 2;
+    tick(1);
+    launch(map(1));
+    tick(1);
+    assertThat(runner(0).tasksRun()).containsExactly(0);
+
+    succeed(runner(0), map(0));
+    tick(1);
+    assertThat(ends).singleElement().matches(AttemptEnded::hasResult);
+    assertThat(runner(0).tasksRun()).containsExactly(0, 1);
+  }
+
   private Runner startRunner() {
     runners.add(new FakeRunner(runners.size()));
     return runners.getLast();
