@@ -9,7 +9,8 @@ public sealed interface Partitioner<K> {
 
   /**
    * By ranges of encoded keys, so that the parts in name order are one sorted whole. The ranges
-   * come from first running the mapper on a seeded sample of the input.
+   * come from first running the mapper on a seeded sample of the input, or in a {@link
+   * Pipeline#keep kept} pipeline from a sample of what its maps emit.
    */
   record ByRange<K>() implements Partitioner<K> {}
 

@@ -14,6 +14,7 @@ import static roost.wire.proto.Phase.REDUCE;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.meta.jobs.JobRecords;
@@ -216,6 +217,20 @@ class JobsTest {
         log.run(Command.newBuilder().setSetBoundaries(boundaries(job, "second"))).getJob();
 
     assertThat(record.getBoundaries().getKeys(0).toStringUtf8()).isEqualTo("first");
+  }
+
+  @Test
+  void aKeptPipelinesPartsFollowItsPartitionsOnce() throws IOException {
+    long job = log.submit(spec()).getId();
+    List<String> logged = new ArrayList<>();
+    for (String key : List.of("uncut 1", "uncut 2", "first", "second", "uncut 3")) {
+      SetBoundaries.Builder command = boundaries(job, key);
+      command.getBoundariesBuilder().setUncut(key.startsWith("uncut")).getKeptBuilder().setId(7);
+      JobRecord record = log.run(Command.newBuilder().setSetBoundaries(command)).getJob();
+      logged.add(record.getBoundaries().getKeys(0).toStringUtf8());
+    }
+
+    assertThat(logged).containsExactly("uncut 1", "uncut 1", "first", "first", "first");
   }
 
   @Test

@@ -26,6 +26,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
+import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.SectionPiece;
@@ -73,7 +74,8 @@ public final class JobShuffle implements AutoCloseable {
     if (setup.getReduces() == 0 || (job.getSpec().getRangePartitioned() && !job.hasBoundaries())) {
       return;
     }
-    Parts known = parts != null ? parts : open(job, new Layout(job, setup.getReduces()));
+    Layout layout = new Layout(job, setup.getReduces());
+    Parts known = parts != null ? parts : open(job, layout);
     parts = known;
     homes = setup.getHomesList();
     Set<Integer> own = new HashSet<>();
@@ -82,7 +84,7 @@ public final class JobShuffle implements AutoCloseable {
       boolean here = home.getWorker().getName().equals(services.self().getName());
       (here ? own : elsewhere).addAll(home.getPartitionsList());
     }
-    known.home.assign(own, elsewhere, setup.getMappersList());
+    known.home.assign(layout, own, elsewhere, setup.getMappersList());
     if (named != null) {
       known.home.name(named);
     }
@@ -92,7 +94,7 @@ public final class JobShuffle implements AutoCloseable {
     Lots records = new Lots(scratch, services.memory());
     Lots notices = new Lots(scratch, services.memory());
     KeptShuffle kept =
-        job.getBoundaries().hasKept()
+        layout.isKept()
             ? services.kept().acquire(job.getSpec().getKeptForm(), job.getBoundaries().getKept())
             : null;
     JobSource source =
@@ -185,6 +187,10 @@ public final class JobShuffle implements AutoCloseable {
             .orElse(services.self());
     try (Closeable _ = readers.watch(reader, passOn ? "" : request.getAddress());
         Pulse _ = Pulse.start(reader, SectionPiece.getDefaultInstance())) {
+      if (!passOn) {
+        // So that no failure here looks like a cut.
+        reader.send(SectionPiece.getDefaultInstance());
+      }
       if (passOn && !home.getName().equals(services.self().getName())) {
         relay(request, home, reader);
       } else {
@@ -208,6 +214,7 @@ public final class JobShuffle implements AutoCloseable {
             .setRack(services.self().getRack())
             .setAddress(services.self().getAddress())
             .build();
+    boolean answered = false;
     try (Exchange source =
         services
             .rpc()
@@ -215,11 +222,19 @@ public final class JobShuffle implements AutoCloseable {
       for (SectionPiece piece = source.receive(SectionPiece.parser());
           !piece.getLast();
           piece = source.receive(SectionPiece.parser())) {
+        answered = true;
         byte[] bytes = source.readPayload();
         uplink.received(home.getRack(), bytes.length);
         reader.send(piece, ByteBuffer.wrap(bytes));
       }
       source.finish();
+    } catch (RoostException e) {
+      if (!answered) {
+        OutputsMissing.Builder report =
+            OutputsMissing.newBuilder().setJob(id).setSource(home.getName()).setUnreachable(true);
+        scheduler.accept(WorkerEvent.newBuilder().setOutputsMissing(report).build());
+      }
+      throw e;
     }
   }
 

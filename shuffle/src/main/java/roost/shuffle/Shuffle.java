@@ -129,6 +129,10 @@ public final class Shuffle implements Closeable {
     return services.kept().answer(question);
   }
 
+  long diskRequests() {
+    return services.disks().requests();
+  }
+
   /** What kept shuffles take of the disks, and would give up for files. */
   public long evictableBytes() {
     return services.kept().evictableBytes();

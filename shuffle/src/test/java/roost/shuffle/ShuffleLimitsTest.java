@@ -14,7 +14,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import roost.api.BadInputException;
 import roost.shuffle.TestCluster.Worker;
 import roost.shuffle.TestJob.Pair;
+import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
+import roost.shuffle.task.MapOutput;
 
 /** The shuffle at the edges of its links, its memory and its records' size. */
 class ShuffleLimitsTest {
@@ -47,6 +49,31 @@ class ShuffleLimitsTest {
   }
 
   @Test
+  void aShuffleOfFourTimesTheMemoryMakesFewAndLongRequests() throws Exception {
+    int memory = 12 << 20;
+    List<Pair> pairs = kilobytes(4000);
+    int maps = 12;
+    long bytes = 1010L * pairs.size() * maps;
+    try (TestCluster cluster = new TestCluster(folder, 1, memory);
+        TestJob job = cluster.job(1)) {
+      for (int map = 0; map < maps; map++) {
+        job.map(map, cluster.worker(0), pairs);
+      }
+      job.name();
+
+      assertThat(job.reduceAll().size()).isEqualTo(maps * pairs.size());
+
+      // The sizes are those of docs/shuffle.md. Each map and each run may add two short ones.
+      long runs = 2 * bytes / memory + 1;
+      long toLogs = bytes / (memory / 12);
+      long toRuns = bytes / (memory / 24);
+      long fromRuns = bytes / (memory / 4 * 3 / 4 / runs);
+      assertThat(cluster.worker(0).shuffle.diskRequests())
+          .isBetween(toLogs, toLogs + toRuns + fromRuns + 2 * (maps + runs));
+    }
+  }
+
+  @Test
   void anEndedJobGivesItsMemoryBack() throws Exception {
     List<Pair> pairs = kilobytes(700);
     try (TestCluster cluster = new TestCluster(folder, 2, 4 << 20)) {
@@ -56,6 +83,25 @@ class ShuffleLimitsTest {
           job.name();
           assertThat(job.reduceAll().size()).isEqualTo(pairs.size());
           assertThat(cluster.bytesOnDisk()).isZero();
+        }
+      }
+    }
+  }
+
+  @Test
+  void anEndedJobsUnfinishedMapDoesNotFailAnothersMap() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1, 1 << 20)) {
+      Worker worker = cluster.worker(0);
+      TestJob ended = cluster.job(1);
+      try (MapOutput unfinished = ended.begin(worker)) {
+        TestJob.emit(unfinished, Origin.ofMap(unfinished.id(), 0), kilobytes(1000));
+        ended.close();
+        TestCluster.await(() -> cluster.bytesOnDisk() == 0);
+
+        try (TestJob next = cluster.job(1)) {
+          next.map(0, worker, kilobytes(2000));
+          next.name();
+          assertThat(next.reduceAll().size()).isEqualTo(2000);
         }
       }
     }

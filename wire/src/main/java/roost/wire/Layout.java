@@ -11,9 +11,10 @@ import roost.wire.proto.JobRecord;
 /**
  * How a job's map output is cut into partitions, and which of them each reduce reads.
  *
- * <p>Usually reduce r reads partition r. A kept shuffle has the partitions of the job that began
- * it, while a job's parts depend on its own input alone. A reduce then reads its range of keys from
- * each partition that overlaps it. The notices for a gatherer make one more partition, the last.
+ * <p>Usually reduce r reads partition r. A kept shuffle has partitions from the sample of the job
+ * that began it, while a job's parts depend on its own input alone. A reduce then reads its range
+ * of keys from each partition that overlaps it. The notices for a gatherer make one more partition,
+ * the last.
  */
 public final class Layout {
   private final Boundaries boundaries;
@@ -25,6 +26,23 @@ public final class Layout {
     this.boundaries = job.getBoundaries();
     this.reduces = reduces;
     this.gathers = job.getSpec().getHasGatherer();
+  }
+
+  /** False until a kept pipeline's parts are known. Until then, the first has all keys. */
+  public boolean isCut() {
+    return !boundaries.getUncut();
+  }
+
+  /** Whether the job reads and adds to a kept shuffle. */
+  public boolean isKept() {
+    return boundaries.getKept().getId() != 0;
+  }
+
+  /** Whether these boundaries may follow those that a job has logged, if any. */
+  public static boolean mayLog(JobRecord job, Boundaries next) {
+    Boundaries logged = job.getBoundaries();
+    return !job.hasBoundaries()
+        || (logged.getUncut() && !next.getUncut() && logged.getKept().equals(next.getKept()));
   }
 
   public int reduces() {

@@ -16,6 +16,7 @@ import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.wire.JobInputs;
+import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
@@ -139,7 +140,7 @@ public final class Jobs {
   public JobRecord setBoundaries(SetBoundaries request) throws RoostException {
     requireEpoch(request.getEpoch());
     JobRecord job = records.get(request.getJob());
-    return job.hasBoundaries() || job.getState() != JobState.RUNNING
+    return !Layout.mayLog(job, request.getBoundaries()) || job.getState() != JobState.RUNNING
         ? job
         : save(job.toBuilder().setBoundaries(request.getBoundaries()));
   }

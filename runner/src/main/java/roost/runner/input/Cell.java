@@ -62,7 +62,7 @@ public record Cell(InputSplit split, long block, long offset) {
   }
 
   /** A place in a block is never given to two files, so this only guards against a mistake. */
-  int check() {
+  public int check() {
     int hash = Long.hashCode(split.getStart());
     for (Extent extent : split.getFile().getData().getExtentsList()) {
       hash =

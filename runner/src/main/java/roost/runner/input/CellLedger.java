@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import roost.wire.proto.KeptCell;
@@ -36,7 +37,7 @@ public final class CellLedger {
   }
 
   /** Ends a cell. An empty file has no address, and is mapped in every job. */
-  public synchronized void close(Cell cell) {
+  public synchronized void close(Cell cell, List<ByteString> keys, long weight) {
     if (cell.isStored()) {
       cells.addCells(
           KeptCell.newBuilder()
@@ -47,7 +48,9 @@ public final class CellLedger {
               .setNumber(nextNumber())
               .addAllCounters(counts.keySet())
               .addAllCounts(counts.values())
-              .addAllNotices(notices));
+              .addAllNotices(notices)
+              .addAllKeys(keys)
+              .setWeight(weight));
     }
     counts.clear();
     notices.clear();

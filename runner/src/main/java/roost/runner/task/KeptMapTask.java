@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Emitter;
@@ -28,6 +29,8 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   private final ShuffleWriter shuffle;
   private final Partitions<K> partitions;
   private final CellLedger ledger = new CellLedger();
+
+  private KeySample sample = new KeySample(0);
   private boolean inCell;
   private boolean finishing;
 
@@ -40,7 +43,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
 
   static <R, K, V> void run(Attempt attempt, Pipeline<R, K, V> pipeline) throws IOException {
     JobRecord job = attempt.job().setup().getJob();
-    if (job.getBoundaries().hasKept()
+    if (attempt.job().layout().isKept()
         && !job.getSpec().getKeptForm().endsWith(" " + pipeline.keptVersion())) {
       throw new BadInputException(
           "This worker maps the job's input otherwise than its submitter's Roost would. Upgrade both to one version, or give --no-reuse.");
@@ -70,6 +73,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   /** Counts and posts what mapping the cell did. */
   private void repeat(Cell cell, Adoption.Earlier earlier) throws IOException {
     KeptCell kept = earlier.cell();
+    report(cell, CellKeys.of(kept));
     for (int i = 0; i < kept.getCountersCount(); i++) {
       attempt.context().count(earlier.counters().get(kept.getCounters(i)), kept.getCounts(i));
     }
@@ -77,6 +81,10 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
       shuffle.post(notice, StoredSplit.fileOf(cell.split()));
     }
     attempt.usage().setReusedInput(attempt.usage().getReusedInput() + cell.bytes());
+  }
+
+  private void report(Cell cell, CellKeys keys) {
+    keys.draw(attempt.launch().getKeyShare(), ~cell.check(), attempt.result());
   }
 
   private void map(List<Cell> cells) throws IOException {
@@ -91,8 +99,11 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
             cell.isStored() ? ledger.nextNumber() : Origin.NO_CELL,
             StoredSplit.fileOf(cell.split()),
             cell.split().getStart());
+        sample = new KeySample(new SplittableRandom(cell.check()).nextLong());
         input.read(i, mapper, this);
-        ledger.close(cell);
+        CellKeys sampled = CellKeys.of(sample);
+        report(cell, sampled);
+        ledger.close(cell, sampled.keys(), sampled.weight());
       }
       inCell = false;
       finishing = true;
@@ -111,7 +122,10 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
     }
     attempt.progress().step();
     Bytes encoded = pipeline.keys().encode(key);
-    shuffle.add(partitions.of(key, encoded), encoded, pipeline.values().encode(value));
+    int partition = partitions.of(key, encoded);
+    Bytes encodedValue = pipeline.values().encode(value);
+    shuffle.add(partition, encoded, encodedValue);
+    sample.add(encoded, encodedValue);
   }
 
   @Override

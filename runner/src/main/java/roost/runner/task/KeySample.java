@@ -5,26 +5,44 @@ import java.util.ArrayList;
 import java.util.List;
 import roost.api.Bytes;
 
-/** Keeps evenly spaced keys from a stream of unknown length. */
+/** Keeps evenly spaced keys from a stream of unknown length, and weighs the stream. */
 final class KeySample {
   static final int KEYS = 32;
-
   // The start of a key is as good a boundary as all of it, unless many keys share that much.
-  private static final int MOST_KEY_BYTES = 1024;
+  private static final int MOST_KEY_BYTES = 256;
 
-  private List<ByteString> kept = new ArrayList<>();
+  /** What a record costs its reducer besides its bytes, as so many bytes. */
+  private static final int BYTES_PER_RECORD = 24;
+
+  /** The keys kept are those whose place in the stream agrees with this in the stride's bits. */
+  private final long phase;
+
+  private final List<ByteString> kept = new ArrayList<>();
   private long seen;
   private long stride = 1;
+  private long weight;
 
-  void add(Bytes key) {
-    if (seen++ % stride != 0) {
-      return;
+  /** Streams that have the same keys give different ones for different phases. */
+  KeySample(long phase) {
+    this.phase = phase;
+  }
+
+  void add(Bytes key, Bytes value) {
+    weight += (long) BYTES_PER_RECORD + key.length() + value.length();
+    if (((seen++ ^ phase) & (stride - 1)) == 0) {
+      kept.add(
+          ByteString.copyFrom(key.array(), key.offset(), Math.min(key.length(), MOST_KEY_BYTES)));
+      thinTo(KEYS);
     }
-    kept.add(
-        ByteString.copyFrom(key.array(), key.offset(), Math.min(key.length(), MOST_KEY_BYTES)));
-    if (kept.size() == 2 * KEYS) {
-      kept = keys();
-      stride *= 2;
+  }
+
+  private void thinTo(int most) {
+    for (; kept.size() > most; stride *= 2) {
+      int count = 0;
+      for (int i = (phase & stride) == 0 ? 0 : 1; i < kept.size(); i += 2) {
+        kept.set(count++, kept.get(i));
+      }
+      kept.subList(count, kept.size()).clear();
     }
   }
 
@@ -32,12 +50,14 @@ final class KeySample {
     return kept.isEmpty();
   }
 
-  List<ByteString> keys() {
-    int count = Math.min(KEYS, kept.size());
-    List<ByteString> keys = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      keys.add(kept.get(i * kept.size() / count));
-    }
-    return keys;
+  /** About what the records cost their reducers, in bytes. */
+  long weight() {
+    return weight;
+  }
+
+  /** Over half of {@code most}, if the stream had as many. */
+  List<ByteString> keys(int most) {
+    thinTo(most);
+    return List.copyOf(kept);
   }
 }

@@ -32,6 +32,9 @@ final class ReduceTask {
 
   static <K, V> void reduce(Attempt attempt, Pipeline<?, K, V> pipeline) throws IOException {
     Layout layout = attempt.job().layout();
+    if (!layout.isCut()) {
+      throw new IllegalStateException("A reduce was launched before its part was known");
+    }
     int task = attempt.id().getTask();
     List<Integer> partitions = layout.partitionsOf(task);
     ReadPartition.Builder request = request(attempt);

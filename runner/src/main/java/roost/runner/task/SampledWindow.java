@@ -17,9 +17,6 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
   private static final long MOST_BYTES = 16 << 20;
   private static final long MOST_BYTES_READING_ON = 128 << 20;
 
-  /** What a record costs its reducer besides its bytes, as so many bytes. */
-  private static final int BYTES_PER_RECORD = 24;
-
   /** A window's keys, and the bytes of output for each stored byte that gave them. */
   record Keys(List<ByteString> keys, float outputPerByte) {
     static final Keys NONE = new Keys(List.of(), 0);
@@ -30,10 +27,10 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
   private final InputSplit window;
   private final long enough;
   private final long mostBytes;
-  private final KeySample sample = new KeySample();
+  private final KeySample sample = new KeySample(0);
   private long bytesRead;
   private long readTo;
-  private long emitted;
+
   private boolean cutShort;
 
   /** Reading ends at position {@code enough}, if there has been a key by then. */
@@ -72,7 +69,8 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
     attempt.closeJobObjects();
     file.endWindow();
     long mapped = (cutShort ? readTo : window.getEnd()) - window.getStart();
-    return new Keys(sample.keys(), (float) emitted / (float) Math.max(1, mapped));
+    return new Keys(
+        sample.keys(KeySample.KEYS), (float) sample.weight() / (float) Math.max(1, mapped));
   }
 
   long bytesRead() {
@@ -104,10 +102,7 @@ final class SampledWindow<R, K, V> implements UnpartitionedEmitter<K, V> {
   @Override
   public void emit(K key, V value) throws IOException {
     attempt.progress().step();
-    Bytes encoded = pipeline.keys().encode(key);
-    sample.add(encoded);
-    emitted +=
-        (long) BYTES_PER_RECORD + encoded.length() + pipeline.values().encode(value).length();
+    sample.add(pipeline.keys().encode(key), pipeline.values().encode(value));
   }
 
   @Override

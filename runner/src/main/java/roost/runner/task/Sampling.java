@@ -54,16 +54,22 @@ final class Sampling<R, K, V> {
     }
     SampledFile file = null;
     long fileIndex = 0;
+    SampledWindow.Keys costly = null;
     for (int i = 0; i < windows.size(); i++) {
       InputSplit window = windows.get(i);
       SampledWindow.Keys keys = SampledWindow.Keys.NONE;
-      if (accepted.contains(window.getFile().getPath())
+      if (costly != null && fileIndex == window.getFileIndex()) {
+        keys = costly;
+      } else if (accepted.contains(window.getFile().getPath())
           && (!longRecords || spent <= budget * i / windows.size())) {
         if (file == null || fileIndex != window.getFileIndex()) {
           file = open(window.getFile().getData());
           fileIndex = window.getFileIndex();
         }
+        long before = spent;
         keys = sample(window, file);
+        // One costly window stands for the task's others in its file.
+        costly = spent > before ? keys : null;
       }
       List<ByteString> sent = thinned(keys.keys(), attempt.launch().getKeysPerSplit());
       attempt

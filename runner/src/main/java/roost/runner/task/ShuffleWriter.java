@@ -111,10 +111,10 @@ final class ShuffleWriter implements AutoCloseable {
   void finishKept(List<Claim> claims, KeptCells cells) throws IOException {
     sendNotices();
     flush();
-    boolean keeps = attempt.job().setup().getJob().getBoundaries().hasKept();
+
     end(
         OutputEnd.newBuilder().setDigest(attempt.id().getPlan()).addAllClaims(claims),
-        keeps ? cells : KeptCells.getDefaultInstance());
+        layout.isKept() ? cells : KeptCells.getDefaultInstance());
   }
 
   private void end(OutputEnd.Builder end, KeptCells cells) throws IOException {

@@ -28,7 +28,7 @@ class AdoptionTest {
 
   private FoundOutput.Builder output(long id, List<Cell> covered) {
     CellLedger ledger = new CellLedger();
-    covered.forEach(ledger::close);
+    covered.forEach(cell -> ledger.close(cell, List.of(), 0));
     return FoundOutput.newBuilder()
         .setOutput(id)
         .setMadeMillis(id)

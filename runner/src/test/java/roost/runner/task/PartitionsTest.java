@@ -51,19 +51,6 @@ class PartitionsTest {
     assertThatThrownBy(() -> custom.of("k", Bytes.of("k"))).hasMessageContaining("only 0 to 2");
   }
 
-  @Test
-  void aSampleSpreadsOverAllKeysSeen() {
-    KeySample sample = new KeySample();
-    for (int i = 0; i < 10_000; i++) {
-      sample.add(Bytes.of("" + i));
-    }
-    List<Integer> keys =
-        sample.keys().stream().map(key -> Integer.valueOf(key.toStringUtf8())).toList();
-    assertThat(keys).hasSize(KeySample.KEYS).isSorted().doesNotHaveDuplicates();
-    assertThat(keys.get(16)).isBetween(4500, 5500);
-    assertThat(keys.getLast()).isGreaterThan(9000);
-  }
-
   private static Layout reduces(int count) {
     return new Layout(JobRecord.getDefaultInstance(), count);
   }

@@ -91,7 +91,7 @@ class ShuffleEndsTest {
       slice.add(Origin.ofMap(0, 0), Bytes.of("k"), Bytes.of("" + i));
     }
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    SectionWriter.write(SortedRecords.of(slice.stretches(0), KeyRange.ALL).getFirst(), out, 0, 0);
+    SectionWriter.stream(SortedRecords.of(slice.stretches(0), KeyRange.ALL).getFirst(), out, 0);
     section = out.toByteArray();
   }
 

@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +18,19 @@ import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.WorkerInfo;
 
 /** What the scheduler asks of its shell. Orders for one session must keep their order. */
 public sealed interface Action {
   record Send(long session, SchedulerOrder order) implements Action {}
 
-  /** Sends a launch, once it is made {@link #whole}. */
-  record Start(long session, Launch launch, @Nullable PlannedTask input, KeptSources kept)
+  /**
+   * Sends a launch, once it is made {@link #whole}.
+   *
+   * @param kept by group, the workers whose kept output a map may adopt
+   */
+  record Start(
+      long session, Launch launch, @Nullable PlannedTask input, Map<Integer, List<WorkerInfo>> kept)
       implements Action {
     /** Adds the splits of the input, and where all that it reads lies. This may read a disk. */
     public Launch whole(IntFunction<GroupLocation> locator) throws IOException {
@@ -36,7 +43,11 @@ public sealed interface Action {
       return launch.toBuilder()
           .addAllSplits(splits)
           .addAllLocations(groups.stream().map(locator::apply).toList())
-          .addAllKeptSources(kept.of(groups))
+          .addAllKeptSources(
+              groups.stream()
+                  .flatMap(group -> kept.getOrDefault(group, List.of()).stream())
+                  .distinct()
+                  .toList())
           .build();
     }
 

@@ -34,6 +34,9 @@ final class Crew {
    */
   private static final long FIRST_EXCLUSION_NANOS = Duration.ofMinutes(2).toNanos();
 
+  /** The pauses between so many add up to three seconds. */
+  private static final int FAILURES_ACROSS_A_CUT = 6;
+
   private record Link(Worker reader, Worker source) {}
 
   private record Reported(long first, long last) {}
@@ -43,6 +46,7 @@ final class Crew {
   private final Map<Link, Reported> links = new LinkedHashMap<>();
   private final SortedMap<String, Long> excludedUntil = new TreeMap<>();
   private final Map<String, Integer> exclusions = new HashMap<>();
+  private final Map<Worker, Worker> unread = new HashMap<>();
   private boolean heldUp;
 
   Crew(Context context, Roster roster) {
@@ -74,6 +78,20 @@ final class Crew {
   void unreachable(Worker reader, Worker source) {
     Reported now = new Reported(context.now(), context.now());
     links.merge(new Link(reader, source), now, (old, _) -> new Reported(old.first, now.last));
+  }
+
+  /** A reduce on this worker got nothing from one of its homes, and is about to fail. */
+  void unread(Worker reader, Worker home) {
+    unread.put(reader, home);
+  }
+
+  /** One that keeps failing so, wherever it runs, has homes that are cut off from each other. */
+  void reduceFailed(Worker worker, int earlierFailures) {
+    Worker home = unread.remove(worker);
+    if (home != null && earlierFailures >= FAILURES_ACROSS_A_CUT) {
+      unreachable(worker, home);
+      heldUp = true;
+    }
   }
 
   /** An attempt has failed or stalled, which a cut would explain. */

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
@@ -17,6 +17,7 @@ import roost.wire.proto.Handover;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
+import roost.wire.proto.Phase;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerInfo;
@@ -35,6 +36,7 @@ final class Job {
   final Crew crew;
   final TaskTable tasks;
   final ShuffleTracker shuffle;
+  final Ranges ranges = new Ranges(this);
   final Recorder recorder;
   final Tally tally;
   final Chronicle chronicle;
@@ -101,7 +103,9 @@ final class Job {
   }
 
   private boolean canStart(Task task) {
-    return !task.readsShuffle() || shuffle.isReady(task);
+    return task.phase == Phase.SAMPLE
+        ? ranges.needs(task)
+        : !task.readsShuffle() || shuffle.isReady(task);
   }
 
   JobRecord record() {
@@ -267,23 +271,17 @@ final class Job {
   void advance() {
     if (started && !recorder.ending()) {
       tasks.samples.setOpen(needsBoundaries());
-      if (!needsBoundaries() && (partsDone() || shuffle.kept.settled())) {
+      if (needsBoundaries()) {
+        ranges.glance();
+      } else if (partsDone() || shuffle.kept.settled()) {
         advancePastSample();
-      } else if (needsBoundaries()
-          && tasks.samples.complete()
-          && shuffle.kept.settled()
-          && !recorder.isBusy()) {
-        proposeBoundaries();
+      }
+      Supplier<Boundaries> boundaries = recorder.isBusy() ? null : ranges.due();
+      if (boundaries != null) {
+        recorder.proposeBoundaries(boundaries);
       }
     }
     recorder.flush(this::handover);
-  }
-
-  private void proposeBoundaries() {
-    List<TaskResult> samples = tasks.samples.results();
-    UnaryOperator<Boundaries> withKept = shuffle.kept.choice(plan);
-    recorder.proposeBoundaries(
-        () -> withKept.apply(plan.sample().boundaries(samples, plan.reduces())));
   }
 
   private Handover handover(TaskResult result) {
@@ -310,7 +308,7 @@ final class Job {
     boolean gathered = tasks.gatherer.tasks.stream().allMatch(recorder::hasLogged);
     tasks.maps.setOpen(!partsDone);
     tasks.gatherer.setOpen(digest().isPresent());
-    tasks.reduces.setOpen(digest().isPresent() && gathered);
+    tasks.reduces.setOpen(digest().isPresent() && gathered && !record.getBoundaries().getUncut());
     tasks.finisher.setOpen(partsDone);
     if (!partsDone) {
       tasks.finisher.tasks.forEach(tasks.finisher::undo);

@@ -1,8 +1,10 @@
 package roost.scheduler.core;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import roost.wire.Layout;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
@@ -13,7 +15,7 @@ import roost.wire.proto.KeptLayout;
  * Immutable, as it waits for the sample's keys on another thread. See journal/kept-choice.md.
  *
  * @param workers how many could be homes
- * @param newId for a shuffle that the job begins
+ * @param newId for a shuffle that the job begins, or 0 if it may keep nothing
  */
 record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long newId) {
   /** A home reads its runs whole. Beyond this many times the input, mapping again is quicker. */
@@ -30,18 +32,26 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
    */
   record Candidate(KeptLayout layout, long coveredBytes, long sharedBytes) {}
 
-  Boundaries addTo(Boundaries parts) {
-    KeptLayout kept =
-        candidates.stream()
-            .filter(each -> each.sharedBytes > 0)
-            .filter(each -> each.coveredBytes / MOST_COVERED_PER_INPUT <= inputBytes)
-            .filter(each -> spreads(each.layout, parts))
-            .max(
-                Comparator.comparingLong(Candidate::sharedBytes)
-                    .thenComparingLong(each -> -each.coveredBytes))
-            .map(Candidate::layout)
-            .orElse(KeptLayout.newBuilder().setId(newId).addAllKeys(parts.getKeysList()).build());
-    return parts.toBuilder().setKept(kept).build();
+  /** Takes a kept shuffle, or begins one with the ranges that the job's sample gave. */
+  KeptLayout choose(List<ByteString> sampled) {
+    return best(sampled).orElse(KeptLayout.newBuilder().setId(newId).addAllKeys(sampled).build());
+  }
+
+  /** Whether one may have three quarters of the input, as on a later night. */
+  boolean coversMostOfTheInput() {
+    return candidates.stream().anyMatch(each -> each.sharedBytes >= inputBytes / 4 * 3);
+  }
+
+  Optional<KeptLayout> best(List<ByteString> sampled) {
+    Boundaries parts = Boundaries.newBuilder().addAllKeys(sampled).build();
+    return candidates.stream()
+        .filter(each -> each.sharedBytes > 0)
+        .filter(each -> each.coveredBytes / MOST_COVERED_PER_INPUT <= inputBytes)
+        .filter(each -> spreads(each.layout, parts))
+        .max(
+            Comparator.comparingLong(Candidate::sharedBytes)
+                .thenComparingLong(each -> -each.coveredBytes))
+        .map(Candidate::layout);
   }
 
   /** Whether its homes' disks would share the job's reading. */

@@ -11,10 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
-import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptHolding;
@@ -90,10 +88,9 @@ final class KeptSurvey {
     return settled;
   }
 
-  /** Adds the kept shuffle to a job's boundaries, if it is to have one. Any thread may call it. */
-  UnaryOperator<Boundaries> choice(Plan plan) {
+  KeptChoice choice(Plan plan) {
     if (!wanted()) {
-      return UnaryOperator.identity();
+      return new KeptChoice(List.of(), 0, 0, 0);
     }
     Map<Integer, Long> input = new HashMap<>();
     plan.maps().forEach(map -> input.merge(map.group(), map.cost(), Long::sum));
@@ -104,11 +101,10 @@ final class KeptSurvey {
     // The time tells this job from one that had its id before the metadata was restored.
     long newId = new SplittableRandom(job.getSubmittedMillis() << 20 ^ job.getId()).nextLong() | 1;
     return new KeptChoice(
-            layouts.values().stream().map(layout -> candidate(layout, input)).toList(),
-            input.values().stream().mapToLong(Long::longValue).sum(),
-            crew.inService().size(),
-            newId)
-        ::addTo;
+        layouts.values().stream().map(layout -> candidate(layout, input)).toList(),
+        input.values().stream().mapToLong(Long::longValue).sum(),
+        crew.inService().size(),
+        newId);
   }
 
   private KeptChoice.Candidate candidate(KeptLayout layout, Map<Integer, Long> input) {

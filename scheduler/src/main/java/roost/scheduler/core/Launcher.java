@@ -1,9 +1,11 @@
 package roost.scheduler.core;
 
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
+import roost.wire.proto.WorkerInfo;
 
 /** Starts attempts, each under a new id and after all that its worker needs to know. */
 final class Launcher {
@@ -30,13 +32,13 @@ final class Launcher {
             .setNumber(nextNumber++)
             .build();
     Launch.Builder launch = Launch.newBuilder().setAttempt(id).setAtOnce(lane != Lane.SLOT);
-    KeptSources kept = KeptSources.NONE;
+    Map<Integer, List<WorkerInfo>> kept = Map.of();
     if (task.phase == Phase.SAMPLE) {
       launch.setKeysPerSplit(job.plan.sample().keysPerWindow());
     } else if (task.phase == Phase.MAP) {
       job.shuffle.addMapper(worker);
-      launch.setNoMirrors(task.barsMirrors);
-      kept = new KeptSources(job.shuffle.kept.sourcesByGroup(), Set.copyOf(task.barredSources));
+      launch.setNoMirrors(task.barsMirrors).setKeyShare(job.plan.keyShare());
+      kept = task.adoptsNothing ? Map.of() : job.shuffle.kept.sourcesByGroup();
     } else if (task.readsShuffle()) {
       launch.setDigest(job.digest().orElseThrow());
     } else if (task.phase == Phase.FINISH) {

@@ -73,6 +73,9 @@ final class Outcomes {
       case INPUT -> job.fail(ErrorCode.INTERNAL, Reports.messageOf(ended));
       case CLUSTER -> {
         job.crew.noteHeldUp();
+        if (task.readsShuffle()) {
+          job.crew.reduceFailed(attempt.worker, task.clusterFailures);
+        }
         attempt.stage.backOff(attempt, Reports.messageOf(ended));
       }
       case RUNNER -> {

@@ -136,6 +136,11 @@ final class Roster {
     return inNameOrder.values();
   }
 
+  /** Whether a worker has been given up, and has not come back. */
+  boolean hasLostAny() {
+    return byName.size() > inNameOrder.size();
+  }
+
   /** The size of the live workers' disks. Workers on one host may share theirs. */
   long diskBytes() {
     Map<String, Long> byHost = new HashMap<>();

@@ -33,6 +33,7 @@ final class ShuffleTracker {
   final Briefings briefings;
   final KeptSurvey kept;
   private final Context context;
+  private final Roster roster;
   private final Crew crew;
   private final TaskTable tasks;
   private final SortedSet<Worker> mappers = new TreeSet<>(Comparator.comparing(Worker::name));
@@ -51,6 +52,7 @@ final class ShuffleTracker {
 
   ShuffleTracker(Context context, Roster roster, Crew crew, TaskTable tasks, JobRecord record) {
     this.context = context;
+    this.roster = roster;
     this.crew = crew;
     this.tasks = tasks;
     this.record = record;
@@ -72,9 +74,12 @@ final class ShuffleTracker {
     if (reduces() > 0 && !Planner.needsBoundaries(record, reduces())) {
       Layout layout = new Layout(record, reduces());
       overlaps = Overlaps.of(layout, reduces());
-      homes = new Homes(record.getId(), crew, layout.notices(), layout.partitions());
-      kept.setChosen(record.getBoundaries().getKept().getId());
+      if (homes.notices() == 0) {
+        homes = new Homes(record.getId(), crew, layout.notices(), layout.partitions());
+        kept.setChosen(record.getBoundaries().getKept().getId());
+      }
     }
+    announceSetup();
   }
 
   /** The job's workers have attached. */
@@ -275,10 +280,13 @@ final class ShuffleTracker {
   }
 
   void missing(Worker home, OutputsMissing missing) {
+    Worker source = crew.find(missing.getSource());
+    if (missing.getMapsCount() == 0 && missing.getUnreachable() && source != null) {
+      crew.unread(home, source);
+    }
     if (!crew.has(home) || awaitedOn(home).isEmpty()) {
       return;
     }
-    Worker source = crew.find(missing.getSource());
     for (int i = 0; i < Math.min(missing.getMapsCount(), missing.getOutputsCount()); i++) {
       int map = missing.getMaps(i);
       Worker holder = sources.sourceOf(map, missing.getOutputs(i));
@@ -291,10 +299,11 @@ final class ShuffleTracker {
         crew.unreachable(home, source);
       } else {
         Task task = tasks.maps.tasks.get(map);
-        if (missing.getOnlyMirrors()) {
+        if (missing.getOnlyMirrors() && roster.hasLostAny()) {
+          // A second death leaves mirrors short, and casts no doubt on the live workers' outputs.
           task.barsMirrors = true;
         } else {
-          task.barredSources.add(source.name());
+          task.adoptsNothing = true;
         }
         if (source.equals(holder) && !missing.getOnlyMirrors()) {
           task.avoided.add(source.name());

@@ -24,8 +24,8 @@ final class Task {
   /** Names of workers on which it failed, and which it keeps off while it has a choice. */
   final Set<String> avoided = new TreeSet<>();
 
-  /** Names of workers whose kept output it adopted, and who could not deliver it. */
-  final Set<String> barredSources = new TreeSet<>();
+  /** Kept output that it adopted was damaged. More may be, and one rerun must be enough. */
+  boolean adoptsNothing;
 
   /** A mirror that it adopted from lacked what a home needed. */
   boolean barsMirrors;

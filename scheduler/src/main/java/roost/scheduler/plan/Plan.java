@@ -15,11 +15,13 @@ public final class Plan implements AutoCloseable {
   private final List<PlannedTask> maps;
   private final int reduces;
   private final Sample sample;
+  private final double keyShare;
   private final Spool spool;
   private final long fingerprint;
   private final Map<Integer, List<PlannedTask>> mapsByFileStarts = new HashMap<>();
 
-  Plan(List<PlannedTask> maps, int reduces, Sample sample, Spool spool) {
+  Plan(List<PlannedTask> maps, int reduces, Sample sample, double keyShare, Spool spool) {
+    this.keyShare = keyShare;
     this.maps = List.copyOf(maps);
     this.reduces = reduces;
     this.sample = sample;
@@ -36,7 +38,7 @@ public final class Plan implements AutoCloseable {
 
   /** Stands in for the plan of a job that could not be planned. */
   public static Plan empty() {
-    return new Plan(List.of(), 0, Sample.NONE, new Spool(Path.of(""), 0));
+    return new Plan(List.of(), 0, Sample.NONE, 1, new Spool(Path.of(""), 0));
   }
 
   public List<PlannedTask> maps() {
@@ -45,6 +47,11 @@ public final class Plan implements AutoCloseable {
 
   public int reduces() {
     return reduces;
+  }
+
+  /** The share of their cells' keys that a kept pipeline's maps give, to cut its parts from. */
+  public double keyShare() {
+    return keyShare;
   }
 
   /** Tells plans apart that cut the input differently. */

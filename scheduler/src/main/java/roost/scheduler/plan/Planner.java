@@ -80,7 +80,7 @@ public final class Planner {
     if (spec.getInput().isEmpty()) {
       PlannedTask task = PlannedTask.withoutInput(UNKNOWN_COST);
       List<PlannedTask> maps = Collections.nCopies(Math.max(1, spec.getMaps()), task);
-      return new Plan(maps, spec.hasReduces() ? spec.getReduces() : 1, Sample.NONE, tasks);
+      return new Plan(maps, spec.hasReduces() ? spec.getReduces() : 1, Sample.NONE, 1, tasks);
     }
     try (Spool pieces = new Spool(scratch, 0)) {
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
@@ -133,7 +133,9 @@ public final class Planner {
     Sample check = sampler == null ? Sample.NONE : Sample.ofCheck(job);
     Sample sample =
         Sample.join(Stream.concat(Stream.of(check), cuts.stream().map(Cut::sample)).toList());
-    return new Plan(maps, reduces, sample, spool);
+    long files = (cost - bytes) / Piece.FILE_COST;
+    return new Plan(
+        maps, reduces, sample, WeightedKeys.shareOfCellKeys(files, bytes, reduces), spool);
   }
 
   private static int defaultMaps(int groups, long cost) {

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.AttemptFailure;
@@ -40,13 +42,14 @@ class KeptShuffleTest {
 
   private final Script script = new Script(WORKERS.toArray(String[]::new));
   private final Map<String, KeptAnswer.Builder> answers = new HashMap<>();
+  private JobRecord job;
 
   @Test
   void withNothingKeptAJobBeginsAShuffleWithItsOwnKeys() {
     Boundaries logged = begin(4);
 
     assertThat(logged.getKept().getId()).isNotZero();
-    assertThat(logged.getKept().getKeysList()).isEqualTo(logged.getKeysList()).hasSize(3);
+    assertThat(logged.getKept().getKeysList()).isEqualTo(keys("c", "e", "g"));
     assertThat(script.running(MAP)).hasSize(3).allMatch(run -> sourcesOf(run).isEmpty());
   }
 
@@ -61,7 +64,8 @@ class KeptShuffleTest {
     finishSample();
 
     assertThat(script.ordersTo("a1")).noneMatch(SchedulerOrder::hasKept);
-    assertThat(script.proposed.remove().getSetBoundaries().getBoundaries().hasKept()).isFalse();
+    assertThat(script.proposed.remove().getSetBoundaries().getBoundaries().getKept().getId())
+        .isZero();
   }
 
   @Test
@@ -73,8 +77,54 @@ class KeptShuffleTest {
     Boundaries logged = begin(4);
 
     assertThat(logged.getKept()).isEqualTo(layout(2, "b", "d", "f"));
-    assertThat(logged.getKeysList()).isEqualTo(keys("c", "e", "g"));
     assertThat(script.running(MAP)).allMatch(run -> sourcesOf(run).equals(List.of("a1", "b1")));
+    assertThat(finishMaps().getKeysList()).isEqualTo(keys("c", "e", "g"));
+  }
+
+  @Test
+  void aLaterNightsMapsWaitForTheCheckButNotForMostOfTheSample() {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    source("a1", layout, GIB);
+    Run check = glanceAtTheSample();
+    assertThat(script.runs).containsExactly(check);
+    assertThat(script.proposed).isEmpty();
+
+    script.finish(check);
+    assertThat(log().getKept()).isEqualTo(layout);
+    script.finishAll(MAP);
+    assertThat(script.runs).isEmpty();
+
+    assertThat(log().getUncut()).isFalse();
+    assertThat(script.running(REDUCE)).isNotEmpty();
+  }
+
+  @Test
+  void aShuffleWithHalfOfTheInputIsJudgedByTheWholeSample() {
+    source("a1", layout(1, "b", "d", "f"), GIB / 2);
+    script.finish(glanceAtTheSample());
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.running(SAMPLE)).isNotEmpty();
+  }
+
+  /** Finishes twelve of fifty sample tasks, and returns the first, which still runs. */
+  private Run glanceAtTheSample() {
+    job = script.submit(kept(40));
+    WORKERS.forEach(this::answer);
+    Run check =
+        script.running(SAMPLE).stream()
+            .filter(run -> run.id().getTask() == 0)
+            .findAny()
+            .orElseThrow();
+    for (int i = 0; i < 12; i++) {
+      assertThat(script.proposed).isEmpty();
+      script.finish(
+          script.running(SAMPLE).stream()
+              .filter(run -> !run.equals(check))
+              .findFirst()
+              .orElseThrow());
+    }
+    return check;
   }
 
   @Test
@@ -95,13 +145,13 @@ class KeptShuffleTest {
   void soIsOneWhereThePartsCrowdIntoAPartition() {
     List<ByteString> parts =
         IntStream.range(10, 30).mapToObj(i -> ByteString.copyFromUtf8("m" + i)).toList();
-    Boundaries tonight = Boundaries.newBuilder().addAllKeys(parts).build();
+
     KeptLayout wide = layout(1, "b", "d", "f", "h", "j", "l", "n", "p", "r", "t", "v");
     KeptLayout close = layout(2, "m12", "m15", "m18", "m21", "m24", "m27");
     var candidates =
         List.of(new KeptChoice.Candidate(wide, 9, 9), new KeptChoice.Candidate(close, 5, 5));
 
-    assertThat(new KeptChoice(candidates, 10, 12, 3).addTo(tonight).getKept()).isEqualTo(close);
+    assertThat(new KeptChoice(candidates, 10, 12, 3).choose(parts)).isEqualTo(close);
   }
 
   @Test
@@ -114,7 +164,7 @@ class KeptShuffleTest {
     holding("a1", layout).putOutputsByPartition(0, 8);
 
     begin(4);
-    script.running(MAP).forEach(script::finish);
+    finishMaps();
     for (int partition = 3; partition >= 0; partition--) {
       script.collectAt(
           WORKERS.get(3 - partition),
@@ -134,8 +184,7 @@ class KeptShuffleTest {
       holding(WORKERS.get(partition), layout).putOutputsByPartition(partition, 9);
     }
     begin(4);
-    script.running(MAP).forEach(script::finish);
-
+    finishMaps();
     script.collectAt("a1");
     assertThat(script.runs).isEmpty();
     script.collectAt("a2");
@@ -193,7 +242,7 @@ class KeptShuffleTest {
   }
 
   @Test
-  void aMapWhoseKeptSourceFailsRunsAgainWithoutIt() {
+  void aMapWhoseKeptSourceFailsRunsAgainWithoutAnyThatCouldFailToo() {
     source("a1", layout(1, "b", "d", "f"), GIB / 2);
     source("b2", layout(1, "b", "d", "f"), GIB / 2);
     begin(4);
@@ -202,7 +251,29 @@ class KeptShuffleTest {
     script.reportMissing("a2", "b2", 1, false);
 
     assertThat(script.only(MAP).id().getTask()).isEqualTo(1);
-    assertThat(sourcesOf(script.only(MAP))).containsExactly("a1");
+    assertThat(sourcesOf(script.only(MAP))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMirrorThatLacksASliceIsTakenForDamageUnlessAWorkerHasDied(boolean death) {
+    source("a1", layout(1, "b", "d", "f"), GIB / 2);
+    source("b2", layout(1, "b", "d", "f"), GIB / 2);
+    if (death) {
+      script.attach(hello("c1"));
+      script.silence("c1");
+      script.pass(Duration.ofSeconds(4));
+    }
+    begin(4);
+    script.running(MAP).forEach(script::finish);
+
+    script.say(
+        "a2",
+        WorkerEvent.newBuilder()
+            .setOutputsMissing(script.missing("a2", "b2", 1).setOnlyMirrors(true)));
+
+    assertThat(sourcesOf(script.only(MAP))).hasSize(death ? 2 : 0);
+    assertThat(script.only(MAP).launch().getNoMirrors()).isEqualTo(death);
   }
 
   @Test
@@ -237,9 +308,26 @@ class KeptShuffleTest {
 
   /** Runs a job up to its maps, and returns the boundaries that it logged. */
   private Boundaries begin(int reduces) {
-    JobRecord job = script.submit(kept(reduces));
+    job = script.submit(kept(reduces));
     WORKERS.forEach(this::answer);
     finishSample();
+    return log();
+  }
+
+  /** Returns the parts. */
+  private Boundaries finishMaps() {
+    for (Run map : script.running(MAP)) {
+      script.finish(
+          map,
+          script
+              .resultOf(map)
+              .addAllSampledKeys(keys("a", "c", "e", "g"))
+              .addAllKeyWeights(List.of(1L, 1L, 1L, 1L)));
+    }
+    return log();
+  }
+
+  private Boundaries log() {
     Boundaries logged = script.proposed.element().getSetBoundaries().getBoundaries();
     script.reply(Reply.newBuilder().setJob(job.toBuilder().setBoundaries(logged)));
     return logged;

@@ -166,10 +166,18 @@ final class Script {
   }
 
   void reportMissing(String home, String source, int map, boolean unreachable) {
-    OutputsMissing.Builder missing =
-        OutputsMissing.newBuilder().setJob(JOB).setSource(source).setUnreachable(unreachable);
-    missing.addMaps(map).addOutputs(outputsOf(home).getOutputs(map));
-    say(home, WorkerEvent.newBuilder().setOutputsMissing(missing));
+    say(
+        home,
+        WorkerEvent.newBuilder()
+            .setOutputsMissing(missing(home, source, map).setUnreachable(unreachable)));
+  }
+
+  OutputsMissing.Builder missing(String home, String source, int map) {
+    return OutputsMissing.newBuilder()
+        .setJob(JOB)
+        .setSource(source)
+        .addMaps(map)
+        .addOutputs(outputsOf(home).getOutputs(map));
   }
 
   void attach(Attach.Builder attach) {

@@ -124,7 +124,7 @@ class SampleTest {
   }
 
   private static List<String> boundaries(Sample sample, TaskResult result, int reduces) {
-    return sample.boundaries(List.of(result), reduces).getKeysList().stream()
+    return sample.weigh(List.of(result)).cut(reduces).stream()
         .map(ByteString::toStringUtf8)
         .toList();
   }

@@ -40,7 +40,12 @@ final class FakeAttempt {
             .addCounters(Counter.newBuilder().setName(id.getPhase().name()).setValue(1))
             .addFiles(file("part", extent((int) id.getEpoch(), id.getNumber(), 0, 1)));
     switch (id.getPhase()) {
-      case MAP -> result.setDigest(mapDigest).setOutput(id.getEpoch() << 32 | id.getNumber());
+      case MAP ->
+          result
+              .setDigest(mapDigest)
+              .setOutput(id.getEpoch() << 32 | id.getNumber())
+              .addSampledKeys(ByteString.copyFromUtf8("k" + id.getTask() + "m"))
+              .addKeyWeights(1);
       case GATHER, REDUCE ->
           result
               .setDigest(launch.getDigest())

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import roost.wire.Layout;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Command;
 import roost.wire.proto.Counter;
@@ -67,7 +68,7 @@ final class FakeLog {
         judge(record.build(), end.getReport());
       }
       record.setState(end.getState()).setReport(end.getReport());
-    } else if (!record.hasBoundaries()) {
+    } else if (Layout.mayLog(record.build(), command.getSetBoundaries().getBoundaries())) {
       record.setBoundaries(command.getSetBoundaries().getBoundaries());
     }
     jobs.put(job, record.build());

@@ -45,6 +45,10 @@ final class FakeShuffle {
     return setup.getJob().getId();
   }
 
+  boolean isKept() {
+    return new Layout(setup.getJob(), setup.getReduces()).isKept();
+  }
+
   Set<Integer> partitions() {
     return partitions.keySet();
   }
@@ -155,12 +159,21 @@ final class FakeShuffle {
   Set<List<Long>> read(Launch launch) {
     Set<List<Long>> read = new HashSet<>();
     for (int partition : readBy(launch.getAttempt())) {
-      FakeShuffle home =
+      WorkerInfo named =
           setup.getHomesList().stream()
               .filter(each -> each.getPartitionsList().contains(partition))
               .findAny()
-              .map(each -> world.reach(worker, each.getWorker(), job()))
+              .map(PartitionHome::getWorker)
               .orElse(null);
+      FakeShuffle home = named == null ? null : world.reach(worker, named, job());
+      if (named != null && home == null) {
+        OutputsMissing.Builder report =
+            OutputsMissing.newBuilder()
+                .setJob(job())
+                .setSource(named.getName())
+                .setUnreachable(true);
+        worker.send(WorkerEvent.newBuilder().setOutputsMissing(report));
+      }
       if (home == null || !home.isWhole(partition, launch.getDigest())) {
         return null;
       }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import roost.scheduler.plan.PlannedTask;
 import roost.wire.Amendments;
+import roost.wire.Layout;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -180,9 +181,16 @@ final class FakeWorker {
     if (attempt.id.getPhase() == Phase.MAP
         && setup.getJob().getSpec().getRangePartitioned()
         && setup.getReduces() > 0) {
-      assertThat(setup.getJob().getBoundaries()).isEqualTo(world.log.jobs.get(job).getBoundaries());
+      assertThat(new Layout(setup.getJob(), setup.getReduces()).partitionKeys())
+          .isEqualTo(new Layout(world.log.jobs.get(job), setup.getReduces()).partitionKeys());
+      assertThat(setup.getJob().getBoundaries().getKept())
+          .isEqualTo(world.log.jobs.get(job).getBoundaries().getKept());
       assertThat(setup.getJob().hasBoundaries()).isTrue();
       assertThat(setup.getMappersList()).containsAll(launch.getKeptSourcesList());
+    }
+    if (attempt.id.getPhase() == Phase.REDUCE) {
+      assertThat(setup.getJob().getBoundaries()).isEqualTo(world.log.jobs.get(job).getBoundaries());
+      assertThat(setup.getJob().getBoundaries().getUncut()).isFalse();
     }
     attempts.put(attempt.id, attempt);
   }
@@ -191,7 +199,7 @@ final class FakeWorker {
     attempts.keySet().removeIf(id -> id.getJob() == job);
     toRepeat.removeIf(ended -> ended.getAttempt().getJob() == job);
     FakeShuffle gone = jobs.remove(job);
-    if (gone != null && gone.setup.getJob().getBoundaries().hasKept()) {
+    if (gone != null && gone.isKept()) {
       gone.partitions().forEach(partition -> holding(gone).putOutputsByPartition(partition, 1));
     }
   }
@@ -270,7 +278,7 @@ final class FakeWorker {
     if (!sources.isEmpty()) {
       return world.worker(sources.get(world.random.nextInt(sources.size())));
     }
-    if (job.setup.getJob().getBoundaries().hasKept()) {
+    if (job.isKept()) {
       holding(job).putInputBytesByGroup(map.input.group(), map.input.cost());
     }
     return null;

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import roost.throttle.Throttle;
@@ -21,10 +22,25 @@ public final class Disks {
 
   private final List<Path> roots;
   private final Throttle throttle;
+  private final Function<Path, Room> rooms;
+  private final AtomicLong requests = new AtomicLong();
   private final AtomicLong turns = new AtomicLong();
   private volatile BooleanSupplier evict = () -> false;
 
+  /** The size of a disk, and how much of it is free. */
+  public record Room(long totalBytes, long freeBytes) {
+    static Room of(Path root) {
+      File file = root.toFile();
+      return new Room(file.getTotalSpace(), file.getUsableSpace());
+    }
+  }
+
   public Disks(List<Path> roots, Throttle throttle) {
+    this(roots, throttle, Room::of);
+  }
+
+  public Disks(List<Path> roots, Throttle throttle, Function<Path, Room> rooms) {
+    this.rooms = rooms;
     this.roots = List.copyOf(roots);
     this.throttle = throttle;
   }
@@ -45,9 +61,17 @@ public final class Disks {
 
   public boolean crowded() {
     return roots.stream()
-        .map(Path::toFile)
-        .allMatch(
-            root -> root.getUsableSpace() < Math.min(CROWDED_BYTES, root.getTotalSpace() / 4));
+        .map(rooms)
+        .allMatch(room -> room.freeBytes < Math.min(CROWDED_BYTES, room.totalBytes / 4));
+  }
+
+  /** A running total of reads and appends, each of which may cost a seek. */
+  public long requests() {
+    return requests.get();
+  }
+
+  void countRequest() {
+    requests.incrementAndGet();
   }
 
   Throttle throttle() {
@@ -74,7 +98,7 @@ public final class Disks {
   }
 
   private boolean hasRoom(int disk, long bytes) {
-    File root = roots.get(disk).toFile();
-    return root.getUsableSpace() - bytes >= Math.min(RESERVE_BYTES, root.getTotalSpace() / 16);
+    Room room = rooms.apply(roots.get(disk));
+    return room.freeBytes - bytes >= Math.min(RESERVE_BYTES, room.totalBytes / 16);
   }
 }

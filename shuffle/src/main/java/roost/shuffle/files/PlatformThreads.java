@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.IOSupplier;
 
@@ -19,11 +20,12 @@ public final class PlatformThreads {
   private PlatformThreads() {}
 
   public static <T> T call(IOSupplier<T> work) throws IOException {
-    if (!Thread.currentThread().isVirtual()) {
-      return work.get();
-    }
+    return Thread.currentThread().isVirtual() ? await(POOL.submit(work::get)) : work.get();
+  }
+
+  static <T> T await(Future<T> work) throws IOException {
     try {
-      return POOL.submit(work::get).get();
+      return work.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("The worker is stopping");

@@ -1,9 +1,7 @@
 package roost.shuffle.files;
 
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +56,7 @@ public final class ShuffleFile {
   /** Returns where the bytes start. After any failure but NO_SPACE, the file takes no more. */
   public long append(byte[] bytes, int offset, int length, Traffic traffic) throws IOException {
     folder.disks.requireRoom(disk, length);
+    folder.disks.countRequest();
     long start = file.append(traffic, bytes, offset, length);
     count(length);
     return start;
@@ -83,37 +82,12 @@ public final class ShuffleFile {
   /** Any failure is CORRUPT, since the bytes are then as good as lost. */
   public void read(long position, byte[] into, int offset, int length, Traffic traffic)
       throws RoostException {
+    folder.disks.countRequest();
     try {
       file.read(traffic, position, into, offset, length);
     } catch (IOException e) {
       throw new RoostException(ErrorCode.CORRUPT, "Cannot read " + path() + ": " + e, e);
     }
-  }
-
-  /** Reads a range in requests of this size. */
-  public InputStream reader(long from, long to, int requestBytes, Traffic traffic) {
-    InputStream range =
-        new InputStream() {
-          private long position = from;
-
-          @Override
-          public int read() throws IOException {
-            byte[] one = new byte[1];
-            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
-          }
-
-          @Override
-          public int read(byte[] into, int offset, int most) throws IOException {
-            int count = (int) Math.min(most, to - position);
-            if (count == 0) {
-              return most == 0 ? 0 : -1;
-            }
-            ShuffleFile.this.read(position, into, offset, count, traffic);
-            position += count;
-            return count;
-          }
-        };
-    return new BufferedInputStream(range, Math.clamp(to - from, 1, requestBytes));
   }
 
   public void sync(Traffic traffic) throws IOException {

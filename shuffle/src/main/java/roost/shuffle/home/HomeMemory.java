@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,11 @@ public final class HomeMemory implements AutoCloseable {
 
   private static final double MERGES_SHARE = 0.7;
 
-  /** On top of that, so that a small job needn't wait for a large one's reducers. */
-  private static final double SMALL_MERGES_SHARE = 0.15;
+  /** On top of that, for reducers on other workers while this one's own are all reading. */
+  private static final double LATE_MERGES_SHARE = 0.2;
+
+  /** And this, so that a small job needn't wait for a large one's reducers. */
+  private static final double SMALL_MERGES_SHARE = 0.1;
 
   /** Arrivals may always take this much, so that no job's reducers can stop another's shuffle. */
   private static final double LEAST_SHARE = 0.125;
@@ -35,6 +39,7 @@ public final class HomeMemory implements AutoCloseable {
   private final long capacity;
   private final int slots;
   private final Set<Lot> lots = new LinkedHashSet<>();
+  private final SequencedSet<Lot> due = new LinkedHashSet<>();
   private long held;
   private long merging;
   private boolean closed;
@@ -86,13 +91,29 @@ public final class HomeMemory implements AutoCloseable {
     return true;
   }
 
-  /** Waits until other reducers' merges leave room. */
-  synchronized void awaitMerge(long bytes) throws InterruptedException {
-    double share = MERGES_SHARE + (bytes <= mergeShare() / 4 ? SMALL_MERGES_SHARE : 0);
-    while (merging > 0 && merging + bytes > capacity * share) {
+  /** Waits until other reducers' merges leave room, and returns how much of it this one gets. */
+  synchronized long awaitMerge(long wanted) throws InterruptedException {
+    long late = Math.min(wanted, (long) (capacity * LATE_MERGES_SHARE) / Math.ceilDiv(slots, 2));
+    double share =
+        MERGES_SHARE + LATE_MERGES_SHARE + (wanted <= mergeShare() / 4 ? SMALL_MERGES_SHARE : 0);
+    while (merging > 0 && merging + late > capacity * share) {
       wait();
     }
+    long bytes =
+        merging == 0
+            ? wanted
+            : Math.clamp(
+                (long) (capacity * (MERGES_SHARE + LATE_MERGES_SHARE)) - merging, late, wanted);
     beginMerge(bytes);
+    return bytes;
+  }
+
+  /** Writes a whole lot's last run now, if its reducers would otherwise wait for that. */
+  synchronized void expectMerges(Lot lot) {
+    if (lot.arrivedBytes() > capacity * LEAST_SHARE) {
+      due.add(lot);
+      notifyAll();
+    }
   }
 
   /** For a merge that others may be waiting for, which therefore can't wait for them. */
@@ -130,9 +151,12 @@ public final class HomeMemory implements AutoCloseable {
     }
   }
 
-  /** Returns the fullest lot, or null once closed. */
+  /** Returns a lot that is due or the fullest, or null once closed. */
   private synchronized @Nullable Lot awaitPressure() throws InterruptedException {
     while (!closed) {
+      if (!due.isEmpty()) {
+        return due.removeFirst();
+      }
       Lot fullest = lots.stream().max(Comparator.comparingLong(Lot::arrivedBytes)).orElse(null);
       if (fullest != null && pressed()) {
         return fullest;

@@ -1,6 +1,5 @@
 package roost.shuffle.home;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import roost.api.Bytes;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.streams.Uplink;
 import roost.wire.Layout;
@@ -57,12 +55,13 @@ public final class JobHome implements AutoCloseable {
   }
 
   private final long job;
-  private final Layout layout;
+
   private final Puller puller;
   private final Uplink uplink;
   private final Shelves shelves;
   private final Listener listener;
   private final Map<Lot, PullPlan> plans = new LinkedHashMap<>();
+  private Layout layout;
   private Set<Integer> partitions = Set.of();
   private Map<String, WorkerInfo> mappers = Map.of();
   private @Nullable MapOutputs named;
@@ -82,7 +81,8 @@ public final class JobHome implements AutoCloseable {
   }
 
   public synchronized void assign(
-      Set<Integer> assigned, Set<Integer> elsewhere, List<WorkerInfo> liveMappers) {
+      Layout latest, Set<Integer> assigned, Set<Integer> elsewhere, List<WorkerInfo> liveMappers) {
+    layout = latest;
     shelves.scratch.giveUp(elsewhere);
     if (shelves.alone.getAsBoolean()) {
       shelves.records.giveUp(elsewhere);
@@ -199,7 +199,8 @@ public final class JobHome implements AutoCloseable {
           Selection selection = plan.selection(digest);
           if (selection != null) {
             selections.add(selection);
-            lot.partitions().stream().filter(partitions::contains).forEach(ready::addPartitions);
+            lot.expectReaders();
+            lot.partitions().stream().filter(this::isReported).forEach(ready::addPartitions);
           }
         });
     if (!ready.build().equals(reported)) {
@@ -208,6 +209,13 @@ public final class JobHome implements AutoCloseable {
       selections.forEach(selection -> listener.adopted(selection.claimedOutputs()));
       notifyAll();
     }
+  }
+
+  /**
+   * Records are called ready together with each reduce's share of them, so only once it has one.
+   */
+  private boolean isReported(int partition) {
+    return partitions.contains(partition) && (layout.isCut() || partition == shelves.notices);
   }
 
   /** The scheduler starts the largest reduces first, and each where most of it lies. */
@@ -229,11 +237,7 @@ public final class JobHome implements AutoCloseable {
   }
 
   private KeyRange rangeOf(int reduce) {
-    ByteString from = layout.from(reduce);
-    ByteString to = layout.to(reduce);
-    return new KeyRange(
-        from == null ? null : Bytes.of(from.toByteArray()),
-        to == null ? null : Bytes.of(to.toByteArray()));
+    return KeyRange.of(layout.from(reduce), layout.to(reduce));
   }
 
   private void reportSpace(long now) {

@@ -193,6 +193,13 @@ public final class Lot {
     return SortedRecords.of(stretches, range);
   }
 
+  /** All has arrived. What fits in memory stays there, and never meets the disk. */
+  void expectReaders() {
+    if (!runs().isEmpty()) {
+      memory.expectMerges(this);
+    }
+  }
+
   /** Writes what has arrived as a run. */
   void flush() throws IOException {
     synchronized (writing) {

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.api.Bytes;
 import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.records.MergeCursor;
@@ -43,20 +42,17 @@ public final class PartitionReader {
     partition = request.getPartition();
     identity = SectionInput.identityOf(request);
     range =
-        new KeyRange(
-            request.hasFromKey() ? Bytes.of(request.getFromKey().toByteArray()) : null,
-            request.hasToKey() ? Bytes.of(request.getToKey().toByteArray()) : null);
+        KeyRange.of(
+            request.hasFromKey() ? request.getFromKey() : null,
+            request.hasToKey() ? request.getToKey() : null);
   }
 
   void sendTo(Sink sink) throws IOException, InterruptedException {
     // Each run takes two blocks at least, so merging ahead must not have fallen far behind.
     PlatformThreads.run(() -> Compaction.limitRuns(lot, 2));
     HomeMemory memory = lot.memory;
-    long share =
-        Math.min(
-            memory.mergeShare(),
-            PIECE_BYTES + Run.usefulMemory(Run.spans(lot.runs(), partition, range)));
-    memory.awaitMerge(share);
+    long useful = PIECE_BYTES + Run.usefulMemory(Run.spans(lot.runs(), partition, range));
+    long share = memory.awaitMerge(Math.min(memory.mergeShare(), useful));
     try {
       memory.awaitRoom(Duration.ofMinutes(1));
       PlatformThreads.run(() -> merge(sink, share));
@@ -89,7 +85,7 @@ public final class PartitionReader {
       OutputStream out =
           new BufferedOutputStream(
               pieces(sink, piece), Math.clamp(expected, SectionWriter.BLOCK_BYTES, PIECE_BYTES));
-      SectionWriter.write(new MergeCursor(cursors, selection, range), out, identity, 0);
+      SectionWriter.stream(new MergeCursor(cursors, selection, range), out, identity);
       out.flush();
     }
   }

@@ -118,12 +118,12 @@ public final class PullPlan {
   }
 
   public void name(MapOutputs outputs, long now) {
-    if (named == null || named.getDigest() != outputs.getDigest()) {
-      named = outputs;
+    boolean changed = named == null || named.getDigest() != outputs.getDigest();
+    named = outputs;
+    if (changed) {
       startOver();
       sources.values().forEach(source -> source.due = source.failures == 0 ? now : source.due);
     }
-    named = outputs;
     stale = true;
   }
 

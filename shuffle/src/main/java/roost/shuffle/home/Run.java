@@ -1,13 +1,18 @@
 package roost.shuffle.home;
 
+import static roost.shuffle.files.ReadAhead.MOST_BUFFER_BYTES;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.commons.io.function.IOSupplier;
 import roost.api.Bytes;
+import roost.shuffle.files.ReadAhead;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.KeyRange;
@@ -31,18 +36,22 @@ record Run(RunIndex index, ShuffleFile file) {
       return to - from;
     }
 
-    RecordCursor open(int requestBytes, Traffic traffic) throws IOException {
+    /** Starts to read, and returns what waits for the table of origins. */
+    private IOSupplier<RecordCursor> open(int bufferBytes, double head, Traffic traffic) {
       ShuffleFile file = run.file;
-      boolean fromStart = from == section.getRecordsStart();
+      ReadAhead.Source source =
+          (position, into, offset, length) -> file.read(position, into, offset, length, traffic);
+      long start = section.getStart();
+      long tableEnd = section.getRecordsStart();
+      InputStream blocks =
+          new ReadAhead(source, from == tableEnd ? start : from, to, bufferBytes, head);
       InputStream table =
-          file.reader(
-              section.getStart(),
-              fromStart ? to : section.getRecordsStart(),
-              requestBytes,
-              traffic);
-      SectionReader reader = new SectionReader(table, file.id(), section.getStart(), _ -> {});
-      reader.restrict(fromStart ? table : file.reader(from, to, requestBytes, traffic), from, to);
-      return reader;
+          from == tableEnd ? blocks : new ReadAhead(source, start, tableEnd, bufferBytes, 1);
+      return () -> {
+        SectionReader reader = new SectionReader(table, file.id(), start, _ -> {});
+        reader.restrict(blocks, from, to);
+        return reader;
+      };
     }
   }
 
@@ -104,32 +113,41 @@ record Run(RunIndex index, ShuffleFile file) {
     return new Span(this, section, from, section.getEnd());
   }
 
-  /** Shares the memory out among the spans, since longer requests mean fewer seeks. */
   static List<RecordCursor> open(List<Span> spans, long memoryBytes, Traffic traffic)
       throws IOException {
-    long left = memoryBytes;
-    int requestBytes = ShuffleFile.REQUEST_BYTES;
-    long[] lengths = spans.stream().mapToLong(Span::bytes).sorted().toArray();
-    for (int i = 0; i < lengths.length; i++) {
-      long even = left / (lengths.length - i);
-      if (even < Math.min(lengths[i], requestBytes)) {
-        requestBytes = (int) Math.max(even, SectionWriter.BLOCK_BYTES);
-        break;
-      }
-      left -= Math.min(lengths[i], requestBytes);
+    int bufferBytes = bufferBytes(spans.stream().mapToLong(Span::bytes).toArray(), memoryBytes);
+    List<IOSupplier<RecordCursor>> opening = new ArrayList<>();
+    for (Span span : spans) {
+      opening.add(span.open(bufferBytes, (opening.size() + 1.0) / spans.size(), traffic));
     }
     List<RecordCursor> cursors = new ArrayList<>();
-    for (Span span : spans) {
-      cursors.add(span.open(requestBytes, traffic));
+    for (IOSupplier<RecordCursor> cursor : opening) {
+      cursors.add(cursor.get());
     }
     return cursors;
   }
 
+  /** Gives long spans what the short ones don't need, since longer requests mean fewer seeks. */
+  static int bufferBytes(long[] spanBytes, long memoryBytes) {
+    long left = memoryBytes;
+    long[] needs =
+        Arrays.stream(spanBytes)
+            .map(bytes -> Math.min(bytes, MOST_BUFFER_BYTES))
+            .sorted()
+            .toArray();
+    for (int i = 0; i < needs.length; i++) {
+      long even = left / (needs.length - i);
+      if (even < needs[i]) {
+        return (int) Math.max(even, SectionWriter.BLOCK_BYTES);
+      }
+      left -= needs[i];
+    }
+    return MOST_BUFFER_BYTES;
+  }
+
   /** The memory beyond which a merge of these spans gains nothing. */
   static long usefulMemory(List<Span> spans) {
-    return spans.stream()
-        .mapToLong(span -> Math.min(span.bytes(), ShuffleFile.REQUEST_BYTES))
-        .sum();
+    return spans.stream().mapToLong(span -> Math.min(span.bytes(), MOST_BUFFER_BYTES)).sum();
   }
 
   int longestBlock() {

@@ -13,6 +13,7 @@ public final class KeyGroups<V> implements Iterable<V> {
   private final Function<Bytes, V> decode;
   private final Values values = new Values();
   private final Bytes key = new Bytes();
+  private final Bytes keyCopy = new Bytes();
   private final Bytes keyView = new Bytes();
   private final Bytes value = new Bytes();
   private boolean begun;
@@ -48,9 +49,10 @@ public final class KeyGroups<V> implements Iterable<V> {
     return records.origins().get(origin);
   }
 
-  /** Valid until the next key. The caller may move the view. */
+  /** Valid until the next key. It is a copy, which the caller may change. */
   public Bytes key() {
-    return keyView.set(key.array(), 0, key.length());
+    Keys.copy(key, keyCopy);
+    return keyView.set(keyCopy.array(), 0, key.length());
   }
 
   @Override

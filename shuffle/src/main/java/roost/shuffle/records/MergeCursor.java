@@ -14,8 +14,12 @@ import java.util.stream.Stream;
 public final class MergeCursor extends RecordCursor {
   private static final int UNWANTED = -1;
 
-  /** Also the prefix of keys that start with eight bytes of 255, so {@link #ended} decides. */
-  private static final long LAST = Long.MAX_VALUE;
+  // A record plays with two numbers: its key's prefix, and a tie-break. That has the key's length
+  // up to LONG_KEY, the rank of its origin and its input. Only two long keys need to be looked at.
+  private static final int INPUT_BITS = 24;
+  private static final int LENGTH_SHIFT = 56;
+  private static final long LONG_KEY = Long.BYTES + 1;
+  private static final long ENDED = LONG_KEY + 1;
 
   private final RecordCursor[] inputs;
   private final KeyRange range;
@@ -24,11 +28,13 @@ public final class MergeCursor extends RecordCursor {
   /** For each input, the place of each of its origins among the wanted ones. */
   private final int[][] ranks;
 
-  private final long[] prefixes;
-  private final int[] currentRanks;
-  private final boolean[] ended;
-  private final int[] losers;
-  private int winner = -1;
+  /** For each node of the tree, the prefix and then the tie-break of its loser. */
+  private final long[] losers;
+
+  // Of the record that is on its way up, and then of the winner.
+  private long prefix;
+  private long tie;
+  private boolean started;
 
   public MergeCursor(List<RecordCursor> cursors, Predicate<Origin> wanted, KeyRange range) {
     this.range = range;
@@ -45,10 +51,7 @@ public final class MergeCursor extends RecordCursor {
             .toList();
     ranks = new int[inputs.length][];
     Arrays.setAll(ranks, i -> inputs[i].origins().stream().mapToInt(this::rankOf).toArray());
-    prefixes = new long[inputs.length];
-    currentRanks = new int[inputs.length];
-    ended = new boolean[inputs.length];
-    losers = new int[inputs.length];
+    losers = new long[2 * inputs.length];
   }
 
   public static RecordCursor ofAll(List<RecordCursor> cursors) {
@@ -71,68 +74,83 @@ public final class MergeCursor extends RecordCursor {
     if (inputs.length == 0) {
       return false;
     }
-    winner = winner < 0 ? start(1) : replay(winner);
-    key = inputs[winner].key;
-    value = inputs[winner].value;
-    origin = currentRanks[winner];
-    return !ended[winner] && !range.endsBefore(key);
+    if (!started) {
+      started = true;
+      start(1);
+    } else if (!ended()) {
+      int input = inputOf(tie);
+      advance(input);
+      play((inputs.length + input) / 2, 0);
+    }
+    RecordCursor winner = inputs[inputOf(tie)];
+    key = winner.key;
+    value = winner.value;
+    origin = (int) (tie >>> INPUT_BITS);
+    return !ended() && !range.endsBefore(key);
   }
 
-  /** Returns the winner below a node. Input i is the leaf numbered {@code inputs.length + i}. */
-  private int start(int node) throws IOException {
+  private static int inputOf(long tie) {
+    return (int) tie & ((1 << INPUT_BITS) - 1);
+  }
+
+  private boolean ended() {
+    return tie >>> LENGTH_SHIFT == ENDED;
+  }
+
+  /** Finds the winner below a node. Input i is the leaf numbered {@code inputs.length + i}. */
+  private void start(int node) throws IOException {
     if (node >= inputs.length) {
       int input = node - inputs.length;
       do {
         advance(input);
-      } while (!ended[input] && range.startsAfter(inputs[input].key));
-      return input;
+      } while (!ended() && range.startsAfter(inputs[input].key));
+      return;
     }
-    losers[node] = start(2 * node);
-    return play(node, start(2 * node + 1));
+    start(2 * node);
+    losers[2 * node] = prefix;
+    losers[2 * node + 1] = tie;
+    start(2 * node + 1);
+    play(node, node / 2);
   }
 
-  private int replay(int input) throws IOException {
-    advance(input);
-    for (int node = (inputs.length + input) / 2; node > 0; node /= 2) {
-      input = play(node, input);
+  /** Plays from a node up to below another. Who wins can't be predicted, so that is no branch. */
+  private void play(int from, int above) {
+    long ownPrefix = prefix;
+    long ownTie = tie;
+    for (int node = from; node > above; node >>= 1) {
+      long heldPrefix = losers[2 * node];
+      long heldTie = losers[2 * node + 1];
+      long swap;
+      if (heldPrefix != ownPrefix) {
+        swap = heldPrefix < ownPrefix ? -1 : 0;
+      } else if (heldTie >>> LENGTH_SHIFT == LONG_KEY && ownTie >>> LENGTH_SHIFT == LONG_KEY) {
+        int order = Keys.compare(inputs[inputOf(heldTie)].key, inputs[inputOf(ownTie)].key);
+        swap = (order != 0 ? order : heldTie - ownTie) >> 63;
+      } else {
+        swap = (heldTie - ownTie) >> 63;
+      }
+      long prefixes = (heldPrefix ^ ownPrefix) & swap;
+      long ties = (heldTie ^ ownTie) & swap;
+      losers[2 * node] = heldPrefix ^ prefixes;
+      losers[2 * node + 1] = heldTie ^ ties;
+      ownPrefix ^= prefixes;
+      ownTie ^= ties;
     }
-    return input;
-  }
-
-  private int play(int node, int challenger) {
-    int holder = losers[node];
-    if (precedes(challenger, holder)) {
-      return challenger;
-    }
-    losers[node] = challenger;
-    return holder;
+    prefix = ownPrefix;
+    tie = ownTie;
   }
 
   private void advance(int input) throws IOException {
     RecordCursor cursor = inputs[input];
-    while (!ended[input] && cursor.next()) {
-      int rank = ranks[input][cursor.origin];
+    while (cursor.next()) {
+      long rank = ranks[input][cursor.origin];
       if (rank != UNWANTED) {
-        currentRanks[input] = rank;
-        prefixes[input] = Keys.prefix(cursor.key);
+        prefix = Keys.prefix(cursor.key);
+        tie = Math.min(cursor.key.length(), LONG_KEY) << LENGTH_SHIFT | rank << INPUT_BITS | input;
         return;
       }
     }
-    ended[input] = true;
-    prefixes[input] = LAST;
-  }
-
-  private boolean precedes(int a, int b) {
-    if (prefixes[a] != prefixes[b]) {
-      return prefixes[a] < prefixes[b];
-    }
-    if (ended[a] || ended[b]) {
-      return ended[b];
-    }
-    int order = Keys.compareAfterEqualPrefixes(inputs[a].key, inputs[b].key);
-    if (order == 0) {
-      order = Integer.compare(currentRanks[a], currentRanks[b]);
-    }
-    return order != 0 ? order < 0 : a < b;
+    prefix = Long.MAX_VALUE;
+    tie = ENDED << LENGTH_SHIFT | input;
   }
 }

@@ -10,8 +10,8 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
 /**
- * Reads what a {@link SectionWriter} wrote. A record's bytes stay intact through one further call
- * of {@link #next}, so that a caller can look ahead without copying.
+ * Reads what a {@link SectionWriter} wrote. The bytes of a record that was {@link
+ * SectionWriter#stream streamed} stay intact through one further call of {@link #next}.
  */
 public final class SectionReader extends RecordCursor {
   private static final int LONGEST_BLOCK = Slice.MOST_RECORD_BYTES + SectionWriter.BLOCK_BYTES;
@@ -25,8 +25,7 @@ public final class SectionReader extends RecordCursor {
   private long limit = Long.MAX_VALUE;
   private byte[] block = {};
   private byte[] lastBlock = {};
-  private byte[] restored = new byte[SectionWriter.LONGEST_SHARING_VALUE];
-  private byte[] lastRestored = new byte[SectionWriter.LONGEST_SHARING_VALUE];
+
   private int length;
   private int at;
   private boolean failed;
@@ -72,32 +71,32 @@ public final class SectionReader extends RecordCursor {
     origin = readVarint();
     int code = readVarint();
     int rest = readVarint();
-    if (code % 2 == 1) {
-      key.set(block, at, code / 2);
-      at += code / 2;
+    int shared = 0;
+    if ((code & 1) != 0) {
+      key.set(block, at, code >> 1);
+      at += code >> 1;
+    } else if (code != 0) {
+      // The start goes back in front of the rest, over the last value, which had at least as much.
+      shared = code >> 1;
+      System.arraycopy(block, value.offset(), block, at - shared, shared);
     }
-    if (code % 2 == 1 || code == 0) {
-      value.set(block, at, rest);
-    } else {
-      restore(code / 2, rest);
-    }
+    value.set(block, at - shared, shared + rest);
     at += rest;
     return true;
   }
 
-  private void restore(int shared, int rest) {
-    byte[] free = lastRestored;
-    lastRestored = restored;
-    restored = free;
-    System.arraycopy(value.array(), value.offset(), restored, 0, shared);
-    System.arraycopy(block, at, restored, shared, rest);
-    value.set(restored, 0, shared + rest);
-  }
-
+  /** One or two bytes take no branch, as which it is can't be predicted. A block has one spare. */
   private int readVarint() {
-    int number = Varints.read(block, at);
-    at += Varints.length(number);
-    return number;
+    int first = block[at];
+    int more = first >> 7;
+    int second = block[at + 1] & more;
+    if (second < 0) {
+      int number = Varints.read(block, at);
+      at += Varints.length(number);
+      return number;
+    }
+    at += 1 - more;
+    return (first & 0x7f) | second << 7;
   }
 
   /** Returns false for an empty one. */
@@ -113,9 +112,9 @@ public final class SectionReader extends RecordCursor {
       throw damaged("has an impossible length");
     }
     byte[] free =
-        lastBlock.length >= bytes
+        lastBlock.length > bytes
             ? lastBlock
-            : new byte[Math.max(bytes, SectionWriter.BLOCK_BYTES)];
+            : new byte[Math.max(bytes, SectionWriter.BLOCK_BYTES) + 1];
     lastBlock = block;
     block = free;
     readFully(block, bytes);

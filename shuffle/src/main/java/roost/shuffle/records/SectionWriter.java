@@ -26,14 +26,12 @@ public final class SectionWriter {
   /** A reader of a key range wastes half of this in each run, and the index has 4,096 per GiB. */
   private static final int INDEX_EVERY_BYTES = 256 << 10;
 
-  /** A reader copies a value to put its start back, which only a short one is worth. */
-  static final int LONGEST_SHARING_VALUE = 1024;
-
   private static final int MOST_SHARED_BYTES = 32;
   private static final int LONGEST_INDEXED_KEY = 256;
 
   private final OutputStream out;
   private final long identity;
+  private final boolean shares;
   private final SectionIndex.Builder index = SectionIndex.newBuilder();
   private final Bytes lastKey = new Bytes();
   private final byte[] lastHead = new byte[MOST_SHARED_BYTES];
@@ -43,24 +41,35 @@ public final class SectionWriter {
   private long position;
   private long indexed;
 
-  private SectionWriter(OutputStream out, long identity, long position) {
+  private SectionWriter(OutputStream out, long identity, long position, boolean shares) {
+    this.shares = shares;
     this.out = out;
     this.identity = identity;
     this.position = position;
   }
 
-  /** Writes all the records, from this position of the file or stream with this identity. */
+  /** Writes all the records, from this position of the file with this identity. */
   public static SectionIndex.Builder write(
       RecordCursor records, OutputStream out, long identity, long position) throws IOException {
-    SectionWriter writer = new SectionWriter(out, identity, position);
-    writer.writeOrigins(records.origins());
-    writer.index.setStart(position).setRecordsStart(writer.position);
-    writer.indexed = writer.position;
+    return new SectionWriter(out, identity, position, true).writeAll(records);
+  }
+
+  /** The same for a reducer. Values are left whole, so that it can look ahead without copying. */
+  public static void stream(RecordCursor records, OutputStream out, long identity)
+      throws IOException {
+    new SectionWriter(out, identity, 0, false).writeAll(records);
+  }
+
+  private SectionIndex.Builder writeAll(RecordCursor records) throws IOException {
+    index.setStart(position);
+    writeOrigins(records.origins());
+    index.setRecordsStart(position);
+    indexed = position;
     while (records.next()) {
-      writer.add(records.origin, records.key, records.value);
+      add(records.origin, records.key, records.value);
     }
-    writer.endBlocks();
-    return writer.index.setEnd(writer.position);
+    endBlocks();
+    return index.setEnd(position);
   }
 
   private void writeOrigins(List<Origin> origins) throws IOException {
@@ -81,7 +90,7 @@ public final class SectionWriter {
       indexed = position;
     }
     boolean repeats = !first && Keys.equal(key, lastKey);
-    int shared = share(value, repeats);
+    int shared = shares ? share(value, repeats) : 0;
     int rest = value.length() - shared;
     int at = Varints.write(block, used, origin);
     at = Varints.write(block, at, repeats ? 2 * shared : 2 * key.length() + 1);
@@ -100,8 +109,7 @@ public final class SectionWriter {
    */
   private int share(Bytes value, boolean mayShare) {
     int head = Math.min(value.length(), MOST_SHARED_BYTES);
-    int most =
-        mayShare && value.length() <= LONGEST_SHARING_VALUE ? Math.min(head, lastHeadLength) : 0;
+    int most = mayShare ? Math.min(head, lastHeadLength) : 0;
     int differs =
         Arrays.mismatch(lastHead, 0, most, value.array(), value.offset(), value.offset() + most);
     System.arraycopy(value.array(), value.offset(), lastHead, 0, head);

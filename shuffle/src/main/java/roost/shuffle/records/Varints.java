@@ -6,8 +6,15 @@ final class Varints {
 
   private Varints() {}
 
-  /** Returns the position after the number. */
+  /** Returns the position after the number. Needs room for {@link #MOST_BYTES}. */
   static int write(byte[] array, int position, int value) {
+    if (value < 1 << 14) {
+      // No branch, as which of the two lengths it is can't be predicted.
+      int more = (0x7f - value) >>> 31;
+      array[position] = (byte) (value | more << 7);
+      array[position + 1] = (byte) (value >>> 7);
+      return position + 1 + more;
+    }
     for (; value >= 0x80; value >>>= 7) {
       array[position++] = (byte) (value | 0x80);
     }

@@ -47,7 +47,7 @@ public final class JobSource implements AutoCloseable {
   /** Holds the conversation of {@link roost.wire.proto.PutMapOutput}. */
   public void put(long id, Exchange runner) throws IOException, InterruptedException {
     Output output = new Output(id, folder);
-    outputs.add(output);
+    begin(output);
     try {
       PutPart part = runner.receive(PutPart.parser());
       for (; part.hasBatch(); part = runner.receive(PutPart.parser())) {
@@ -59,10 +59,21 @@ public final class JobSource implements AutoCloseable {
       }
       finish(output, part.getEnd(), cells);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      outputs.drop(output);
+      abandon(output);
       throw e;
     }
     runner.send(Empty.getDefaultInstance());
+  }
+
+  private synchronized void begin(Output output) throws RoostException {
+    check(output);
+    outputs.add(output);
+    own.add(output);
+  }
+
+  private synchronized void abandon(Output output) {
+    own.remove(output);
+    outputs.drop(output);
   }
 
   private void putBatch(Output output, PutPart part, Exchange runner)
@@ -98,8 +109,8 @@ public final class JobSource implements AutoCloseable {
     check(output);
     output.finish(end);
     log.add(output, JobLog.END);
-    if (!keeper.keep(output, cells)) {
-      own.add(output);
+    if (keeper.keep(output, cells)) {
+      own.remove(output);
     }
   }
 

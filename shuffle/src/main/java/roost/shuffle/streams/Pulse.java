@@ -1,7 +1,6 @@
 package roost.shuffle.streams;
 
 import com.google.protobuf.Message;
-import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
 import roost.wire.rpc.Exchange;
 
@@ -13,7 +12,6 @@ public final class Pulse implements AutoCloseable {
   private static final long INTERVAL_MILLIS = 1000;
 
   private boolean closed;
-  private volatile @Nullable RoostException failure;
 
   private Pulse() {}
 
@@ -21,14 +19,6 @@ public final class Pulse implements AutoCloseable {
     Pulse pulse = new Pulse();
     Thread.startVirtualThread(() -> pulse.beat(exchange, signOfLife));
     return pulse;
-  }
-
-  /** Throws if the peer has gone. */
-  void check() throws RoostException {
-    RoostException gone = failure;
-    if (gone != null) {
-      throw gone;
-    }
   }
 
   private synchronized void beat(Exchange exchange, Message signOfLife) {
@@ -39,8 +29,8 @@ public final class Pulse implements AutoCloseable {
           exchange.send(signOfLife);
         }
       }
-    } catch (RoostException e) {
-      failure = e;
+    } catch (RoostException ignored) {
+      // The stream's owner meets the same failure with its next message.
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -54,6 +54,12 @@ class RecordsTest {
     return out.toByteArray();
   }
 
+  private static byte[] streamed(RecordCursor records) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SectionWriter.stream(records, out, 1);
+    return out.toByteArray();
+  }
+
   private static RecordCursor read(byte[] section, long identity) throws IOException {
     return new SectionReader(new ByteArrayInputStream(section), identity, 0, _ -> {});
   }
@@ -113,13 +119,30 @@ class RecordsTest {
               seed % 2 == 0 ? null : Bytes.of(pairs.get(0).key),
               seed % 3 == 0 ? Bytes.of(pairs.get(1).key) : null);
       RecordCursor merged = new MergeCursor(runs, origin -> origin.major() % 5 != 1, range);
-      assertThat(drain(read(section(merged), 1)))
+      assertThat(drain(read(seed < 30 ? section(merged) : streamed(merged), 1)))
           .as("seed " + seed)
           .isEqualTo(
               expected(
                   pairs.stream()
                       .filter(pair -> pair.map % 5 != 1 && range.contains(Bytes.of(pair.key)))));
     }
+  }
+
+  @Test
+  void aReducerThatEditsItsKeyAndValuesInPlaceGetsTheOthersUnchanged() throws IOException {
+    List<Pair> pairs =
+        IntStream.range(101, 104).mapToObj(i -> new Pair(0, new byte[1], i)).toList();
+    KeyGroups<Bytes> groups = new KeyGroups<>(read(streamed(sort(pairs)), 1), value -> value);
+    groups.nextKey();
+    groups.key().array()[0]++;
+
+    List<String> seen = new ArrayList<>();
+    for (Bytes value : groups) {
+      seen.add(value.toString());
+      value.array()[value.offset()]++;
+    }
+
+    assertThat(seen).containsExactly("101", "102", "103");
   }
 
   @Test
@@ -161,7 +184,7 @@ class RecordsTest {
         IntStream.range(0, 100_000)
             .mapToObj(i -> new Pair(i / 30_000, new byte[] {(byte) (i / 70_000)}, i))
             .toList();
-    KeyGroups<Bytes> groups = new KeyGroups<>(read(section(sort(pairs)), 1), value -> value);
+    KeyGroups<Bytes> groups = new KeyGroups<>(read(streamed(sort(pairs)), 1), value -> value);
     int seen = 0;
     while (groups.nextKey()) {
       for (Iterator<Bytes> values = groups.iterator(); values.hasNext(); seen++) {

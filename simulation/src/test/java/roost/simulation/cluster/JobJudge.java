@@ -43,7 +43,7 @@ final class JobJudge {
   }
 
   void boundariesLogged(Boundaries logged) {
-    boundaries = boundaries == null ? logged : boundaries;
+    boundaries = boundaries == null || boundaries.getUncut() ? logged : boundaries;
   }
 
   void recorded(TaskResult result) {

@@ -137,6 +137,8 @@ final class Run {
       if (job.setup.getReduces() == 0) {
         writePart(read.stream().mapToLong(Sums::value).sum());
       } else {
+        // Random too, so that parts which were cut twice would differ.
+        result.addSampledKeys(agent.meta.newId()).addKeyWeights(1);
         shuffle(mapping.output(read, job.has(Sums.FICKLE) ? world.random.nextLong(3) : 0));
       }
     }

@@ -1,0 +1,76 @@
+package roost.scheduler.plan;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import roost.wire.proto.TaskResult;
+
+/** Keys that each stand for some of a job's map output, and the way from them to even ranges. */
+public final class WeightedKeys {
+  /** All keys are held and sorted on the leader. */
+  static final int MOST_KEYS = 400_000;
+
+  /** A prefix of a key divides keys too, and keeps the job's record small. */
+  private static final int MOST_KEY_BYTES = 256;
+
+  /** Parts then differ by about 5%. See journal/parts-after-maps.md. */
+  private static final int KEYS_PER_PART = 1000;
+
+  // Roughly what runners make of the input.
+  private static final int BYTES_PER_CELL = 4 << 20;
+  private static final int KEYS_PER_CELL = 16;
+
+  private record Entry(ByteString key, double weight) {}
+
+  private final List<Entry> entries = new ArrayList<>();
+
+  WeightedKeys() {}
+
+  /** The share of their cells' keys that a kept pipeline's maps should give. */
+  static double shareOfCellKeys(long files, long bytes, int reduces) {
+    double keys = (files + (double) bytes / BYTES_PER_CELL) * KEYS_PER_CELL;
+    return Math.min(MOST_KEYS, KEYS_PER_PART * reduces) / Math.max(1, keys);
+  }
+
+  /** What a kept pipeline's maps gave. */
+  public static WeightedKeys ofMaps(List<TaskResult> results) {
+    WeightedKeys keys = new WeightedKeys();
+    for (TaskResult result : results) {
+      for (int i = 0; i < result.getKeyWeightsCount(); i++) {
+        keys.add(result.getSampledKeys(i), (double) result.getKeyWeights(i));
+      }
+    }
+    return keys;
+  }
+
+  void add(ByteString key, double weight) {
+    entries.add(new Entry(key.substring(0, Math.min(key.size(), MOST_KEY_BYTES)), weight));
+  }
+
+  /**
+   * Where ranges of even weight start, from the second on. Equal ones collapse. The order in which
+   * the keys were added makes no difference.
+   */
+  public List<ByteString> cut(int ranges) {
+    entries.sort(
+        Comparator.comparing(Entry::key, ByteString.unsignedLexicographicalComparator())
+            .thenComparingDouble(Entry::weight));
+    double weightLeft = entries.stream().mapToDouble(Entry::weight).sum();
+    List<ByteString> starts = new ArrayList<>();
+    double inRange = 0;
+    ByteString previous = ByteString.EMPTY;
+    for (Entry each : entries) {
+      int rangesLeft = ranges - starts.size();
+      boolean full = inRange > 0 && inRange + each.weight / 2 >= weightLeft / rangesLeft;
+      if (rangesLeft > 1 && full && !each.key.equals(previous)) {
+        starts.add(each.key);
+        weightLeft -= inRange;
+        inRange = 0;
+      }
+      inRange += each.weight;
+      previous = each.key;
+    }
+    return starts;
+  }
+}

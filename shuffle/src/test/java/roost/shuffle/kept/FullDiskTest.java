@@ -1,0 +1,108 @@
+package roost.shuffle.kept;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.shuffle.files.Disks;
+import roost.shuffle.files.ShuffleFile;
+import roost.shuffle.home.HomeMemory;
+import roost.shuffle.source.Output;
+import roost.shuffle.source.Outputs;
+import roost.throttle.Throttle;
+import roost.wire.proto.KeptCell;
+import roost.wire.proto.KeptCells;
+import roost.wire.proto.KeptLayout;
+import roost.wire.proto.Traffic;
+
+/** A disk of 160 KB has three kept shuffles of 30 KB each. A job is using the oldest. */
+class FullDiskTest {
+  private static final int KB = 1000;
+
+  @TempDir Path root;
+  private final Outputs outputs = new Outputs(1 << 20);
+  private final HomeMemory memory = new HomeMemory(1 << 20, 1);
+  private Disks disks;
+  private KeptShuffles kept;
+
+  @BeforeEach
+  void keepThree() throws IOException {
+    disks =
+        new Disks(
+            List.of(root),
+            Throttle.NONE,
+            _ -> new Disks.Room(160 * KB, 160 * KB - bytesBelow(root.toFile())));
+    kept = new KeptShuffles(disks, outputs, memory);
+    for (int id = 1; id <= 3; id++) {
+      KeptShuffle shuffle = kept.acquire("form", KeptLayout.newBuilder().setId(id).build());
+      append(shuffle.folder().create(), 30);
+      Output output = new Output(id, shuffle.folder());
+      outputs.add(output);
+      shuffle.keep(output, KeptCells.newBuilder().addCells(KeptCell.getDefaultInstance()).build());
+      shuffle.jobs.set(id == 1 ? 1 : 0);
+      shuffle.usedMillis = System.currentTimeMillis() - (4 - id) * 60_000L;
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    kept.close();
+    memory.close();
+  }
+
+  @Test
+  void unusedShufflesGiveWayToMapOutputLeastRecentlyUsedFirst() throws IOException {
+    ShuffleFile log = disks.folder(disk -> disk.resolve("scratch")).create();
+
+    append(log, 55);
+    assertThat(ids()).containsExactly(1L, 2L, 3L);
+    append(log, 10);
+    assertThat(ids()).containsExactly(1L, 3L);
+    append(log, 30);
+    assertThat(ids()).containsExactly(1L);
+    assertThatThrownBy(() -> append(log, 30)).hasMessageContaining("No space is left");
+    assertThat(ids()).containsExactly(1L);
+    assertThat(Stream.of(1, 2, 3).filter(id -> outputs.get(id) != null)).containsExactly(1);
+  }
+
+  @Test
+  void theyCountAsFreeAndGiveWayToStoredFilesOnceAQuarterOfTheDiskIsLeft() throws IOException {
+    assertThat(kept.evictableBytes()).isEqualTo(60 * KB);
+
+    Files.write(root.resolve("block"), new byte[25 * KB]);
+    kept.trim();
+    assertThat(ids()).containsExactly(1L, 2L, 3L);
+    Files.write(root.resolve("block"), new byte[35 * KB]);
+    kept.trim();
+    assertThat(ids()).containsExactly(1L, 3L);
+    Files.write(root.resolve("block"), new byte[125 * KB]);
+    kept.trim();
+    assertThat(ids()).containsExactly(1L);
+  }
+
+  private static void append(ShuffleFile file, int kilobytes) throws IOException {
+    file.append(new byte[kilobytes * KB], 0, kilobytes * KB, Traffic.FOREGROUND);
+  }
+
+  private List<Long> ids() {
+    return kept.all().stream().map(shuffle -> shuffle.layout.getId()).sorted().toList();
+  }
+
+  private static long bytesBelow(File file) {
+    return file.isFile()
+        ? file.length()
+        : Stream.of(Objects.requireNonNull(file.listFiles()))
+            .mapToLong(FullDiskTest::bytesBelow)
+            .sum();
+  }
+}
