@@ -32,6 +32,7 @@ class Cluster(ABC):
     def __init__(self, options: argparse.Namespace, team: Team, conf: Path):
         self.options, self.team, self.is_driver = options, team, team.is_driver
         self.folder: Path = options.dir / "roost"
+        self.saved: Path = options.dir / "saved"
         self.env = dict(os.environ, ROOST_CONF=str(conf))
         # Earlier versions have neither a trash to pass by, nor `du`.
         self.has_trash = "--purge" in self.roost("rm", "--help")
@@ -73,8 +74,19 @@ class Cluster(ABC):
 
     def erase(self) -> None:
         self.stop()
-        shutil.rmtree(self.folder, ignore_errors=True)
+        for folder in self.folder, self.saved:
+            shutil.rmtree(folder, ignore_errors=True)
         self.folder.mkdir()
+        self.team.gather()
+
+    def rewind(self) -> None:
+        """Puts every node's folder back as it was at the first call since the load."""
+        self.stop()
+        if self.saved.exists():
+            shutil.rmtree(self.folder)
+            copy_nodes(self.saved, self.folder)
+        elif self.folder.exists():
+            copy_nodes(self.folder, self.saved)
         self.team.gather()
 
     def forget_kept_input(self) -> None:
@@ -121,3 +133,9 @@ class Cluster(ABC):
     def example(self, name: str) -> list[object]:
         home = self.options.roost.resolve().parents[1]
         return ["run", next(home.glob("*/roost-examples.jar")), f"roost.examples.{name}"]
+
+
+def copy_nodes(source: Path, target: Path) -> None:
+    """Blocks are linked, so no worker may punch holes in them."""
+    shutil.copytree(source, target, symlinks=True, ignore=shutil.ignore_patterns("scratch*", "kept"),
+                    copy_function=lambda file, copy: (os.link if "blocks" in Path(file).relative_to(source).parts else shutil.copy2)(file, copy))
