@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import roost.scan.stats.Equations;
 import roost.scan.stats.LogisticFit;
 import roost.scan.sums.Design;
+import roost.scan.sums.Grid;
 import roost.scan.sums.Moments;
 import roost.scan.sums.Panel;
 import roost.scan.table.Phenotype;
@@ -90,9 +91,10 @@ final class NullModel {
       squares += residuals[slot] * residuals[slot];
     }
     double unit = squares > 0 ? Math.sqrt(squares / residuals.length) : 1;
+    Grid grid = new Grid(residuals.length);
     for (int slot : usable) {
-      double residual = residuals[slot] / unit;
-      residuals[slot] = Math.abs(residual) < Panel.LEAST_RESIDUAL ? Panel.LEAST_RESIDUAL : residual;
+      double residual = grid.round(residuals[slot] / unit);
+      residuals[slot] = residual == 0 ? grid.step() : residual;
     }
     return unit;
   }

@@ -14,18 +14,19 @@ public final class Design {
   /** Row after row, each starting with a 1. */
   final double[] rows;
 
-  /** No column's sum of squares may pass the number of slots. */
+  /** No column's sum of squares may pass the number of slots. Values are rounded to the grid. */
   public Design(List<double[]> columns, char[] levels) {
     this.levels = levels;
     layout = new Layout(columns.size(), levels.length == 0 ? 1 : levels[levels.length - 1] + 1);
     rows = Layout.allocate(Math.multiplyExact(levels.length, layout.columns()));
     levelEnds = new int[layout.levels()];
+    Grid grid = new Grid(levels.length);
     double[][] values = columns.toArray(double[][]::new);
     for (int slot = 0, at = 0; slot < levels.length; slot++) {
       levelEnds[levels[slot]] = slot + 1;
       rows[at++] = 1;
       for (double[] column : values) {
-        rows[at++] = column[slot];
+        rows[at++] = grid.round(column[slot]);
       }
     }
   }

@@ -8,12 +8,20 @@ final class LackingLanes {
   /** Lanes are taken this many at a time, since overshooting is cheaper than a wrong guess. */
   private static final int STRIDE = 4;
 
-  /**
-   * Each has a place in the list, counted from the first, times the greatest width, plus a lane.
-   */
+  private static final int LANE_BITS = Integer.numberOfTrailingZeros(Panel.MAX_WIDTH);
+
+  /** Each has a {@link #place} in the list, counted from the first that was given, and a lane. */
   final int[] pairs = new int[CHUNK * Panel.MAX_WIDTH + STRIDE];
 
   private final int[] masks = new int[CHUNK];
+
+  static int place(int pair) {
+    return pair >>> LANE_BITS;
+  }
+
+  static int lane(int pair) {
+    return pair & (Panel.MAX_WIDTH - 1);
+  }
 
   /** Returns how many pairs there are. They are in the order of the slots. */
   int pair(Panel panel, int[] slots, int from, int to) {
@@ -28,7 +36,7 @@ final class LackingLanes {
       int end = count + Integer.bitCount(lanes);
       do {
         for (int j = 0; j < STRIDE; j++, lanes &= lanes - 1) {
-          pairs[count + j] = i * Panel.MAX_WIDTH + Integer.numberOfTrailingZeros(lanes);
+          pairs[count + j] = (i << LANE_BITS) + Integer.numberOfTrailingZeros(lanes);
         }
         count += STRIDE;
       } while (count < end);

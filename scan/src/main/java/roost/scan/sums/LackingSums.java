@@ -23,6 +23,9 @@ final class LackingSums {
   }
 
   void addCarriers(Panel panel, int variant, Listed list, int from, int to) {
+    if (to - from > panel.width()) {
+      carriers.prefetch(variant * panel.width(), panel.width(), list.slots()[from]);
+    }
     for (int start = from; start < to; start += LackingLanes.CHUNK) {
       int count = lanes.pair(panel, list.slots(), start, Math.min(to, start + LackingLanes.CHUNK));
       carriers.scatter(variant * panel.width(), list, start, lanes.pairs, count);
@@ -37,11 +40,11 @@ final class LackingSums {
       int count =
           lanes.pair(panel, slots, start, Math.min(missing.to(), start + LackingLanes.CHUNK));
       for (int i = 0; i < count; i++) {
-        int lane = lanes.pairs[i] & (Panel.MAX_WIDTH - 1);
+        int lane = LackingLanes.lane(lanes.pairs[i]);
         if (sizes[lane] == lists[lane].length) {
           lists[lane] = Arrays.copyOf(lists[lane], 2 * sizes[lane] + 16);
         }
-        lists[lane][sizes[lane]++] = slots[start + lanes.pairs[i] / Panel.MAX_WIDTH];
+        lists[lane][sizes[lane]++] = slots[start + LackingLanes.place(lanes.pairs[i])];
       }
     }
   }

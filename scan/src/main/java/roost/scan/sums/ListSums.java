@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * One panel's sums over the samples of whole lists, which a machine's reducers share.
  *
  * <p>Neighbouring variants mostly come from the same lists, so a total is moved from one set of
- * lists to the next. A list's sums are first rounded to a grid on which all totals are exact. So a
+ * lists to the next. A list's sums are first rounded to the {@link Grid}, on which all totals are exact. So a
  * total depends on its lists alone, and not on the way there, or on what was cached.
  */
 public final class ListSums {
@@ -20,8 +20,8 @@ public final class ListSums {
   private final boolean keepsLast;
   private final AtomicReferenceArray<double[]> cached;
 
-  /** Adding it rounds a sum to the grid. No sum passes the number of slots. */
-  private final double rounder;
+  /** No sum passes the number of slots. */
+  private final Grid grid;
 
   private volatile List<Total> last;
 
@@ -35,7 +35,7 @@ public final class ListSums {
     this.room = room;
     length = layout.sampleSums() * width;
     cached = new AtomicReferenceArray<>(lists.size());
-    rounder = Math.scalb(1.5, Math.getExponent(lists.slots() + 1.0) + 3);
+    grid = new Grid(lists.slots());
     keepsLast = reserve(2);
     last = List.of(new Total(), new Total());
   }
@@ -113,7 +113,7 @@ public final class ListSums {
     double[] sums = Layout.allocate(length);
     summer.addSamples(panel, Listed.of(lists.slotsOf(list)), sums);
     for (int i = 0; i < length; i++) {
-      sums[i] = sums[i] + rounder - rounder;
+      sums[i] = grid.round(sums[i]);
     }
     return sums;
   }

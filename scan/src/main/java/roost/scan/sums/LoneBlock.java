@@ -5,6 +5,7 @@ import java.util.Arrays;
 /**
  * The sums of {@link SharedBlock}, to the last bit, for a phenotype that has a panel to itself. It
  * has nothing to share, so those with its residuals are made in the same passes as the others.
+ * Sums of bits are exact, so they simply pass over the samples that lack it.
  */
 public final class LoneBlock implements BlockSums {
   private final Design design;
@@ -14,10 +15,9 @@ public final class LoneBlock implements BlockSums {
   private final CarrierSums lackingCarriers;
   private final double[] lackingUncalled;
 
-  /** Sets of slots: all, and those that lack the phenotype. */
-  private final long[] everyone;
+  /** The slots that have the phenotype. */
+  private final long[] usable;
 
-  private final long[] lacking;
   private Listed chosen = Listed.of(new int[0]);
   private Block block = Block.EMPTY;
 
@@ -31,9 +31,7 @@ public final class LoneBlock implements BlockSums {
     allCarriers = new CarrierSums(design);
     lackingCarriers = new CarrierSums(design);
     lackingUncalled = new double[moments.length()];
-    lacking = new long[Math.ceilDiv(design.slots(), Long.SIZE)];
-    everyone = new long[lacking.length];
-    Arrays.fill(everyone, -1);
+    usable = new long[Math.ceilDiv(design.slots(), Long.SIZE)];
   }
 
   @Override
@@ -44,11 +42,11 @@ public final class LoneBlock implements BlockSums {
   @Override
   public void start(Panel panel, int lanes) {
     double[] residuals = panel.residuals();
-    findLacking(residuals);
+    findUsable(residuals);
     int doubles = design.layout().columns() + 1;
     allCarriers.clear(block.size());
     lackingCarriers.clear(block.size());
-    tiles.visitCarriers(
+    tiles.visit(
         doubles,
         block.carriers(),
         (i, list, from, to) -> {
@@ -58,25 +56,22 @@ public final class LoneBlock implements BlockSums {
             lackingCarriers.add(i, chosen, 0, count, residuals);
           }
         },
-        (i, bits, from, to) -> {
-          allCarriers.add(i, bits, everyone, from, to, residuals);
-          lackingCarriers.add(i, bits, lacking, from, to, residuals);
-        });
+        (i, bits, from, to) -> allCarriers.add(i, bits, usable, from, to, residuals));
     allUncalled = Layout.cleared(allUncalled, block.size() * moments.length());
-    tiles.visitUncalled(
+    tiles.visit(
         doubles,
         block.missing(),
         (i, list, from, to) ->
             moments.add(list.slots(), from, to, residuals, allUncalled, i * moments.length()));
   }
 
-  private void findLacking(double[] residuals) {
-    for (int word = 0; word < lacking.length; word++) {
+  private void findUsable(double[] residuals) {
+    for (int word = 0; word < usable.length; word++) {
       long bits = 0;
       for (int slot = word << 6; slot < Math.min(design.slots(), (word + 1) << 6); slot++) {
-        bits |= (1L - Panel.has(residuals[slot])) << slot;
+        bits |= (long) Panel.has(residuals[slot]) << slot;
       }
-      lacking[word] = bits;
+      usable[word] = bits;
     }
   }
 
@@ -90,7 +85,7 @@ public final class LoneBlock implements BlockSums {
     int count = 0;
     for (int i = from; i < to; i++) {
       places[count] = i;
-      count += (int) (lacking[slots[i] >>> 6] >>> slots[i]) & 1;
+      count += (int) (~usable[slots[i] >>> 6] >>> slots[i]) & 1;
     }
     for (int i = 0; i < count; i++) {
       chosen.units()[i] = list.units().length == 0 ? 0 : list.units()[places[i]];

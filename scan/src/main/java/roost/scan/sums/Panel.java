@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * Phenotypes of one kind, side by side. One number describes a sample: its residual, which is 0
- * only if it lacks the phenotype. Its weight is 1 in a linear panel. In the other kind the residual
+ * only if it lacks the phenotype. In a linear panel it lies on the {@link Grid}, and its weight is 1. In the other kind the residual
  * is y − μ, which gives y by its sign, and the weight μ(1 − μ).
  *
  * @param width 1, or what {@link #widthFor} gives
@@ -12,9 +12,6 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Panel(Design design, boolean linear, int width, double[] residuals) {
-  /** Stands for a residual of 0. Its square is still a normal number. */
-  public static final double LEAST_RESIDUAL = 1e-100;
-
   /** One for each bit of {@link #lackingLanes}. Wider panels would share little more. */
   public static final int MAX_WIDTH = Integer.SIZE;
 

@@ -1,5 +1,6 @@
 package roost.scan.sums;
 
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import static roost.scan.sums.Packed.STRIP;
 import static roost.scan.sums.Products.FEATURES_AT_ONCE;
 import static roost.scan.sums.Products.LANES;
@@ -57,7 +58,7 @@ final class ResidualSums {
       int count = Math.min(CHUNK, to - start);
       residuals.pick(carriers.slots(), start, count, width);
       for (int i = 0; i < count; i++) {
-        factors[i] = units[start + i];
+        factors[i] = units[start + i] * CarrierSums.COPIES_PER_UNIT;
       }
       Products.addScaled(residuals, width, factors, 0, count, scores, variant * width);
     }
@@ -99,7 +100,7 @@ final class ResidualSums {
   /** Sets them in the usual layouts. */
   void copyTo(int lane, int variant, double[] uncalled, double[] carriers) {
     int at = variantAt(variant) + lane;
-    carriers[Layout.SCORE] = scores[variant * width + lane];
+    carriers[Layout.SCORE] = scores[variant * width + lane] * UNITS_PER_COPY;
     uncalled[Layout.OUTCOME] = sums[at];
     for (int level = 0; level < layout.levels(); level++) {
       for (int j = 0; j < layout.columns(); j++) {

@@ -40,13 +40,13 @@ public final class SharedBlock implements BlockSums {
   public void take(Block block) {
     this.block = block;
     allCarriers.clear(block.size());
-    tiles.visitCarriers(
+    tiles.visit(
         layout.columns() + 1,
         block.carriers(),
         (i, list, from, to) -> allCarriers.add(i, list, from, to, noResiduals),
         (i, bits, from, to) -> allCarriers.add(i, bits, everyone, from, to, noResiduals));
     allUncalled = Layout.cleared(allUncalled, block.size() * moments.length());
-    tiles.visitUncalled(
+    tiles.visit(
         layout.columns(),
         block.missing(),
         (i, list, from, to) ->
@@ -55,17 +55,14 @@ public final class SharedBlock implements BlockSums {
 
   @Override
   public void start(Panel panel, int lanes) {
-    int doubles = panel.width() + layout.columns();
     residuals.start(panel, block.size());
     lacking.carriers.clear(block.size() * panel.width());
-    tiles.visitCarriers(
-        doubles,
+    tiles.visit(panel.width(), block.carriers(), residuals::addCarriers);
+    tiles.visit(
+        layout.columns() + 1,
         block.carriers(),
-        (i, list, from, to) -> {
-          residuals.addCarriers(i, list, from, to);
-          lacking.addCarriers(panel, i, list, from, to);
-        });
-    tiles.visitUncalled(doubles, block.missing(), residuals::addUncalled);
+        (i, list, from, to) -> lacking.addCarriers(panel, i, list, from, to));
+    tiles.visit(panel.width() + layout.columns(), block.missing(), residuals::addUncalled);
   }
 
   @Override

@@ -1,6 +1,9 @@
 package roost.scan.sums;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Takes some variants through the slots together, a tile at a time, so that a slot's rows come from
@@ -8,11 +11,14 @@ import java.util.List;
  * have one level. The sizes are from journal/many-phenotypes.md. Not thread-safe.
  */
 final class Tiles {
-  /** Well within a core's second cache. */
-  private static final int CARRIER_BYTES = 256 << 10;
+  /** For variants that use many of a tile's rows. It is well within a core's second cache. */
+  private static final int FINE_BYTES = Integer.getInteger("ct",256) << 10;
 
-  /** Few samples are uncalled, and their sums are many. Smaller tiles would only move those. */
-  private static final int UNCALLED_BYTES = 2048 << 10;
+  /** For the others, to whom a visit costs more than its few rows. */
+  private static final int COARSE_BYTES = Integer.getInteger("ut",2048) << 10;
+
+  /** A list of more than one slot in so many takes the fine tiles. */
+  private static final int SPARSE = Integer.getInteger("sp",24);
 
   /** Takes a stretch of one variant's list. */
   @FunctionalInterface
@@ -33,64 +39,82 @@ final class Tiles {
     this.design = design;
   }
 
-  /** For a visitor that reads so many doubles of each slot, as the others are. */
-  void visitUncalled(int doubles, List<Listed> lists, Visitor visitor) {
-    visit(UNCALLED_BYTES / doubles, lists, visitor, listing(visitor));
+  /** For a visitor that reads so many doubles of each slot. It gets bits as lists. */
+  void visit(int doubles, List<? extends Carriers> variants, Visitor visitor) {
+    visit(
+        doubles,
+        variants,
+        visitor,
+        (variant, bits, from, to) -> {
+          Listed list = lister.of(bits, from, to);
+          if (list.size() > 0) {
+            visitor.visit(variant, list, 0, list.size());
+          }
+        });
   }
 
-  void visitCarriers(int doubles, List<Carriers> carriers, Visitor visitor) {
-    visitCarriers(doubles, carriers, visitor, listing(visitor));
-  }
-
-  void visitCarriers(int doubles, List<Carriers> carriers, Visitor lists, BitsVisitor bits) {
-    visit(CARRIER_BYTES / doubles, carriers, lists, bits);
-  }
-
-  private BitsVisitor listing(Visitor visitor) {
-    return (variant, bits, from, to) -> {
-      Listed list = lister.of(bits, from, to);
-      if (list.size() > 0) {
-        visitor.visit(variant, list, 0, list.size());
-      }
-    };
-  }
-
-  private void visit(
-      int bytesPerColumn, List<? extends Carriers> variants, Visitor lists, BitsVisitor bits) {
-    int tile = Products.roundUp(Math.max(1, bytesPerColumn / Double.BYTES), Long.SIZE);
-    Carriers[] sets = variants.toArray(Carriers[]::new);
-    int[] done = new int[sets.length];
-    // No variant has a slot left before its own here, so a rare one is passed at a glance.
-    int[] next = new int[sets.length];
+  void visit(int doubles, List<? extends Carriers> variants, Visitor lists, BitsVisitor bits) {
+    Walk dense = new Walk(variants, this::isDense, lists, bits);
+    Walk sparse = new Walk(variants, slots -> !isDense(slots), lists, bits);
+    int fine = Products.roundUp(Math.max(1, FINE_BYTES / Double.BYTES / doubles), Long.SIZE);
+    int coarse = fine * (COARSE_BYTES / FINE_BYTES);
     for (int start = 0, end; start < design.slots(); start = end) {
-      end = Math.min(start / tile * tile + tile, design.endOfLevel(start));
-      visitTile(start, end, sets, done, next, lists, bits);
+      int endOfLevel = design.endOfLevel(start);
+      end = Math.min(start / fine * fine + fine, endOfLevel);
+      dense.visit(start, end);
+      if (end == endOfLevel || end % coarse == 0) {
+        sparse.visit(start, end);
+      }
     }
   }
 
-  private static void visitTile(
-      int start,
-      int end,
-      Carriers[] sets,
-      int[] done,
-      int[] next,
-      Visitor lists,
-      BitsVisitor bits) {
-    for (int i = 0; i < sets.length; i++) {
-      if (next[i] >= end) {
-        continue;
-      }
-      if (sets[i] instanceof Listed list) {
-        int from = list.from() + done[i];
-        int to = firstFrom(list.slots(), from, list.to(), end);
-        if (to > from) {
-          lists.visit(i, list, from, to);
+  private boolean isDense(Carriers slots) {
+    return !(slots instanceof Listed list) || list.size() > design.slots() / SPARSE;
+  }
+
+  /** Some of a block's variants, and how far each has come. */
+  private static final class Walk {
+    private final int[] numbers;
+    private final Carriers[] sets;
+    private final Visitor lists;
+    private final BitsVisitor bits;
+    private final int[] done;
+
+    /** A list has no slot left before this one, so a rare variant is passed at a glance. */
+    private final int[] next;
+
+    Walk(
+        List<? extends Carriers> all, Predicate<Carriers> chosen, Visitor lists, BitsVisitor bits) {
+      this.lists = lists;
+      this.bits = bits;
+      numbers = IntStream.range(0, all.size()).filter(i -> chosen.test(all.get(i))).toArray();
+      sets = Arrays.stream(numbers).mapToObj(all::get).toArray(Carriers[]::new);
+      done = new int[sets.length];
+      next = new int[sets.length];
+    }
+
+    /** Takes each up to the end of a tile. Lists go on from where they were. */
+    void visit(int start, int end) {
+      for (int i = 0; i < sets.length; i++) {
+        if (next[i] >= end) {
+          continue;
         }
-        done[i] = to - list.from();
-        next[i] = to < list.to() ? list.slots()[to] : Integer.MAX_VALUE;
-      } else {
-        bits.visit(i, (CarrierBits) sets[i], start, end);
+        if (sets[i] instanceof Listed list) {
+          visit(i, list, end);
+        } else {
+          bits.visit(numbers[i], (CarrierBits) sets[i], start, end);
+        }
       }
+    }
+
+    private void visit(int i, Listed list, int end) {
+      int from = list.from() + done[i];
+      int to = firstFrom(list.slots(), from, list.to(), end);
+      if (to > from) {
+        lists.visit(numbers[i], list, from, to);
+      }
+      done[i] = to - list.from();
+      next[i] = to < list.to() ? list.slots()[to] : Integer.MAX_VALUE;
     }
   }
 

@@ -34,7 +34,7 @@ public final class WeightedBlock implements BlockSums {
     WeightedSums summer = summers.of(panel);
     summedVariant = NONE;
     carrierSums = Layout.cleared(carrierSums, each * block.size());
-    tiles.visitCarriers(
+    tiles.visit(
         layout.columns() + panel.width(),
         block.carriers(),
         (i, list, from, to) -> summer.addCarriers(panel, list, from, to, carrierSums, i * each));
