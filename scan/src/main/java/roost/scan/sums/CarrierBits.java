@@ -20,12 +20,13 @@ public record CarrierBits(long[] words) implements Carriers {
     return words.length / 2 * Long.SIZE;
   }
 
-  /** The carriers of one word that are among the slots from {@code from} up to {@code to}. */
-  long carrying(int word, int from, int to) {
-    long bits = words[2 * word];
-    if (word == from >>> 6) {
-      bits &= -1L << from;
-    }
+  long carrying(int word) {
+    return words[2 * word];
+  }
+
+  /** The bits of a word that stand for the slots from {@code from} up to {@code to}. */
+  static long within(int word, int from, int to) {
+    long bits = word == from >>> 6 ? -1L << from : -1L;
     return word == to >>> 6 ? bits & ~(-1L << to) : bits;
   }
 

@@ -41,7 +41,7 @@ public final class CarrierLister {
     Arrays.fill(units, 0, most, (char) UNITS_PER_COPY);
     int count = 0;
     for (int word = from >>> 6; word << 6 < to; word++) {
-      long carrying = bits.carrying(word, from, to);
+      long carrying = bits.carrying(word) & CarrierBits.within(word, from, to);
       for (long twos = bits.homozygous(word) & carrying; twos != 0; twos &= twos - 1) {
         units[count + Long.bitCount(carrying & (twos - 1) & ~twos)] = 2 * UNITS_PER_COPY;
       }

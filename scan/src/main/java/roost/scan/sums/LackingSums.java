@@ -23,9 +23,6 @@ final class LackingSums {
   }
 
   void addCarriers(Panel panel, int variant, Listed list, int from, int to) {
-    if (to - from > panel.width()) {
-      carriers.prefetch(variant * panel.width(), panel.width(), list.slots()[from]);
-    }
     for (int start = from; start < to; start += LackingLanes.CHUNK) {
       int count = lanes.pair(panel, list.slots(), start, Math.min(to, start + LackingLanes.CHUNK));
       carriers.scatter(variant * panel.width(), list, start, lanes.pairs, count);

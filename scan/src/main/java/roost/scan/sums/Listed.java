@@ -9,6 +9,8 @@ import java.util.Arrays;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Listed(int[] slots, char[] units, int from, int to) implements Carriers {
+  static final Listed NONE = of(new int[0]);
+
   public static Listed of(int[] slots) {
     return new Listed(slots, new char[0], 0, slots.length);
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 public final class LoneBlock implements BlockSums {
   private final Design design;
   private final Tiles tiles;
+  private final CommonSums common;
   private final Moments moments;
   private final CarrierSums allCarriers;
   private final CarrierSums lackingCarriers;
@@ -18,7 +19,7 @@ public final class LoneBlock implements BlockSums {
   /** The slots that have the phenotype. */
   private final long[] usable;
 
-  private Listed chosen = Listed.of(new int[0]);
+  private Listed chosen = Listed.NONE;
   private Block block = Block.EMPTY;
 
   /** By variant, in the form of {@link #moments}. */
@@ -27,6 +28,7 @@ public final class LoneBlock implements BlockSums {
   public LoneBlock(Design design) {
     this.design = design;
     tiles = new Tiles(design);
+    common = new CommonSums(design);
     moments = new Moments(design);
     allCarriers = new CarrierSums(design);
     lackingCarriers = new CarrierSums(design);
@@ -46,17 +48,17 @@ public final class LoneBlock implements BlockSums {
     int doubles = design.layout().columns() + 1;
     allCarriers.clear(block.size());
     lackingCarriers.clear(block.size());
+    common.add(block.common(), usable, residuals, allCarriers);
     tiles.visit(
         doubles,
-        block.carriers(),
+        block.listedCarriers(),
         (i, list, from, to) -> {
           allCarriers.add(i, list, from, to, residuals);
           int count = chooseLacking(list, from, to);
           if (count > 0) {
             lackingCarriers.add(i, chosen, 0, count, residuals);
           }
-        },
-        (i, bits, from, to) -> allCarriers.add(i, bits, usable, from, to, residuals));
+        });
     allUncalled = Layout.cleared(allUncalled, block.size() * moments.length());
     tiles.visit(
         doubles,

@@ -9,6 +9,8 @@ import java.util.Arrays;
 public final class SharedBlock implements BlockSums {
   private final Layout layout;
   private final Tiles tiles;
+  private final CommonSums common;
+  private final CommonLacking commonLacking;
   private final Moments moments;
   private final CarrierSums allCarriers;
   private final LackingSums lacking;
@@ -26,6 +28,8 @@ public final class SharedBlock implements BlockSums {
   public SharedBlock(Design design) {
     layout = design.layout();
     tiles = new Tiles(design);
+    common = new CommonSums(design);
+    commonLacking = new CommonLacking(design);
     moments = new Moments(design);
     allCarriers = new CarrierSums(design);
     lacking = new LackingSums(design);
@@ -40,11 +44,11 @@ public final class SharedBlock implements BlockSums {
   public void take(Block block) {
     this.block = block;
     allCarriers.clear(block.size());
+    common.add(block.common(), everyone, noResiduals, allCarriers);
     tiles.visit(
         layout.columns() + 1,
-        block.carriers(),
-        (i, list, from, to) -> allCarriers.add(i, list, from, to, noResiduals),
-        (i, bits, from, to) -> allCarriers.add(i, bits, everyone, from, to, noResiduals));
+        block.listedCarriers(),
+        (i, list, from, to) -> allCarriers.add(i, list, from, to, noResiduals));
     allUncalled = Layout.cleared(allUncalled, block.size() * moments.length());
     tiles.visit(
         layout.columns(),
@@ -58,9 +62,10 @@ public final class SharedBlock implements BlockSums {
     residuals.start(panel, block.size());
     lacking.carriers.clear(block.size() * panel.width());
     tiles.visit(panel.width(), block.carriers(), residuals::addCarriers);
+    commonLacking.add(block.common(), panel, lacking.carriers);
     tiles.visit(
         layout.columns() + 1,
-        block.carriers(),
+        block.listedCarriers(),
         (i, list, from, to) -> lacking.addCarriers(panel, i, list, from, to));
     tiles.visit(panel.width() + layout.columns(), block.missing(), residuals::addUncalled);
   }

@@ -26,12 +26,7 @@ final class Tiles {
     void visit(int variant, Listed list, int from, int to);
   }
 
-  /** Takes one variant's slots from {@code from} up to {@code to}. */
-  @FunctionalInterface
-  interface BitsVisitor {
-    void visit(int variant, CarrierBits bits, int from, int to);
-  }
-
+  static final boolean PRE = Boolean.getBoolean("pre"); long fetched;
   private final Design design;
   private final CarrierLister lister = new CarrierLister();
 
@@ -41,26 +36,14 @@ final class Tiles {
 
   /** For a visitor that reads so many doubles of each slot. It gets bits as lists. */
   void visit(int doubles, List<? extends Carriers> variants, Visitor visitor) {
-    visit(
-        doubles,
-        variants,
-        visitor,
-        (variant, bits, from, to) -> {
-          Listed list = lister.of(bits, from, to);
-          if (list.size() > 0) {
-            visitor.visit(variant, list, 0, list.size());
-          }
-        });
-  }
-
-  void visit(int doubles, List<? extends Carriers> variants, Visitor lists, BitsVisitor bits) {
-    Walk dense = new Walk(variants, this::isDense, lists, bits);
-    Walk sparse = new Walk(variants, slots -> !isDense(slots), lists, bits);
+    Walk dense = new Walk(variants, this::isDense, visitor);
+    Walk sparse = new Walk(variants, slots -> !isDense(slots), visitor);
     int fine = Products.roundUp(Math.max(1, FINE_BYTES / Double.BYTES / doubles), Long.SIZE);
     int coarse = fine * (COARSE_BYTES / FINE_BYTES);
     for (int start = 0, end; start < design.slots(); start = end) {
       int endOfLevel = design.endOfLevel(start);
       end = Math.min(start / fine * fine + fine, endOfLevel);
+      if (PRE && variants.size() > 200 && variants.getFirst() instanceof Listed l && l.units().length == 0 && l.size()>0) { long b = 0; int c = design.layout().columns(); for (int at = start * c; at < end * c; at += 8) b += Double.doubleToRawLongBits(design.rows[at]); fetched = b; }
       dense.visit(start, end);
       if (end == endOfLevel || end % coarse == 0) {
         sparse.visit(start, end);
@@ -73,20 +56,17 @@ final class Tiles {
   }
 
   /** Some of a block's variants, and how far each has come. */
-  private static final class Walk {
+  private final class Walk {
     private final int[] numbers;
     private final Carriers[] sets;
-    private final Visitor lists;
-    private final BitsVisitor bits;
+    private final Visitor visitor;
     private final int[] done;
 
     /** A list has no slot left before this one, so a rare variant is passed at a glance. */
     private final int[] next;
 
-    Walk(
-        List<? extends Carriers> all, Predicate<Carriers> chosen, Visitor lists, BitsVisitor bits) {
-      this.lists = lists;
-      this.bits = bits;
+    Walk(List<? extends Carriers> all, Predicate<Carriers> chosen, Visitor visitor) {
+      this.visitor = visitor;
       numbers = IntStream.range(0, all.size()).filter(i -> chosen.test(all.get(i))).toArray();
       sets = Arrays.stream(numbers).mapToObj(all::get).toArray(Carriers[]::new);
       done = new int[sets.length];
@@ -102,7 +82,10 @@ final class Tiles {
         if (sets[i] instanceof Listed list) {
           visit(i, list, end);
         } else {
-          bits.visit(numbers[i], (CarrierBits) sets[i], start, end);
+          Listed list = lister.of((CarrierBits) sets[i], start, end);
+          if (list.size() > 0) {
+            visitor.visit(numbers[i], list, 0, list.size());
+          }
         }
       }
     }
@@ -111,7 +94,7 @@ final class Tiles {
       int from = list.from() + done[i];
       int to = firstFrom(list.slots(), from, list.to(), end);
       if (to > from) {
-        lists.visit(numbers[i], list, from, to);
+        visitor.visit(numbers[i], list, from, to);
       }
       done[i] = to - list.from();
       next[i] = to < list.to() ? list.slots()[to] : Integer.MAX_VALUE;
