@@ -82,8 +82,7 @@ final class FullFirth {
   /** Factors the equations, takes the covariates out of the genotype, and returns Σwg̃². */
   private double adjustGenotype() {
     Arrays.setAll(scratch, i -> weights[i] * genotype[i]);
-    Arrays.fill(sums, 0);
-    summer.addSamples(slots, weights, scratch, sums);
+    summer.sumSamples(slots, weights, scratch, sums);
     equations.factor(sums);
     solve();
     double variance = 0;

@@ -48,11 +48,11 @@ public final class LogisticFit {
     double gain = Double.POSITIVE_INFINITY;
     boolean settled = false;
     for (int steps = 0; ; steps++) {
-      Arrays.fill(sums, 0);
       if (settled) {
+        Arrays.fill(sums, 0);
         summer.addResiduals(slots, i -> outcomes[slots[i]], sums);
       } else {
-        summer.addSamples(panel, Listed.of(slots), sums);
+        summer.sumSamples(panel, Listed.of(slots), sums);
         equations.factor(sums);
       }
       equations.whiten(sums, layout::residuals, whitened);

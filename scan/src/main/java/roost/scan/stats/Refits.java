@@ -54,7 +54,7 @@ final class Refits {
     setResiduals(fit, subject, calls.missing());
     setResiduals(fit, subject, lister.of(calls.carriers()));
     double[] samples = Layout.allocate(design.layout().sampleSums());
-    summer.addSamples(panel(), calls.missing(), samples);
+    summer.sumSamples(panel(), calls.missing(), samples);
     for (int i = 0; i < samples.length; i++) {
       samples[i] = fit.sums()[i] - samples[i];
     }
@@ -88,7 +88,7 @@ final class Refits {
     }
     LogisticFit model = LogisticFit.fit(design, slots, residuals);
     double[] sums = Layout.allocate(design.layout().sampleSums());
-    summer.addSamples(panel(), Listed.of(slots), sums);
+    summer.sumSamples(panel(), Listed.of(slots), sums);
     return new Fit(model, sums);
   }
 

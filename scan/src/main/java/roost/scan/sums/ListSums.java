@@ -111,7 +111,7 @@ public final class ListSums {
 
   private double[] sum(int list, Panel panel, WeightedSums summer) {
     double[] sums = Layout.allocate(length);
-    summer.addSamples(panel, Listed.of(lists.slotsOf(list)), sums);
+    summer.sumSamples(panel, Listed.of(lists.slotsOf(list)), sums);
     for (int i = 0; i < length; i++) {
       sums[i] = grid.round(sums[i]);
     }

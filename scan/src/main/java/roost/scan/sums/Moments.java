@@ -17,6 +17,7 @@ public final class Moments {
   private final Layout layout;
   private final int columns;
   private final Packed packed;
+  private final Packed weighted;
 
   /** Where the patches start for each four rows of the triangle, and then where they end. */
   private final int[] bands;
@@ -35,6 +36,7 @@ public final class Moments {
     layout = design.layout();
     columns = layout.columns();
     packed = new Packed(columns + 1);
+    weighted = new Packed(columns + 1);
     bands = new int[columns / FEATURES_AT_ONCE + 2];
     for (int band = 1; band < bands.length; band++) {
       bands[band] = bands[band - 1] + PATCH * Math.ceilDiv(band * FEATURES_AT_ONCE, STRIP);
@@ -79,10 +81,22 @@ public final class Moments {
       if (residuals != null) {
         takeResiduals(residuals, slots, start, end - start);
       }
-      swapLevel(design.level(slots[start]), own, first);
-      multiply(residuals == null ? columns : columns + 1, end - start, own, first);
-      swapLevel(design.level(slots[start]), own, first);
+      int rows = residuals == null ? columns : columns + 1;
+      multiply(packed, rows, design.level(slots[start]), end - start, own, first);
     }
+  }
+
+  /**
+   * Adds at most {@link Packed#ROWS} samples of one level, with a weight and a residual for each.
+   * The weight goes with the later of two columns of x, and plays no part in sums with a residual.
+   */
+  void addWeighted(
+      int[] slots, int from, int count, double[] weights, double[] residuals, double[] own) {
+    packed.take(design.rows, columns, slots, from, count);
+    weighted.scaleRows(packed, columns, weights, count);
+    packed.setColumn(columns, residuals, count);
+    weighted.setColumn(columns, residuals, count);
+    multiply(weighted, columns + 1, design.level(slots[from]), count, own, 0);
   }
 
   private void takeResiduals(double[] residuals, int[] slots, int from, int count) {
@@ -93,12 +107,14 @@ public final class Moments {
     }
   }
 
-  private void multiply(int rows, int count, double[] own, int first) {
+  private void multiply(Packed later, int rows, int level, int count, double[] own, int first) {
+    swapLevel(level, own, first);
     for (int a = 0, at = first; a < rows; a += FEATURES_AT_ONCE) {
       for (int b = 0; b < a + FEATURES_AT_ONCE; b += STRIP, at += PATCH) {
-        packed.multiply(a, packed, b, count, own, at, STRIP);
+        later.multiply(a, packed, b, count, own, at, STRIP);
       }
     }
+    swapLevel(level, own, first);
   }
 
   /** Brings a level's sums into the patches, or takes them back. */

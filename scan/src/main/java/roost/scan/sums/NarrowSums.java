@@ -1,16 +1,18 @@
 package roost.scan.sums;
 
+import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import roost.scan.sums.Products.Rows;
 
 /** Sums for one phenotype, with vectors across the covariates. */
 public final class NarrowSums implements WeightedSums {
-  /** The rows of so many samples stay in the first cache between passes. */
-  private static final int CHUNK = 96;
+  private static final int CHUNK = Packed.ROWS;
 
   private final Design design;
   private final Layout layout;
   private final Rows rows;
+  private final Moments moments;
+  private final double[] own;
   private final double[] weights = new double[CHUNK];
   private final double[] residuals = new double[CHUNK];
 
@@ -18,28 +20,53 @@ public final class NarrowSums implements WeightedSums {
     this.design = design;
     layout = design.layout();
     rows = new Rows(design.rows, CHUNK);
+    moments = new Moments(design);
+    own = new double[moments.length()];
   }
 
   @Override
-  public void addSamples(Panel panel, Listed samples, double[] sums) {
+  public void sumSamples(Panel panel, Listed samples, double[] sums) {
     int[] slots = samples.slots();
-    for (int from = samples.from(); from < samples.to(); from += CHUNK) {
-      int count = Math.min(CHUNK, samples.to() - from);
-      gatherSamples(panel, slots, from, count, sums);
-      addWeights(slots, from, count, sums);
-      addResiduals(slots, from, count, sums);
+    double[] values = panel.residuals();
+    int usable = 0;
+    int cases = 0;
+    for (int from = samples.from(), end; from < samples.to(); from = end) {
+      end = design.endOfLevel(slots, from, Math.min(samples.to(), from + CHUNK));
+      // In so short a loop, many are fetched at once.
+      for (int i = from; i < end; i++) {
+        residuals[i - from] = values[slots[i]];
+      }
+      for (int i = 0; i < end - from; i++) {
+        int has = Panel.has(residuals[i]);
+        usable += has;
+        cases += residuals[i] > 0 ? 1 : 0;
+        weights[i] = panel.linear() ? has : Panel.weight(residuals[i]);
+      }
+      moments.addWeighted(slots, from, end - from, weights, residuals, own);
+    }
+    moveTo(sums);
+    sums[Layout.COUNT] = usable;
+    if (!panel.linear()) {
+      sums[Layout.OUTCOME] = cases;
     }
   }
 
-  /** With each listed slot's weight and residual given. Leaves out the counts. */
-  public void addSamples(int[] slots, double[] weights, double[] residuals, double[] sums) {
-    for (int from = 0; from < slots.length; from += CHUNK) {
-      int count = Math.min(CHUNK, slots.length - from);
-      System.arraycopy(weights, from, this.weights, 0, count);
-      System.arraycopy(residuals, from, this.residuals, 0, count);
-      addWeights(slots, from, count, sums);
-      addResiduals(slots, from, count, sums);
+  /** With each listed slot's weight and residual given. The counts mean nothing. */
+  public void sumSamples(int[] slots, double[] weights, double[] residuals, double[] sums) {
+    for (int from = 0, end; from < slots.length; from = end) {
+      end = design.endOfLevel(slots, from, Math.min(slots.length, from + CHUNK));
+      System.arraycopy(weights, from, this.weights, 0, end - from);
+      System.arraycopy(residuals, from, this.residuals, 0, end - from);
+      moments.addWeighted(slots, from, end - from, this.weights, this.residuals, own);
     }
+    moveTo(sums);
+  }
+
+  private void moveTo(double[] sums) {
+    Arrays.fill(sums, 0, layout.sampleSums(), 0);
+    moments.addTo(sums, 1, own, 0);
+    moments.copyResiduals(sums, own, 0);
+    Arrays.fill(own, 0);
   }
 
   /** Only Σrx, with the residual for each place in the list. */
@@ -52,33 +79,6 @@ public final class NarrowSums implements WeightedSums {
       rows.pick(slots, from, count, layout.columns());
       addResiduals(slots, from, count, sums);
     }
-  }
-
-  private void gatherSamples(Panel panel, int[] slots, int from, int count, double[] sums) {
-    double[] values = panel.residuals();
-    double outcome = sums[Layout.OUTCOME];
-    int usable = 0;
-    for (int i = 0; i < count; i++) {
-      double r = values[slots[from + i]];
-      int has = Panel.has(r);
-      usable += has;
-      residuals[i] = r;
-      weights[i] = panel.linear() ? has : Panel.weight(r);
-      outcome = panel.linear() ? Math.fma(r, r, outcome) : outcome + (r > 0 ? 1 : 0);
-    }
-    sums[Layout.COUNT] += usable;
-    sums[Layout.OUTCOME] = outcome;
-  }
-
-  private void addWeights(int[] slots, int from, int count, double[] sums) {
-    rows.pick(slots, from, count, layout.columns());
-    rows.prefetch(count, layout.columns());
-    for (int i = 0, end; i < count; i = end) {
-      end = design.endOfLevel(slots, from + i, from + count) - from;
-      int at = layout.weights(design.level(slots[from + i]));
-      Products.addScaled(rows, layout.columns(), weights, i, end, sums, at);
-    }
-    Products.addTriangle(rows, layout.slopes(), weights, count, sums, Layout.TRIANGLE);
   }
 
   private void addResiduals(int[] slots, int from, int count, double[] sums) {

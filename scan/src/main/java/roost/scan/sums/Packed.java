@@ -47,6 +47,44 @@ final class Packed {
     }
   }
 
+  /** Becomes another's first columns, with each row times its factor. */
+  void scaleRows(Packed other, int columns, double[] factors, int count) {
+    for (int column = 0; column < columns; column += STRIP) {
+      int first = start(column);
+      for (int i = 0; i < count; i++) {
+        int at = first + i * STRIP;
+        DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors[i]);
+        load(other.values, at).mul(factor).intoArray(values, at);
+        load(other.values, at + LANES).mul(factor).intoArray(values, at + LANES);
+      }
+    }
+  }
+
+  /** Becomes another's first strip, with each row times its value in a column of a third. */
+  void scaleStrip(Packed other, Packed factors, int column, int count) {
+    int first = start(column);
+    for (int i = 0; i < count * STRIP; i += STRIP) {
+      DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors.values[first + i]);
+      load(other.values, i).mul(factor).intoArray(values, i);
+      load(other.values, i + LANES).mul(factor).intoArray(values, i + LANES);
+    }
+  }
+
+  void setColumn(int column, double[] given, int count) {
+    int first = start(column);
+    for (int i = 0; i < count; i++) {
+      values[first + i * STRIP] = given[i];
+    }
+  }
+
+  /** Does {@link #multiply} for its first columns. The sums need room for a multiple of four. */
+  void multiplyAll(
+      int columns, Packed other, int strip, int count, double[] sums, int at, int stride) {
+    for (int column = 0; column < columns; column += FEATURES_AT_ONCE) {
+      multiply(column, other, strip, count, sums, at + column * stride, stride);
+    }
+  }
+
   /**
    * For four of its columns, and a strip of another's, adds each row's products to four rows of
    * sums, which lie {@code stride} apart.

@@ -2,7 +2,6 @@ package roost.scan.sums;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 import static roost.scan.sums.Packed.STRIP;
-import static roost.scan.sums.Products.FEATURES_AT_ONCE;
 import static roost.scan.sums.Products.LANES;
 import static roost.scan.sums.Products.load;
 
@@ -74,10 +73,7 @@ final class ResidualSums {
       packedResiduals.take(residuals.values, width, slots, start, count);
       for (int lane = 0; lane < width; lane += STRIP) {
         addSquares(lane, count, at + lane);
-        for (int j = 0; j < layout.columns(); j += FEATURES_AT_ONCE) {
-          packedRows.multiply(
-              j, packedResiduals, lane, count, sums, first + j * width + lane, width);
-        }
+        packedRows.multiplyAll(layout.columns(), packedResiduals, lane, count, sums, first + lane, width);
       }
     }
   }

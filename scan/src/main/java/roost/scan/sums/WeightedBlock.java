@@ -33,6 +33,7 @@ public final class WeightedBlock implements BlockSums {
     int each = layout.carrierSums() * panel.width();
     WeightedSums summer = summers.of(panel);
     summedVariant = NONE;
+    uncalledSums = Layout.cleared(uncalledSums, layout.sampleSums() * panel.width());
     carrierSums = Layout.cleared(carrierSums, each * block.size());
     tiles.visit(
         layout.columns() + panel.width(),
@@ -45,8 +46,7 @@ public final class WeightedBlock implements BlockSums {
     int width = panel.width();
     if (variant != summedVariant) {
       summedVariant = variant;
-      uncalledSums = Layout.cleared(uncalledSums, layout.sampleSums() * width);
-      summers.of(panel).addSamples(panel, block.missing().get(variant), uncalledSums);
+      summers.of(panel).sumSamples(panel, block.missing().get(variant), uncalledSums);
     }
     for (int i = 0; i < layout.sampleSums(); i++) {
       uncalled[i] = uncalledSums[i * width + lane];

@@ -1,7 +1,7 @@
 package roost.scan.sums;
 
 /**
- * Adds samples or carriers to a panel's sums, with each phenotype's own weights. Both kinds give a
+ * Makes a panel's sums over samples or carriers, with each phenotype's own weights. Both kinds give a
  * phenotype the same bits. Not thread-safe.
  */
 public sealed interface WeightedSums permits NarrowSums, WideSums {
@@ -11,10 +11,11 @@ public sealed interface WeightedSums permits NarrowSums, WideSums {
 
   /** The heap that one takes, beside what is small. */
   static long bytes(Layout layout) {
-    return (long) Double.BYTES * WideSums.CHUNK * layout.triangleStride();
+    return (long) Double.BYTES * Panel.MAX_WIDTH * (layout.triangleStride() + 3L * layout.rowStride());
   }
 
-  void addSamples(Panel panel, Listed samples, double[] sums);
+  /** Sets the sums over some samples. */
+  void sumSamples(Panel panel, Listed samples, double[] sums);
 
   /** Adds some of a variant's carriers, with g in units, to the sums that start {@code at}. */
   void addCarriers(Panel panel, Listed carriers, int from, int to, double[] sums, int at);

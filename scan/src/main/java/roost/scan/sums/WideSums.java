@@ -1,112 +1,100 @@
 package roost.scan.sums;
 
+import static roost.scan.sums.Packed.STRIP;
 import static roost.scan.sums.Products.DOUBLES;
+import static roost.scan.sums.Products.FEATURES_AT_ONCE;
 import static roost.scan.sums.Products.LANES;
 import static roost.scan.sums.Products.load;
 
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorOperators;
-import roost.scan.sums.Products.Rows;
 
-/** Sums for several phenotypes, with vectors across them. */
+/** Sums for several phenotypes, with vectors across them. It takes a strip of them at a time. */
 final class WideSums implements WeightedSums {
-  /** The weights of so many samples stay in the first cache between passes. */
-  static final int CHUNK = 48;
-
   private final Design design;
   private final Layout layout;
   private final int width;
-  private final Rows rows;
-  private final Rows triangles;
-  private final Rows weights;
-  private final Rows residuals;
-  private final double[] copies = new double[CHUNK];
+  private final Packed rows;
+  private final Packed residuals;
+  private final Packed weights = new Packed(STRIP);
+  private final Packed scaled = new Packed(STRIP);
+  private final double[] copies = new double[Packed.ROWS];
 
-  /** For each vector of the triangle: its row, its first column, and its place. */
-  private final int[] parts;
+  /** Where each row of {@link #triangle} starts, and then where they end. */
+  private final int[] starts;
+
+  /** Σwxxᵀ, by sum and lane. Its rows are padded, and its first column is of the level in hand. */
+  private final double[] triangle;
 
   WideSums(Design design, int width) {
     this.design = design;
     this.width = width;
     layout = design.layout();
-    rows = new Rows(design.rows, CHUNK);
-    triangles = Rows.packed(CHUNK, layout.triangleStride() + LANES);
-    weights = Rows.packed(CHUNK, width);
-    residuals = new Rows(new double[0], CHUNK);
-    IntStream.Builder vectors = IntStream.builder();
-    for (int a = 0; a < layout.slopes(); a++) {
-      for (int b = 0; b <= a; b += LANES) {
-        vectors.add(a).add(b).add(a * (a + 1) / 2 + b);
-      }
+    rows = new Packed(layout.columns());
+    residuals = new Packed(width);
+    starts = new int[layout.columns() + 1];
+    for (int a = 1; a < starts.length; a++) {
+      starts[a] = starts[a - 1] + width * Products.roundUp(a, FEATURES_AT_ONCE);
     }
-    parts = vectors.build().toArray();
+    triangle = new double[starts[layout.columns()]];
   }
 
   @Override
-  public void addSamples(Panel panel, Listed samples, double[] sums) {
+  public void sumSamples(Panel panel, Listed samples, double[] sums) {
     int[] slots = samples.slots();
-    int columns = layout.columns();
-    residuals.values = panel.residuals();
-    for (int from = samples.from(); from < samples.to(); from += CHUNK) {
-      int count = Math.min(CHUNK, samples.to() - from);
-      rows.pick(slots, from, count, columns);
-      residuals.pick(slots, from, count, width);
-      rows.prefetch(count, columns);
-      residuals.prefetch(count, width);
-      for (int lane = 0; lane < width; lane += LANES) {
-        gatherSamples(panel.linear(), lane, count, sums);
+    Arrays.fill(sums, 0, layout.sampleSums() * width, 0);
+    Arrays.fill(triangle, 0);
+    for (int from = samples.from(), end; from < samples.to(); from = end) {
+      end = design.endOfLevel(slots, from, samples.to());
+      int level = design.level(slots[from]);
+      for (int start = from; start < end; start += Packed.ROWS) {
+        int count = Math.min(Packed.ROWS, end - start);
+        rows.take(design.rows, layout.columns(), slots, start, count);
+        residuals.take(panel.residuals(), width, slots, start, count);
+        for (int lane = 0; lane < width; lane += STRIP) {
+          addStrip(panel.linear(), lane, level, count, sums);
+        }
       }
-      for (int i = 0, end; i < count; i = end) {
-        end = design.endOfLevel(slots, from + i, from + count) - from;
-        int level = design.level(slots[from + i]);
-        Products.addOuter(
-            rows, columns, weights, width, i, end, sums, layout.weights(level) * width);
-        Products.addOuter(
-            rows, columns, residuals, width, i, end, sums, layout.residuals(level) * width);
+      for (int a = 0; a < layout.columns(); a++) {
+        System.arraycopy(triangle, starts[a], sums, (layout.weights(level) + a) * width, width);
+        Arrays.fill(triangle, starts[a], starts[a] + width, 0);
       }
-      for (int i = 0; i < count; i++) {
-        multiplyCovariates(rows.starts[i] + 1, triangles.starts[i]);
-      }
-      Products.addOuter(
-          triangles,
-          layout.triangleStride(),
-          weights,
-          width,
-          0,
-          count,
-          sums,
-          Layout.TRIANGLE * width);
+    }
+    for (int a = 1, to = Layout.TRIANGLE; a < layout.columns(); to += a++) {
+      System.arraycopy(triangle, starts[a] + width, sums, to * width, a * width);
     }
   }
 
-  /** A vector may run past its row of the triangle, where the next row then overwrites it. */
-  private void multiplyCovariates(int from, int to) {
-    double[] x = rows.values;
-    double[] products = triangles.values;
-    for (int part = 0; part < parts.length; part += 3) {
-      load(x, from + parts[part + 1])
-          .mul(DoubleVector.broadcast(DOUBLES, x[from + parts[part]]))
-          .intoArray(products, to + parts[part + 2]);
+  private void addStrip(boolean linear, int lane, int level, int count, double[] sums) {
+    weighSamples(linear, lane, count, sums);
+    weighSamples(linear, lane + LANES, count, sums);
+    int at = layout.residuals(level) * width + lane;
+    rows.multiplyAll(layout.columns(), residuals, lane, count, sums, at, width);
+    for (int a = 0; a < layout.columns(); a++) {
+      scaled.scaleStrip(weights, rows, a, count);
+      rows.multiplyAll(a + 1, scaled, 0, count, triangle, starts[a] + lane, width);
     }
   }
 
-  private void gatherSamples(boolean linear, int lane, int count, double[] sums) {
+  private void weighSamples(boolean linear, int lane, int count, double[] sums) {
     DoubleVector zero = DoubleVector.zero(DOUBLES);
     DoubleVector one = DoubleVector.broadcast(DOUBLES, 1.0);
     DoubleVector usable = load(sums, Layout.COUNT * width + lane);
     DoubleVector squares = load(sums, Layout.OUTCOME * width + lane);
     DoubleVector cases = squares;
-    for (int i = 0; i < count; i++) {
-      DoubleVector r = load(residuals.values, residuals.starts[i] + lane);
+    int from = Packed.start(lane);
+    int to = lane % STRIP;
+    for (int i = 0; i < count * STRIP; i += STRIP) {
+      DoubleVector r = load(residuals.values, from + i);
       DoubleVector has = one.blend(zero, r.compare(VectorOperators.EQ, zero));
       usable = usable.add(has);
       squares = r.fma(r, squares);
       cases = cases.add(zero.blend(one, r.compare(VectorOperators.GT, zero)));
       if (linear) {
-        has.intoArray(weights.values, weights.starts[i] + lane);
+        has.intoArray(weights.values, to + i);
       } else {
-        r.abs().mul(one.sub(r.abs())).intoArray(weights.values, weights.starts[i] + lane);
+        r.abs().mul(one.sub(r.abs())).intoArray(weights.values, to + i);
       }
     }
     usable.intoArray(sums, Layout.COUNT * width + lane);
@@ -120,60 +108,64 @@ final class WideSums implements WeightedSums {
   @Override
   public void addCarriers(Panel panel, Listed carriers, int from, int to, double[] sums, int at) {
     int[] slots = carriers.slots();
-    residuals.values = panel.residuals();
     for (int start = from, end; start < to; start = end) {
-      end = design.endOfLevel(slots, start, Math.min(to, start + CHUNK));
+      end = design.endOfLevel(slots, start, Math.min(to, start + Packed.ROWS));
       int count = end - start;
-      rows.pick(slots, start, count, layout.columns());
-      residuals.pick(slots, start, count, width);
+      rows.take(design.rows, layout.columns(), slots, start, count);
       for (int i = 0; i < count; i++) {
         copies[i] = carriers.units()[start + i];
       }
-      for (int lane = 0; lane < width; lane += LANES) {
-        if (panel.linear()) {
-          gatherLinearCarriers(lane, count, sums, at + lane);
-        } else {
-          gatherCaseControlCarriers(lane, count, sums, at + lane);
-        }
-      }
       int first = at + layout.carriers(design.level(slots[start])) * width;
-      Products.addOuter(rows, layout.columns(), weights, width, 0, count, sums, first);
+      for (int strip = 0; strip < width; strip += STRIP) {
+        for (int lane = strip; lane < strip + STRIP; lane += LANES) {
+          if (panel.linear()) {
+            weighLinearCarriers(panel, slots, start, count, lane, sums, at + lane);
+          } else {
+            weighCaseControlCarriers(panel, slots, start, count, lane, sums, at + lane);
+          }
+        }
+        rows.multiplyAll(layout.columns(), weights, 0, count, sums, first + strip, width);
+      }
     }
   }
 
-  private void gatherLinearCarriers(int lane, int count, double[] sums, int at) {
+  private void weighLinearCarriers(
+      Panel panel, int[] slots, int from, int count, int lane, double[] sums, int at) {
     DoubleVector zero = DoubleVector.zero(DOUBLES);
     DoubleVector total = load(sums, at + Layout.COPIES * width);
     DoubleVector score = load(sums, at + Layout.SCORE * width);
     DoubleVector squares = load(sums, at + Layout.SQUARES * width);
+    int to = lane % STRIP;
     for (int i = 0; i < count; i++) {
       DoubleVector g = DoubleVector.broadcast(DOUBLES, copies[i]);
-      DoubleVector r = load(residuals.values, residuals.starts[i] + lane);
+      DoubleVector r = load(panel.residuals(), slots[from + i] * width + lane);
       DoubleVector usable = g.blend(zero, r.compare(VectorOperators.EQ, zero));
       total = total.add(usable);
       score = g.fma(r, score);
       squares = g.fma(usable, squares);
-      usable.intoArray(weights.values, weights.starts[i] + lane);
+      usable.intoArray(weights.values, to + i * STRIP);
     }
     total.intoArray(sums, at + Layout.COPIES * width);
     score.intoArray(sums, at + Layout.SCORE * width);
     squares.intoArray(sums, at + Layout.SQUARES * width);
   }
 
-  private void gatherCaseControlCarriers(int lane, int count, double[] sums, int at) {
+  private void weighCaseControlCarriers(
+      Panel panel, int[] slots, int from, int count, int lane, double[] sums, int at) {
     DoubleVector zero = DoubleVector.zero(DOUBLES);
     DoubleVector one = DoubleVector.broadcast(DOUBLES, 1.0);
     DoubleVector total = load(sums, at + Layout.COPIES * width);
     DoubleVector score = load(sums, at + Layout.SCORE * width);
     DoubleVector squares = load(sums, at + Layout.SQUARES * width);
+    int to = lane % STRIP;
     for (int i = 0; i < count; i++) {
       DoubleVector g = DoubleVector.broadcast(DOUBLES, copies[i]);
-      DoubleVector r = load(residuals.values, residuals.starts[i] + lane);
+      DoubleVector r = load(panel.residuals(), slots[from + i] * width + lane);
       DoubleVector weighted = g.mul(r.abs().mul(one.sub(r.abs())));
       total = total.add(g.blend(zero, r.compare(VectorOperators.EQ, zero)));
       score = g.fma(r, score);
       squares = g.fma(weighted, squares);
-      weighted.intoArray(weights.values, weights.starts[i] + lane);
+      weighted.intoArray(weights.values, to + i * STRIP);
     }
     total.intoArray(sums, at + Layout.COPIES * width);
     score.intoArray(sums, at + Layout.SCORE * width);
