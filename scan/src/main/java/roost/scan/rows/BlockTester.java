@@ -16,6 +16,7 @@ import roost.scan.sums.Design;
 import roost.scan.sums.Layout;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.LoneBlock;
+import roost.scan.sums.LoneWeightedBlock;
 import roost.scan.sums.Panel;
 import roost.scan.sums.SharedBlock;
 import roost.scan.sums.Summers;
@@ -27,10 +28,14 @@ final class BlockTester {
   private enum Kind {
     LONE,
     SHARED,
+    LONE_WEIGHTED,
     WEIGHTED;
 
     static Kind of(TraitGroup group) {
-      return group.method() != Method.SHARED_LINEAR ? WEIGHTED : group.width() == 1 ? LONE : SHARED;
+      if (group.method() == Method.SHARED_LINEAR) {
+        return group.width() == 1 ? LONE : SHARED;
+      }
+      return group.width() == 1 ? LONE_WEIGHTED : WEIGHTED;
     }
   }
 
@@ -59,6 +64,7 @@ final class BlockTester {
     return switch (kind) {
       case LONE -> new LoneBlock(design);
       case SHARED -> new SharedBlock(design);
+      case LONE_WEIGHTED -> new LoneWeightedBlock(design);
       case WEIGHTED -> new WeightedBlock(design, summers);
     };
   }

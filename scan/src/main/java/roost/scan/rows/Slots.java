@@ -102,11 +102,11 @@ final class Slots {
     int first = factor == null ? 0 : factor.firstColumn();
     int end = factor == null ? 0 : first + factor.levels() - 1;
     Basis basis = new Basis(levels, slots);
-    for (int column = 0; column < covariates.columns(); column++) {
-      if (column < first || column >= end) {
-        basis.add(covariates.column(column, rows));
-      }
-    }
+    IntStream.range(0, covariates.columns())
+        .filter(column -> column < first || column >= end)
+        .parallel()
+        .mapToObj(column -> covariates.column(column, rows))
+        .forEachOrdered(basis::add);
     return basis.design();
   }
 }

@@ -14,8 +14,8 @@ public interface BlockSums {
   void start(Panel panel, int lanes);
 
   /**
-   * Gives one phenotype's sums over a variant's uncalled samples, and over its carriers. Take all
-   * lanes of a variant before the next.
+   * Gives one phenotype's sums over a variant's uncalled samples, and over its carriers. Take the
+   * variants in order, and all lanes of one before the next.
    */
   void pick(Panel panel, int variant, int lane, double[] uncalled, double[] carriers);
 }

@@ -21,52 +21,70 @@ public final class NarrowSums implements WeightedSums {
     layout = design.layout();
     rows = new Rows(design.rows, CHUNK);
     moments = new Moments(design);
-    own = new double[moments.length()];
+    own = new double[length()];
   }
 
   @Override
   public void sumSamples(Panel panel, Listed samples, double[] sums) {
+    Arrays.fill(own, 0);
+    addSamples(panel, samples, samples.from(), samples.to(), own, 0);
+    copy(panel, own, 0, sums);
+  }
+
+  /** How many sums its own form has: those of {@link Moments}, the usable samples, and the cases. */
+  int length() {
+    return moments.length() + 2;
+  }
+
+  /** Adds to sums of its own form. */
+  void addSamples(Panel panel, Listed samples, int from, int to, double[] own, int first) {
     int[] slots = samples.slots();
     double[] values = panel.residuals();
     int usable = 0;
     int cases = 0;
-    for (int from = samples.from(), end; from < samples.to(); from = end) {
-      end = design.endOfLevel(slots, from, Math.min(samples.to(), from + CHUNK));
+    for (int start = from, end; start < to; start = end) {
+      end = design.endOfLevel(slots, start, Math.min(to, start + CHUNK));
       // In so short a loop, many are fetched at once.
-      for (int i = from; i < end; i++) {
-        residuals[i - from] = values[slots[i]];
+      for (int i = start; i < end; i++) {
+        residuals[i - start] = values[slots[i]];
       }
-      for (int i = 0; i < end - from; i++) {
+      for (int i = 0; i < end - start; i++) {
         int has = Panel.has(residuals[i]);
         usable += has;
         cases += residuals[i] > 0 ? 1 : 0;
         weights[i] = panel.linear() ? has : Panel.weight(residuals[i]);
       }
-      moments.addWeighted(slots, from, end - from, weights, residuals, own);
+      moments.addWeighted(slots, start, end - start, weights, residuals, own, first);
     }
-    moveTo(sums);
-    sums[Layout.COUNT] = usable;
+    own[first + moments.length()] += usable;
+    own[first + moments.length() + 1] += cases;
+  }
+
+  /** Sets the usual layout from its own form. */
+  void copy(Panel panel, double[] own, int first, double[] sums) {
+    copyMoments(own, first, sums);
+    sums[Layout.COUNT] = own[first + moments.length()];
     if (!panel.linear()) {
-      sums[Layout.OUTCOME] = cases;
+      sums[Layout.OUTCOME] = own[first + moments.length() + 1];
     }
+  }
+
+  private void copyMoments(double[] own, int first, double[] sums) {
+    Arrays.fill(sums, 0, layout.sampleSums(), 0);
+    moments.addTo(sums, 1, own, first);
+    moments.copyResiduals(sums, own, first);
   }
 
   /** With each listed slot's weight and residual given. The counts mean nothing. */
   public void sumSamples(int[] slots, double[] weights, double[] residuals, double[] sums) {
+    Arrays.fill(own, 0);
     for (int from = 0, end; from < slots.length; from = end) {
       end = design.endOfLevel(slots, from, Math.min(slots.length, from + CHUNK));
       System.arraycopy(weights, from, this.weights, 0, end - from);
       System.arraycopy(residuals, from, this.residuals, 0, end - from);
-      moments.addWeighted(slots, from, end - from, this.weights, this.residuals, own);
+      moments.addWeighted(slots, from, end - from, this.weights, this.residuals, own, 0);
     }
-    moveTo(sums);
-  }
-
-  private void moveTo(double[] sums) {
-    Arrays.fill(sums, 0, layout.sampleSums(), 0);
-    moments.addTo(sums, 1, own, 0);
-    moments.copyResiduals(sums, own, 0);
-    Arrays.fill(own, 0);
+    copyMoments(own, 0, sums);
   }
 
   /** Only Σrx, with the residual for each place in the list. */

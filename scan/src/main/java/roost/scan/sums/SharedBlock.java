@@ -13,6 +13,8 @@ public final class SharedBlock implements BlockSums {
   private final CommonLacking commonLacking;
   private final Moments moments;
   private final CarrierSums allCarriers;
+  private final CarrierSums lackingCarriers;
+  private final LackingLanes pairing = new LackingLanes();
   private final LackingSums lacking;
   private final ResidualSums residuals;
   private final double[] noResiduals;
@@ -32,6 +34,7 @@ public final class SharedBlock implements BlockSums {
     commonLacking = new CommonLacking(design);
     moments = new Moments(design);
     allCarriers = new CarrierSums(design);
+    lackingCarriers = new CarrierSums(design);
     lacking = new LackingSums(design);
     residuals = new ResidualSums(design);
     noResiduals = new double[design.slots()];
@@ -59,15 +62,23 @@ public final class SharedBlock implements BlockSums {
 
   @Override
   public void start(Panel panel, int lanes) {
+    lacking.clear();
     residuals.start(panel, block.size());
-    lacking.carriers.clear(block.size() * panel.width());
+    lackingCarriers.clear(block.size() * panel.width());
     tiles.visit(panel.width(), block.carriers(), residuals::addCarriers);
-    commonLacking.add(block.common(), panel, lacking.carriers);
+    commonLacking.add(block.common(), panel, lackingCarriers);
     tiles.visit(
         layout.columns() + 1,
         block.listedCarriers(),
-        (i, list, from, to) -> lacking.addCarriers(panel, i, list, from, to));
+        (i, list, from, to) -> addLackingCarriers(panel, i, list, from, to));
     tiles.visit(panel.width() + layout.columns(), block.missing(), residuals::addUncalled);
+  }
+
+  private void addLackingCarriers(Panel panel, int variant, Listed list, int from, int to) {
+    for (int start = from; start < to; start += LackingLanes.CHUNK) {
+      int count = pairing.pair(panel, list.slots(), start, Math.min(to, start + LackingLanes.CHUNK));
+      lackingCarriers.scatter(variant * panel.width(), list, start, pairing.pairs, count);
+    }
   }
 
   @Override
@@ -75,11 +86,10 @@ public final class SharedBlock implements BlockSums {
     if (lane == 0) {
       Arrays.fill(variantUncalled, 0);
       moments.addTo(variantUncalled, 1, allUncalled, variant * moments.length());
-      lacking.takeUncalled(panel, block.missing().get(variant));
+      lacking.reach(variant, block.missing(), panel);
     }
-    System.arraycopy(variantUncalled, 0, uncalled, 0, variantUncalled.length);
-    lacking.subtractUncalled(lane, uncalled);
-    allCarriers.difference(variant, lacking.carriers, variant * panel.width() + lane, carriers);
+    lacking.difference(variantUncalled, variant, lane, uncalled);
+    allCarriers.difference(variant, lackingCarriers, variant * panel.width() + lane, carriers);
     residuals.copyTo(lane, variant, uncalled, carriers);
   }
 }

@@ -1,6 +1,6 @@
 package roost.scan.sums;
 
-/** Sums in which each phenotype has its own weights, so that they share only the covariates. */
+/** Sums for wide panels whose phenotypes have their own weights, and share only the covariates. */
 public final class WeightedBlock implements BlockSums {
   private static final int NONE = -1;
 
