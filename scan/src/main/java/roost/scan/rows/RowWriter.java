@@ -19,7 +19,7 @@ public final class RowWriter {
   public static final String POINTS_FOLDER = "_summary.points";
 
   /** With this much of genotypes for each phenotype, a panel's rows are used many times a visit. */
-  private static final long BLOCK_BYTES_PER_PHENOTYPE = Integer.getInteger("bm",64) << 20;
+  private static final long BLOCK_BYTES_PER_PHENOTYPE = 64 << 20;
 
   private static final int MAX_BLOCK_VARIANTS = 4096;
 

@@ -14,8 +14,12 @@ public record Block(List<Listed> missing, List<Carriers> carriers) {
     private final CarrierBits[] bits;
 
     private Common(List<Carriers> all) {
-      numbers = IntStream.range(0, all.size()).filter(i -> all.get(i) instanceof CarrierBits).toArray();
-      bits = Arrays.stream(numbers).mapToObj(i -> (CarrierBits) all.get(i)).toArray(CarrierBits[]::new);
+      numbers =
+          IntStream.range(0, all.size()).filter(i -> all.get(i) instanceof CarrierBits).toArray();
+      bits =
+          Arrays.stream(numbers)
+              .mapToObj(i -> (CarrierBits) all.get(i))
+              .toArray(CarrierBits[]::new);
     }
 
     int size() {

@@ -58,7 +58,8 @@ final class CarrierSums {
     // Each pass also makes the score, to the same result.
     double score = sums[head + Layout.SCORE];
     for (int column = 0; column < columns; column += COLUMNS) {
-      sums[head + Layout.SCORE] = addList(carriers, from, to, residuals, score, column, at + column);
+      sums[head + Layout.SCORE] =
+          addList(carriers, from, to, residuals, score, column, at + column);
     }
   }
 

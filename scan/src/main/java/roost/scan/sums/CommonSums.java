@@ -33,7 +33,7 @@ final class CommonSums {
           .toArray();
 
   /** So many words of each variant are fetched together. */
-  private static final int SPAN = Integer.getInteger("span", 20);
+  private static final int SPAN = 20;
 
   private final Design design;
   private final int columns;

@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class LackingSums {
   /** It stops taking variants once it has listed so many samples, or has so many sums to make. */
-  private static final int MOST_HELD = Integer.getInteger("held", 1 << 21);
+  private static final int MOST_HELD = 1 << 21;
 
   private final int length;
   private final Moments moments;

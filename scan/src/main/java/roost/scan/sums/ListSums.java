@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * One panel's sums over the samples of whole lists, which a machine's reducers share.
  *
  * <p>Neighbouring variants mostly come from the same lists, so a total is moved from one set of
- * lists to the next. A list's sums are first rounded to the {@link Grid}, on which all totals are exact. So a
- * total depends on its lists alone, and not on the way there, or on what was cached.
+ * lists to the next. A list's sums are first rounded to the {@link Grid}, on which all totals are
+ * exact. So a total depends on its lists alone, and not on the way there, or on what was cached.
  */
 public final class ListSums {
   private final SampleLists lists;

@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * The sums of {@link SharedBlock}, to the last bit, for a phenotype that has a panel to itself. It
- * has nothing to share, so those with its residuals are made in the same passes as the others.
- * Sums of bits are exact, so they simply pass over the samples that lack it.
+ * has nothing to share, so those with its residuals are made in the same passes as the others. Sums
+ * of bits are exact, so they simply pass over the samples that lack it.
  */
 public final class LoneBlock implements BlockSums {
   private final Design design;

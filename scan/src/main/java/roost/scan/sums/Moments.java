@@ -91,7 +91,13 @@ public final class Moments {
    * The weight goes with the later of two columns of x, and plays no part in sums with a residual.
    */
   void addWeighted(
-      int[] slots, int from, int count, double[] weights, double[] residuals, double[] own, int first) {
+      int[] slots,
+      int from,
+      int count,
+      double[] weights,
+      double[] residuals,
+      double[] own,
+      int first) {
     packed.take(design.rows, columns, slots, from, count);
     weighted.scaleRows(packed, columns, weights, count);
     packed.setColumn(columns, residuals, count);

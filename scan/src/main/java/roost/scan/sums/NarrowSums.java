@@ -31,7 +31,9 @@ public final class NarrowSums implements WeightedSums {
     copy(panel, own, 0, sums);
   }
 
-  /** How many sums its own form has: those of {@link Moments}, the usable samples, and the cases. */
+  /**
+   * How many sums its own form has: those of {@link Moments}, the usable samples, and the cases.
+   */
   int length() {
     return moments.length() + 2;
   }

@@ -14,7 +14,7 @@ import jdk.incubator.vector.DoubleVector;
  */
 final class Packed {
   /** The rows of so many samples stay in the first cache between passes. */
-  static final int ROWS = Integer.getInteger("pr",64);
+  static final int ROWS = 64;
 
   static final int STRIP = 2 * LANES;
 

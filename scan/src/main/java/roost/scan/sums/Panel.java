@@ -4,8 +4,8 @@ import java.util.List;
 
 /**
  * Phenotypes of one kind, side by side. One number describes a sample: its residual, which is 0
- * only if it lacks the phenotype. In a linear panel it lies on the {@link Grid}, and its weight is 1. In the other kind the residual
- * is y − μ, which gives y by its sign, and the weight μ(1 − μ).
+ * only if it lacks the phenotype. In a linear panel it lies on the {@link Grid}, and its weight is
+ * 1. In the other kind the residual is y − μ, which gives y by its sign, and the weight μ(1 − μ).
  *
  * @param width 1, or what {@link #widthFor} gives
  * @param residuals slot after slot, as {@link #interleave} lays them out

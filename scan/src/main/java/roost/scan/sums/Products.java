@@ -4,9 +4,9 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The vectors in which sums are made, and sums of rows that are each scaled by a factor. A loop adds
- * terms to sums that it holds in registers, for i from {@code from} to {@code to}. Row i starts at
- * {@code starts[i]}. See journal/many-phenotypes.md.
+ * The vectors in which sums are made, and sums of rows that are each scaled by a factor. A loop
+ * adds terms to sums that it holds in registers, for i from {@code from} to {@code to}. Row i
+ * starts at {@code starts[i]}. See journal/many-phenotypes.md.
  */
 final class Products {
   static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;

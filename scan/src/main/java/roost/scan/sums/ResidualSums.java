@@ -73,7 +73,8 @@ final class ResidualSums {
       packedResiduals.take(residuals.values, width, slots, start, count);
       for (int lane = 0; lane < width; lane += STRIP) {
         addSquares(lane, count, at + lane);
-        packedRows.multiplyAll(layout.columns(), packedResiduals, lane, count, sums, first + lane, width);
+        packedRows.multiplyAll(
+            layout.columns(), packedResiduals, lane, count, sums, first + lane, width);
       }
     }
   }

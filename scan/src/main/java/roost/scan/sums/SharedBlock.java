@@ -76,7 +76,8 @@ public final class SharedBlock implements BlockSums {
 
   private void addLackingCarriers(Panel panel, int variant, Listed list, int from, int to) {
     for (int start = from; start < to; start += LackingLanes.CHUNK) {
-      int count = pairing.pair(panel, list.slots(), start, Math.min(to, start + LackingLanes.CHUNK));
+      int count =
+          pairing.pair(panel, list.slots(), start, Math.min(to, start + LackingLanes.CHUNK));
       lackingCarriers.scatter(variant * panel.width(), list, start, pairing.pairs, count);
     }
   }

@@ -12,13 +12,13 @@ import java.util.stream.IntStream;
  */
 final class Tiles {
   /** For variants that use many of a tile's rows. It is well within a core's second cache. */
-  private static final int FINE_BYTES = Integer.getInteger("ct",256) << 10;
+  private static final int FINE_BYTES = 256 << 10;
 
   /** For the others, to whom a visit costs more than its few rows. */
-  private static final int COARSE_BYTES = Integer.getInteger("ut",2048) << 10;
+  private static final int COARSE_BYTES = 2048 << 10;
 
   /** A list of more than one slot in so many takes the fine tiles. */
-  private static final int SPARSE = Integer.getInteger("sp",24);
+  private static final int SPARSE = 24;
 
   /** Takes a stretch of one variant's list. */
   @FunctionalInterface
@@ -26,7 +26,6 @@ final class Tiles {
     void visit(int variant, Listed list, int from, int to);
   }
 
-  static final boolean PRE = Boolean.getBoolean("pre"); long fetched;
   private final Design design;
   private final CarrierLister lister = new CarrierLister();
 
@@ -43,7 +42,6 @@ final class Tiles {
     for (int start = 0, end; start < design.slots(); start = end) {
       int endOfLevel = design.endOfLevel(start);
       end = Math.min(start / fine * fine + fine, endOfLevel);
-      if (PRE && variants.size() > 200 && variants.getFirst() instanceof Listed l && l.units().length == 0 && l.size()>0) { long b = 0; int c = design.layout().columns(); for (int at = start * c; at < end * c; at += 8) b += Double.doubleToRawLongBits(design.rows[at]); fetched = b; }
       dense.visit(start, end);
       if (end == endOfLevel || end % coarse == 0) {
         sparse.visit(start, end);

@@ -1,8 +1,8 @@
 package roost.scan.sums;
 
 /**
- * Makes a panel's sums over samples or carriers, with each phenotype's own weights. Both kinds give a
- * phenotype the same bits. Not thread-safe.
+ * Makes a panel's sums over samples or carriers, with each phenotype's own weights. Both kinds give
+ * a phenotype the same bits. Not thread-safe.
  */
 public sealed interface WeightedSums permits NarrowSums, WideSums {
   static WeightedSums of(Design design, int width) {
@@ -11,7 +11,9 @@ public sealed interface WeightedSums permits NarrowSums, WideSums {
 
   /** The heap that one takes, beside what is small. */
   static long bytes(Layout layout) {
-    return (long) Double.BYTES * Panel.MAX_WIDTH * (layout.triangleStride() + 3L * layout.rowStride());
+    return (long) Double.BYTES
+        * Panel.MAX_WIDTH
+        * (layout.triangleStride() + 3L * layout.rowStride());
   }
 
   /** Sets the sums over some samples. */
