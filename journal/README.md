@@ -25,6 +25,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [One I/O scheduler, in shared memory](io-scheduler.md)
 - [The code's assumptions, checked against their sources](library-assumptions.md)
 - [Loading, small files and the sort](load-and-sort.md)
+- [The sort on full links](sort-on-full-links.md)
 - [One memory setting, and one launcher](memory.md)
 - [The namespace: pins, reaping and walks](namespace-and-pins.md)
 - [Closing in on the disks' floor](night.md)

@@ -37,7 +37,7 @@ grows with the home's own gap between pulls.
 | | |
 |---|---|
 | Runs at 72% of the homes' memory | Classic double buffering gives runs of half that. The remaining 28% takes what arrives while one is written |
-| Six pulls at once | 180 streams on an uplink in a rack of 30. With 4 MiB each, enough to fill a link with a round trip of 300 ms |
+| Six pulls at once, [now twelve](sort-on-full-links.md) | 180 streams on an uplink in a rack of 30. With 4 MiB each, enough to fill a link with a round trip of 300 ms |
 | Requests of 8 MiB at most | 83% of a 200 MB/s disk with 8 ms seeks |
 | Merge ahead below 128 KiB a run | At that size a seek takes twelve times as long as the transfer, and two more sequential crossings are cheaper |
 

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.stored.GroupRecord;
 import roost.wire.proto.OpenBlock;
 
@@ -52,7 +53,31 @@ class PlacementTest {
       assertThat(cluster.write(cluster.request("r1w1").setPreferGroup(1)).getId()).isEqualTo(1);
     }
 
-    assertThat(groups.subList(0, 8)).doesNotHaveDuplicates().isEqualTo(groups.subList(8, 16));
+    assertThat(groups.subList(0, 8))
+        .doesNotHaveDuplicates()
+        .containsExactlyInAnyOrderElementsOf(groups.subList(8, 16));
+    for (int first = 0; first + 4 <= groups.size(); first++) {
+      assertThat(groups.subList(first, first + 4)).doesNotHaveDuplicates();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blocksThatARackBeginsTogetherGoToAllOtherRacks(boolean newLeader) throws IOException {
+    for (int seed = 1; seed <= 20; seed++) {
+      TestCluster cluster = new TestCluster(4, 3, seed);
+      cluster.writeEverywhere(8);
+      if (newLeader) {
+        cluster.failOver();
+        cluster.run(1);
+      }
+      List<String> farRacks = new ArrayList<>();
+      for (String head : List.of("r1w1", "r1w1", "r1w3", "r1w2", "r1w2", "r1w3")) {
+        farRacks.add(rack(cluster.write(head).getHolders(2)));
+      }
+
+      assertThat(farRacks).contains("r2", "r3", "r4");
+    }
   }
 
   @Test

@@ -46,7 +46,9 @@ public final class Shuffle implements Closeable {
   /** Of the memory, for the batches that homes have yet to pull. The rest is the homes'. */
   private static final int SOURCE_SHARE = 4;
 
-  private static final int BATCHES_IN_MEMORY = 3;
+  /** One less fits, as a batch ends just past its size. See journal/sort-on-full-links.md. */
+  private static final int BATCHES_IN_MEMORY = 8;
+
   private static final int LEAST_BATCH_BYTES = 64 << 10;
   private static final int MOST_BATCH_BYTES = 32 << 20;
 

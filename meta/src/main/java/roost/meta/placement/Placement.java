@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import roost.meta.blocks.Groups;
@@ -28,11 +30,15 @@ import roost.wire.proto.WorkerInfo;
  * machine finds or makes the group of a trio. Not thread-safe.
  *
  * <p>The goals, in order: three machines; two racks if two are live; one crossing between racks;
- * many partners for each head; equally many trios for each worker. The turns are counted here and
- * not in the log, so that heads that ask at the same moment see each other's choices.
+ * many partners for each head; equally many trios for each worker; a rack's consecutive blocks go
+ * to different racks. The turns are counted here and not in the log, so that heads that ask at the
+ * same moment see each other's choices.
  */
 public final class Placement {
   public static final int TRIOS_PER_HEAD = 8;
+
+  /** No trio comes again soon, as a head takes a repeat to mean that it has a block in each. */
+  private static final int CHOICES_FOR_A_TURN = 5;
 
   /** A trio gives way once this many percent more workers take data than it was chosen among. */
   private static final int OUTGROWN_PERCENT = 5;
@@ -59,10 +65,15 @@ public final class Placement {
   private final Copies copies;
   private final RandomGenerator random;
 
-  /** Each head's trios, the one whose turn is next first. */
+  /** Each head's trios, the one that has waited longest first. */
   private final Map<String, List<Trio>> turns = new HashMap<>();
 
   private final Map<String, Integer> triosFollowed = new HashMap<>();
+
+  /** Those that have had their turn in this round. In a small cluster a head has equal ones. */
+  private final Set<Trio> served = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private final Crossings crossings = new Crossings();
 
   public Placement(Topology topology, Roster roster, RandomGenerator random) {
     this.topology = topology;
@@ -129,17 +140,42 @@ public final class Placement {
       next = existing(head, trios, avoid, pool).or(() -> form(head, trios, avoid, pool));
     }
     if (next.isEmpty()) {
-      next = trios.stream().filter(trio -> Collections.disjoint(trio.members, avoid)).findFirst();
+      next = nextInRound(trios, avoid);
       next.ifPresent(trio -> drop(trios, trio));
     }
     next.ifPresent(trio -> append(trios, trio));
     return next.or(() -> form(head, trios, avoid, pool));
   }
 
+  /** Each trio has one turn in a round, so that groups fill evenly whatever the racks' sizes. */
+  private Optional<Trio> nextInRound(List<Trio> trios, List<String> avoid) {
+    List<Trio> allowed =
+        trios.stream().filter(trio -> Collections.disjoint(trio.members, avoid)).toList();
+    if (served.containsAll(allowed)) {
+      allowed.forEach(served::remove);
+    }
+    return allowed.stream()
+        .filter(trio -> !served.contains(trio))
+        .limit(CHOICES_FOR_A_TURN)
+        .min(comparingLong(this::lastCrossed));
+  }
+
+  private long lastCrossed(Trio trio) {
+    return crossings.lastUse(wayOf(trio));
+  }
+
+  private Crossings.Way wayOf(Trio trio) {
+    return new Crossings.Way(
+        topology.info(trio.members.getFirst()).getRack(),
+        topology.info(trio.members.getLast()).getRack());
+  }
+
   /** Of the head's groups that have no turn, the one with the fewest blocks. */
   private Optional<Trio> existing(String head, List<Trio> trios, List<String> avoid, Pool pool) {
     return groupsHeadedBy(head).stream()
-        .sorted(comparingLong(GroupRecord::getLiveBlocks))
+        .sorted(
+            comparingLong(GroupRecord::getLiveBlocks)
+                .thenComparingLong(group -> lastCrossed(trioOf(group))))
         .map(this::trioOf)
         .filter(trio -> isFit(trio, pool) && Collections.disjoint(trio.members, avoid))
         .filter(trio -> trios.stream().noneMatch(other -> other.members.containsAll(trio.members)))
@@ -203,11 +239,14 @@ public final class Placement {
 
   private void append(List<Trio> trios, Trio trio) {
     trios.add(trio);
+    served.add(trio);
+    crossings.use(wayOf(trio));
     trio.members.stream().skip(1).forEach(name -> triosFollowed.merge(name, 1, Integer::sum));
   }
 
   private void drop(List<Trio> trios, Trio trio) {
     trios.remove(trio);
+    served.remove(trio);
     trio.members.stream().skip(1).forEach(name -> triosFollowed.merge(name, -1, Integer::sum));
   }
 

@@ -32,8 +32,11 @@ import roost.wire.proto.WantedOutput;
  * sent twice, and is given up only for silence or for its own word, never for being slow.
  */
 public final class PullPlan {
-  /** More streams would only queue on the rack's uplink. */
-  public static final int LANES = 6;
+  /**
+   * A full link drops packets, and some streams are always waiting to send theirs again. See
+   * journal/sort-on-full-links.md.
+   */
+  public static final int LANES = 12;
 
   private static final long MILLIS = 1_000_000;
 
