@@ -8,6 +8,7 @@ import static roost.meta.TestCluster.rack;
 import static roost.meta.TestCluster.racks;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,25 @@ class RepairTest {
     assertThat(cluster.groups()).allMatch(group -> racks(group.getHoldersList()) == 2);
     assertThat(cluster.steps).hasSize(2 * lost.size());
     assertThat(cluster.steps.stream().map(GroupStep::getJoining).distinct()).hasSize(11);
+  }
+
+  @Test
+  void copiesInsideRacksComeFromDifferentSources() throws IOException {
+    TestCluster cluster = loaded(6, 20, 8);
+    cluster.copying = false;
+    List<String> dead = List.of("r1w1", "r3w7", "r5w13");
+    dead.forEach(cluster::stop);
+    cluster.run(2 * REPAIR_SECONDS);
+
+    List<String> sources = new ArrayList<>();
+    for (GroupRecord group : cluster.groups()) {
+      group.getHoldersList().stream()
+          .filter(holder -> !group.getJoining().isEmpty() && !dead.contains(holder))
+          .filter(holder -> racks(List.of(holder, group.getJoining())) == 1)
+          .forEach(sources::add);
+    }
+    assertThat(sources).hasSizeGreaterThan(40);
+    assertThat(sources.stream().distinct()).hasSizeGreaterThan(sources.size() * 9 / 10);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package roost.meta.repair;
 
-import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 import static roost.meta.placement.Candidates.inRackOf;
 
@@ -50,6 +49,7 @@ public final class Repair {
   private final Topology topology;
   private final Roster roster;
   private final Copies copies;
+  private final RepairLoad load;
   private final Candidates targets;
   private final boolean hasSecondRack;
   private final Set<String> vanishedRacks;
@@ -60,6 +60,7 @@ public final class Repair {
     topology = round.topology;
     roster = round.roster;
     copies = round.copies;
+    load = new RepairLoad(topology, roster);
     targets =
         new Candidates(roster.workersTakingData())
             .prefer(worker -> !roster.cutOff().contains(worker.getName()));
@@ -98,6 +99,8 @@ public final class Repair {
         waiting.add(group);
       }
     }
+    // The small ones then fill the gaps.
+    waiting.sort(comparingLong(roster::bytes).reversed());
     waiting.stream().filter(copies::isUrgent).forEach(group -> start(group, true));
     waiting.stream().filter(group -> !copies.isUrgent(group)).forEach(group -> start(group, false));
     return others;
@@ -160,6 +163,7 @@ public final class Repair {
   private void countMove(GroupRecord group, String joiner) {
     if (round.hasSource(group)) {
       round.countRepair(group, joiner);
+      load.add(group, joiner);
     }
   }
 
@@ -186,9 +190,14 @@ public final class Repair {
     int cap = urgent ? 2 * MOVES_PER_TARGET : MOVES_PER_TARGET;
     Optional<WorkerInfo> target =
         targetsFor(group, urgent, worker -> round.movesTo(worker) < cap)
-            .least(comparingInt(round::movesTo).thenComparingInt(this::groups), round.random);
+            .least(
+                load.leastBusyFirst(group)
+                    .thenComparingInt(round::movesTo)
+                    .thenComparingInt(this::groups),
+                round.random);
     if (target.isPresent()) {
       round.countRepair(group, target.get().getName());
+      load.add(group, target.get().getName());
       round.start(group, target.get().getName(), "");
     } else if (!group.getJoining().isEmpty()) {
       round.cancel(group);
