@@ -75,6 +75,23 @@ These disks read and write at once, as many real ones do, and one turn gave that
 Placement differs between runs, and with five workers it decides much, so these rows are only a guide. The last run took 1.25 times what its busiest disk needed, but 1.8 times
 an even spread. So the target of 1.5 is missed here, as it is by the release.
 
+## Idle repair: the busiest disk
+
+A group is copied whole, from one source to one target, so repair lasts as long as the busiest disk needs. Targets were chosen by their number of moves alone, and
+the source followed from the target's rack. In a model of one death among twelve workers, 500 draws each, the busiest disk had this many times an even spread:
+
+| Choice of target | Groups of like size: median; ninth decile | Sizes that vary by 40% |
+|---|---|---|
+| Fewest moves | 1.72; 2.10 | 1.89; 2.33 |
+| Fewest moves of the target and its source together | 1.55; 1.81 | 1.80; 2.13 |
+| The same in bytes, the largest group first | 1.53; 1.75 | 1.59; 1.88 |
+| **The fewest bytes at the busier end, the largest group first** | 1.47; 1.74 | 1.53; 1.80 |
+| And groups that must cross racks first | 1.51; 1.79 | 1.58; 1.80 |
+
+With 24 equal groups and 11 disks, 1.38 is the least possible. At 600 workers most disks have one group or none: with the first rule some disk had more in 52% of deaths, and with the second in 13%.
+The second rule ran once on twelve capped machines, with groups of 0.2 to 1.1 GB: 15 GB took 43 s, or 1.65 times an even spread, and one source read 2.5 GB of it.
+Going lower would need a group's blocks to go to several targets, which groups are there to prevent.
+
 ## Several disks
 
 Three workers of 8 slots, at 4 MiB/s a disk, with blocks of 8 MiB:
@@ -92,6 +109,18 @@ The target of 3.5× is missed. In a trace the disks were about 90% busy through 
 doesn't know their disks. With blocks of 32 MiB, ten to a worker, the scan took 35.7 and 36.7 s. Three times the slots gave only 34.1 and 35.7 s, and read a tenth to a fifth more, probably for backup attempts.
 At the real size that unevenness is a few per cent, by arithmetic. But there a block is longer than a task's read-ahead, so N tasks keep K disks busy for N / (N + K − 1) of the time:
 2.9× with 8 slots, and 3.7× with 32. Choosing a worker's next task by its idlest disk would mend both, and was not built.
+
+The unevenness had a simpler cause too. Blocks took the disks in the order in which they were opened, so the blocks of one group, which a task reads, fell on them at random.
+Each group now goes round the disks by itself. On three separate machines, with loop disks of 6 MiB/s and 3.3 GB:
+
+| | Seconds | MB/s while the maps read, of 75 | Last map ends, s |
+|---|---|---|---|
+| One disk | 202.7 | | 186 |
+| Four, in order of opening | 72.5, 73.6 | 73 | 56 to 59 |
+| Four, by group | 66.4, 69.5 | 75 | 56 |
+
+Most of that gain is a quicker reduce, which came at the same time. **Wrong guess:** that the queues were still what kept the gain at 3.0×. The disks are at their cap for 46 s,
+and the other 20 are the night's fixed costs, which four disks don't shorten. So the [final runs](../docs/performance.md#several-disks) are three times as long.
 
 ## What it costs where nothing is slow
 

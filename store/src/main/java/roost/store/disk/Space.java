@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import roost.folders.WorkerFolder;
+import roost.wire.Frames;
 
 /** The room on a worker's disks, and which of them takes the next block. Thread-safe. */
 public final class Space {
@@ -20,6 +21,7 @@ public final class Space {
 
   private final WorkerFolder folder;
   private final Map<Path, FileStore> volumes = new HashMap<>();
+  private final Map<Integer, Long> startByGroup = new HashMap<>();
   private List<Path> roomy;
   private long turns;
 
@@ -51,10 +53,16 @@ public final class Space {
   /** The disk that has the block, or else the one whose turn it is. Asks the disks. */
   public Path diskFor(long block) {
     Path found = folder.find(block);
-    return found == null ? next() : found;
+    return found == null ? next(block) : found;
   }
 
-  private synchronized Path next() {
-    return roomy.get(Math.floorMod(turns++, roomy.size()));
+  /**
+   * A task reads consecutive blocks of one group, so each group goes round the disks by itself. See
+   * journal/disk-queue.md.
+   */
+  private synchronized Path next(long block) {
+    long number = Integer.toUnsignedLong(Frames.number(block));
+    long start = startByGroup.computeIfAbsent(Frames.group(block), _ -> turns++ - number);
+    return roomy.get(Math.floorMod(start + number, roomy.size()));
   }
 }
