@@ -36,13 +36,13 @@ final class Job {
   final Crew crew;
   final TaskTable tasks;
   final ShuffleTracker shuffle;
-  final Ranges ranges = new Ranges(this);
   final Recorder recorder;
   final Tally tally;
   final Chronicle chronicle;
   final Space space;
   final FailedStarts failedStarts = new FailedStarts();
   final Forecast forecast = new Forecast();
+  private final Ranges ranges;
   private final Context context;
   private final Roster roster;
   private JobRecord record;
@@ -71,6 +71,7 @@ final class Job {
             crew,
             each -> new Stage(context, roster, timeline, each, this::placeOf, this::canStart));
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record);
+    ranges = new Ranges(plan, tasks, shuffle.kept);
     space = new Space(context, roster, tasks, shuffle);
     recorder = new Recorder(context, id, tasks);
   }
@@ -106,10 +107,6 @@ final class Job {
     return task.phase == Phase.SAMPLE
         ? ranges.needs(task)
         : !task.readsShuffle() || shuffle.isReady(task);
-  }
-
-  JobRecord record() {
-    return record;
   }
 
   /** Of the map outputs that reducers must read, while that is known. */
@@ -276,7 +273,7 @@ final class Job {
       } else if (partsDone() || shuffle.kept.settled()) {
         advancePastSample();
       }
-      Supplier<Boundaries> boundaries = recorder.isBusy() ? null : ranges.due();
+      Supplier<Boundaries> boundaries = recorder.isBusy() ? null : ranges.due(record);
       if (boundaries != null) {
         recorder.proposeBoundaries(boundaries);
       }

@@ -5,9 +5,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.plan.Plan;
+import roost.scheduler.plan.Planner;
 import roost.scheduler.plan.Sample;
 import roost.scheduler.plan.WeightedKeys;
 import roost.wire.proto.Boundaries;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.KeptLayout;
 import roost.wire.proto.TaskResult;
 
@@ -23,39 +27,43 @@ final class Ranges {
   private static final int TASKS_PER_GLANCED_TASK = 8;
   private static final int FEWEST_GLANCED_TASKS = 12;
 
-  private final Job job;
+  private final Plan plan;
+  private final TaskTable tasks;
+  private final KeptSurvey kept;
   private boolean glanced;
 
   /** The kept shuffle that a glance found to suit the job. */
   private @Nullable KeptLayout suiting;
 
-  Ranges(Job job) {
-    this.job = job;
+  Ranges(Plan plan, TaskTable tasks, KeptSurvey kept) {
+    this.plan = plan;
+    this.tasks = tasks;
+    this.kept = kept;
   }
 
   /** The boundaries to log now, if any. They may be worked out on any thread. */
-  @Nullable Supplier<Boundaries> due() {
-    Boundaries logged = job.record().getBoundaries();
+  @Nullable Supplier<Boundaries> due(JobRecord job) {
+    Boundaries logged = job.getBoundaries();
     if (logged.getUncut()) {
-      return job.tasks.maps.complete() ? parts(logged) : null;
+      return tasks.maps.complete() ? parts(logged) : null;
     }
-    if (!job.needsBoundaries() || !job.shuffle.kept.settled()) {
+    if (!Planner.needsBoundaries(job, reduces()) || !kept.settled()) {
       return null;
     }
     KeptLayout layout = suiting;
     if (layout != null) {
-      return job.tasks.samples.tasks.getFirst().done() ? () -> uncut(layout) : null;
+      return tasks.samples.tasks.getFirst().done() ? () -> uncut(layout) : null;
     }
-    return job.tasks.samples.complete() ? fromSample() : null;
+    return tasks.samples.complete() ? fromSample(job.getSpec()) : null;
   }
 
-  private Supplier<Boundaries> fromSample() {
-    List<TaskResult> results = job.tasks.samples.results();
-    Supplier<List<ByteString>> keys = () -> job.plan.sample().weigh(results).cut(reduces());
-    if (job.record().getSpec().getKeptForm().isEmpty()) {
+  private Supplier<Boundaries> fromSample(JobSpec spec) {
+    List<TaskResult> results = tasks.samples.results();
+    Supplier<List<ByteString>> keys = () -> plan.sample().weigh(results).cut(reduces());
+    if (spec.getKeptForm().isEmpty()) {
       return () -> Boundaries.newBuilder().addAllKeys(keys.get()).build();
     }
-    KeptChoice choice = job.shuffle.kept.choice(job.plan);
+    KeptChoice choice = kept.choice(plan);
     return () -> uncut(choice.choose(keys.get()));
   }
 
@@ -66,13 +74,13 @@ final class Ranges {
 
   /** Looks once, when some of the sample is in, and drops the rest if a kept shuffle suits. */
   void glance() {
-    Stage samples = job.tasks.samples;
+    Stage samples = tasks.samples;
     int enough = Math.max(FEWEST_GLANCED_TASKS, samples.tasks.size() / TASKS_PER_GLANCED_TASK);
-    if (glanced || samples.done() < enough || samples.complete() || !job.shuffle.kept.settled()) {
+    if (glanced || samples.done() < enough || samples.complete() || !kept.settled()) {
       return;
     }
     glanced = true;
-    KeptChoice choice = job.shuffle.kept.choice(job.plan);
+    KeptChoice choice = kept.choice(plan);
     if (choice.coversMostOfTheInput()) {
       List<TaskResult> results =
           samples.tasks.stream().map(task -> task.result).filter(Objects::nonNull).toList();
@@ -87,7 +95,7 @@ final class Ranges {
   }
 
   private Supplier<Boundaries> parts(Boundaries logged) {
-    List<TaskResult> maps = job.tasks.maps.results();
+    List<TaskResult> maps = tasks.maps.results();
     return () ->
         logged.toBuilder()
             .clearUncut()
@@ -96,7 +104,7 @@ final class Ranges {
   }
 
   private int reduces() {
-    return job.plan.reduces();
+    return plan.reduces();
   }
 
   private static Boundaries uncut(KeptLayout partitions) {
