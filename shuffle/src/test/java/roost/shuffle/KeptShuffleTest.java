@@ -329,6 +329,17 @@ class KeptShuffleTest {
   }
 
   @Test
+  void soAreThoseOfNightsThatEachAddAThirdOfARun() throws Exception {
+    for (int first = 30; first < 70; first += 5) {
+      files.addAll(IntStream.range(first, first + 5).boxed().toList());
+      assertThat(night(PARTITIONS)).hasSize(5);
+    }
+    restartAll();
+
+    TestCluster.await(() -> saved(cluster.worker(0)).getLots(0).getRunsCount() < 8);
+  }
+
+  @Test
   void whatAnEarlierReleaseKeptIsRemoved() throws Exception {
     Worker worker = cluster.worker(0);
     worker.stop();

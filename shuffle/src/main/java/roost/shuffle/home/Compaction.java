@@ -33,7 +33,7 @@ public final class Compaction {
   private static final int LARGE_BLOCK_BYTES = 1 << 20;
   private static final int FEWEST_WAYS = 8;
 
-  /** Each later night adds a small run. */
+  /** Each later night adds a run, which is small if it has under half the bytes of the largest. */
   private static final int MOST_SMALL_RUNS = 3;
 
   private Compaction() {}
@@ -93,7 +93,7 @@ public final class Compaction {
       List<Run> runs = lot.runs();
       long largest = runs.stream().mapToLong(run -> run.file().length()).max().orElse(0);
       int from = runs.size();
-      while (from > 0 && bytes(runs.subList(from - 1, runs.size())) < largest) {
+      while (from > 0 && runs.get(from - 1).file().length() < largest / 2) {
         from--;
       }
       List<Run> small = runs.subList(from, runs.size());

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,6 +122,9 @@ public final class Sweeper implements AutoCloseable {
         shuffle.mirrorDue.set(true);
         sweptAt.put(shuffle, System.nanoTime());
       }
+      if (!closed && shuffle.jobs.get() == 0) {
+        tidy(shuffle);
+      }
     }
   }
 
@@ -219,9 +223,23 @@ public final class Sweeper implements AutoCloseable {
     }
     undecided.removeAll(purged.keySet());
     asked.keySet().removeAll(undecided);
+    return rewrite(lot, () -> Compaction.purge(lot, asked, purged));
+  }
+
+  private void tidy(KeptShuffle shuffle) {
+    boolean changed = false;
+    for (Lot lot : shuffle.lots().all()) {
+      changed |= rewrite(lot, () -> Compaction.tidy(lot));
+    }
+    if (changed && !closed) {
+      shuffles.save(shuffle);
+    }
+  }
+
+  /** Returns whether the lot has changed. */
+  private static boolean rewrite(Lot lot, IOSupplier<Boolean> compaction) {
     try {
-      boolean removed = Compaction.purge(lot, asked, purged);
-      return Compaction.tidy(lot) || removed;
+      return compaction.get();
     } catch (IOException e) {
       LOG.warn("Dropping kept partitions {}: {}", lot.partitions(), e.toString());
       lot.discard();
