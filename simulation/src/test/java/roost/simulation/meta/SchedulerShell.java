@@ -3,7 +3,6 @@ package roost.simulation.meta;
 import static roost.simulation.world.World.MILLI;
 import static roost.simulation.world.World.SECOND;
 
-import roost.meta.namespace.WalkMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import roost.meta.jobs.JobRecords;
+import roost.meta.namespace.WalkMemory;
 import roost.scheduler.core.Action;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
