@@ -26,7 +26,7 @@ Sorts that were cancelled after 30 to 45 s, with 110 MiB of shuffle memory:
 Both gained next to nothing. The sockets showed the real one: pulls start and stop, BBR takes each burst for its share of the link, and the queue drops a third. A stream that
 has lost its last packets waits 0.3 to 0.7 s for a time-out, and with six streams a home is too often waiting on all that cross one link. I had chosen six in the belief that more would only queue.
 
-The smaller batches stayed, since they are what every run with twelve pulls had, and a source with the default memory holds two dozen. The earlier flush did not: it shortens runs by a sixth on every night.
+Batches are now a sixth: every run with twelve pulls had small ones, but an eighth made more requests of the disk than `ShuffleLimitsTest` allows. A source with the default memory holds two dozen either way. The earlier flush did not: it shortens runs by a sixth on every night.
 What is left are dips of one source for 2 to 3 s, which I didn't trace.
 
 ## The output

@@ -47,7 +47,7 @@ public final class Shuffle implements Closeable {
   private static final int SOURCE_SHARE = 4;
 
   /** One less fits, as a batch ends just past its size. See journal/sort-on-full-links.md. */
-  private static final int BATCHES_IN_MEMORY = 8;
+  private static final int BATCHES_IN_MEMORY = 6;
 
   private static final int LEAST_BATCH_BYTES = 64 << 10;
   private static final int MOST_BATCH_BYTES = 32 << 20;
