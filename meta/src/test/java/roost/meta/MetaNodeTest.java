@@ -176,12 +176,12 @@ class MetaNodeTest {
   }
 
   @Test
-  void reportsThatCameWhileAWriterQueuedNeedNotComeAgain() throws IOException {
+  void aReportSinceAWorkerFailedAWriterNeedNotComeAgain() throws IOException {
     openBlock("a", "b", "c");
     OpenBlock.Builder again =
         OpenBlock.newBuilder().setHead("a").setIncarnation(incarnations.get("a")).addAvoid("c");
 
-    Reply reply = meta.mutate(Command.newBuilder().setOpenBlock(again.setQueuedMillis(60_000)));
+    Reply reply = meta.mutate(Command.newBuilder().setOpenBlock(again.setAvoidAgeMillis(60_000)));
     assertThat(reply.getOpenedBlock().getPipelineCount()).isEqualTo(3);
   }
 

@@ -15,6 +15,13 @@ public final class Suspects {
     sinceNanos.put(worker, System.nanoTime());
   }
 
+  /** The time since the last was added. */
+  public long ageMillis() {
+    long now = System.nanoTime();
+    long nanos = sinceNanos.values().stream().mapToLong(since -> now - since).min().orElse(0);
+    return Duration.ofNanos(nanos).toMillis();
+  }
+
   public List<String> names() {
     long now = System.nanoTime();
     sinceNanos.values().removeIf(since -> now - since > MEMORY_NANOS);

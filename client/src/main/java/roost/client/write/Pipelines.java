@@ -161,7 +161,8 @@ final class Pipelines {
   private WriteSession borrow(WorkerInfo head, List<String> avoid, WriteRequest wish)
       throws IOException {
     String rack = workers.ownRack();
-    WriteRequest.Builder request = wish.toBuilder().setRack(rack);
+    WriteRequest.Builder request =
+        wish.toBuilder().setRack(rack).setAvoidAgeMillis(suspects.ageMillis());
     for (String worker : avoid) {
       if (!worker.equals(head.getName())) {
         request.addAvoid(worker);

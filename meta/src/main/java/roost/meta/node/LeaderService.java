@@ -130,7 +130,7 @@ final class LeaderService {
       return placed;
     }
     // It can't do without a worker that just failed this writer. Find out whether that one lives.
-    current.awaitReportsNewerThan(request.getQueuedMillis());
+    current.awaitReportsNewerThan(request.getAvoidAgeMillis());
     return current.call(choice);
   }
 

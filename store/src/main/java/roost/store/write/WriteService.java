@@ -153,7 +153,9 @@ public final class WriteService {
             .setHead(site.self().getName())
             .setIncarnation(incarnation)
             .addAllAvoid(request.getAvoidList())
-            .setQueuedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos))
+            .setAvoidAgeMillis(
+                request.getAvoidAgeMillis()
+                    + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos))
             .setPreferGroup(request.getPreferGroup());
     OpenedBlock opened;
     try {
