@@ -76,5 +76,20 @@ of tables and statistics, and the changes to the test harnesses of the scan and 
 | `job-too-big`, new and then changed: 400 MiB free, not 150, after it had failed | **The first form found a real weakness**: a job with a small share of full disks held them for 10 minutes. That rule was shortened, and the second form, which failed too, was met by a fix. The first form passes since then too, and is the one that runs |
 | The shuffle's `TestCluster` runs without TLS | So that a relay can spoil bytes that only the shuffle's checksums guard. Loopback used none before |
 
-Three changes came after that review, and have had none. `ReuseTest` now demands full reuse of 1,300 outputs with as many maps, and seven eighths with the default, since a map that
-would adopt over 40 outputs decodes some again. It removes an empty kept file where it used to fail to flip its last byte. `StoredClusterTest` lets an analyst remove only what formats 1 and 2 stored, and expects a refusal for format 3.
+## After the third check
+
+A model that wrote none of these read them. Its own three changes, which come last, were read by another.
+
+| Change | Verdict |
+|---|---|
+| `ReuseTest`: full reuse of 1,300 outputs with as many maps, and seven eighths with the default | Looser by design, since a map that would adopt over 40 outputs decodes some again. The bytes are still compared. The list of guarantees lacked that exception, and now has it |
+| `ReuseTest` removes an empty kept file | As strict. There was no byte to flip, and the test had crashed |
+| `StoredClusterTest`: an analyst may remove only what formats 1 and 2 stored | As strict. Format 3 has owners, and the refusal is demanded of all three |
+| `SpaceTest`: the job that "holds a little" holds a hundredth, not three | As strict. The wait now falls with the share, and the old input must fail sooner in a new case. `job-too-big` is unchanged |
+| `PlacementTest`: a head's second round may take its eight groups in another order | Looser by design. No group may repeat within four turns. `OpenBlocks` takes a repeat to mean that it has them all, so a head may keep blocks open in fewer than eight. That affects only balance |
+| The scheduler's `KeptShuffleTest`, `FakeWorker`, `FakeShuffle`, `JobJudge`; `RecordsTest`, `ShuffleEndsTest` | They follow parts that are cut after the maps. The same keys are demanded, later. A reduce must now have the logged parts. `RandomFaultsTest` had failed at seed 174, and the product was fixed |
+| `PipelineTest`'s stalled member: the writer listens while it sends, and asks for no sync | As strict. Two limits of 30 s raced in the test |
+| `TableTextTest`, `DailyUseTest`, `DiskDemandTest`, `PieceTest`, the client's `FakeMeta` | New rules: a note became an error, nothing is copied, 10 s of quiet, two readers, and receipts that count for a whole command. As strict or stricter |
+| `TrashKeeperTest`: a removal from the future is no longer purged at once | The test demanded the bug. It still demands that later removals are not held back |
+| `two-disks` waits for its workers before no write may fail | Changed after it had failed. The test was wrong: it restarts all six at once. It now demands a whole cluster within the 60 s that it had for a first write |
+| `long-queues`, new and then changed: a queue must pass 300 ms, and need not overflow | Changed after it had failed at 897 ms. The delay is its subject, and is now measured. `full-uplinks` keeps its check |

@@ -52,6 +52,25 @@ and 250 MiB one way with and without small replies.
 
 **VCF.** Leading phase marks, any ploidy, dropped trailing fields, empty fields, several ALTs and CRLF are read as specified.
 
+## After 0058348
+
+A second model read what had changed: the guard on Raft's votes, pings, detours and kept connections, the disk queue's calls into the page cache, and the new syncs.
+No code that uses RocksDB had changed, and no code of Roost's calls Netty. It opened Ratis 3.3.0's `RaftServerImpl.appendEntriesAsync` and `LeaderElection.waitForResults`, and the
+closing of JDK 25's `SocketChannelImpl`. Of Linux it opened `posix_fadvise(2)`, the headers' constants, and excerpts of `sync_file_range`, `file_fdatawait_range` and `can_do_mincore`
+from several kernel versions.
+
+| The code assumed | In fact | Fix | Test |
+|---|---|---|---|
+| A node answers a ping from the address that was pinged | A socket on `0.0.0.0` answers from the address that the route picks, and a connected socket drops that. Such a node looked dead whenever it was slow | The caller's socket is not connected. The nonce and the proof already tell a true answer | `LivenessTest` |
+
+These held:
+
+- Ratis changes its log outside the server's lock, and on another thread, so an election can begin meanwhile. The flag that forbids it is set before the call, and cleared only once all of that append is done.
+- Closing a socket from the watchdog doesn't wait for its reader.
+- `sync_file_range` makes nothing durable, and each user syncs afterwards. It may use up the report of a failed write, so repair records its failure as it does a sync's.
+- `mincore` tells the truth only about files that the caller owns or may write. Runners have the worker's user.
+- A kept shuffle syncs its files but not their names, so a power cut can lose them. That costs only decoding, and `later-nights` cuts the power.
+
 ## Left as it is
 
 - In that TLS run, bulk in both directions at once timed out: a reader that owes a key update waits for its writer, at both ends. With
