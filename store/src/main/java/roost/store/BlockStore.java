@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 import roost.client.read.HolderReader;
 import roost.store.cache.FetchService;
 import roost.store.disk.Disk;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.store.disk.Space;
 import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
@@ -46,7 +46,7 @@ public final class BlockStore implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final List<String> lostDisks;
   private final long incarnation;
   private final IdMemory ids;
@@ -64,20 +64,21 @@ public final class BlockStore implements AutoCloseable {
   private volatile long freeBytes;
   private volatile long capacityBytes;
 
-  private BlockStore(Site site, List<String> lostDisks, Registration registration, MetaClient meta)
+  private BlockStore(
+      LocalWorker localWorker, List<String> lostDisks, Registration registration, MetaClient meta)
       throws IOException {
-    this.site = site;
+    this.localWorker = localWorker;
     this.lostDisks = lostDisks;
     incarnation = registration.getIncarnation();
-    ids = new IdMemory(site.folder().disks(), site.disk());
+    ids = new IdMemory(localWorker.folder().disks(), localWorker.disk());
     ids.learn(Horizon.getDefaultInstance(), registration.getErasList());
-    HolderReader holders = new HolderReader(meta.rpc(), site.throttle());
+    HolderReader holders = new HolderReader(meta.rpc(), localWorker.throttle());
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
-        new Reconciler(site, registration.getClusterId(), meta, holders, heartbeats::hurry);
-    writes = new WriteService(site, meta, incarnation, ids, reconciler::written);
-    reads = new ReadService(site, reconciler::suspect);
-    fetches = new FetchService(site, meta, reads, holders);
+        new Reconciler(localWorker, registration.getClusterId(), meta, holders, heartbeats::hurry);
+    writes = new WriteService(localWorker, meta, incarnation, ids, reconciler::written);
+    reads = new ReadService(localWorker, reconciler::suspect);
+    fetches = new FetchService(localWorker, meta, reads, holders);
     heartbeatThread = Thread.ofPlatform().daemon().name("heartbeat").unstarted(heartbeats::run);
   }
 
@@ -85,14 +86,15 @@ public final class BlockStore implements AutoCloseable {
   public static BlockStore start(
       WorkerInfo self, DiskSet disks, RpcServer server, MetaClient meta, Throttle throttle)
       throws IOException {
-    return start(new Site(self, disks.folder(), new Disk(), throttle), disks, server, meta);
+    return start(new LocalWorker(self, disks.folder(), new Disk(), throttle), disks, server, meta);
   }
 
-  static BlockStore start(Site site, DiskSet disks, RpcServer server, MetaClient meta)
+  static BlockStore start(LocalWorker localWorker, DiskSet disks, RpcServer server, MetaClient meta)
       throws IOException {
-    Registration registration = register(disks.registration().setWorker(site.self()).build(), meta);
+    Registration registration =
+        register(disks.registration().setWorker(localWorker.self()).build(), meta);
     disks.join(registration.getClusterId());
-    BlockStore store = new BlockStore(site, disks.lost(), registration, meta);
+    BlockStore store = new BlockStore(localWorker, disks.lost(), registration, meta);
     store.serveOn(server);
     return store;
   }
@@ -164,16 +166,16 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void measureFreeSpace() throws IOException {
-    Space.Room room = site.disk().call(site.space()::measure);
+    Space.Room room = localWorker.disk().call(localWorker.space()::measure);
     capacityBytes = room.totalBytes();
     freeBytes = room.freeBytes() + evictableBytes.getAsLong();
   }
 
   private Heartbeat report() {
-    boolean hung = site.disk().isHung(System.nanoTime());
+    boolean hung = localWorker.disk().isHung(System.nanoTime());
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
-            .setWorker(site.self().getName())
+            .setWorker(localWorker.self().getName())
             .setIncarnation(incarnation)
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(hung ? 0 : freeBytes)
@@ -218,7 +220,7 @@ public final class BlockStore implements AutoCloseable {
   /** Stops the background work. Sessions end when the caller closes its server. */
   @Override
   public void close() {
-    site.disk().close();
+    localWorker.disk().close();
     heartbeatThread.interrupt();
     chores.shutdownNow();
     reconciler.close();

@@ -34,7 +34,7 @@ class HungDiskTest {
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     try (TestCluster cluster = new TestCluster(root, "a1", "a2", "b1");
         RpcServer server = new RpcServer("127.0.0.1:0", TestCluster.SECRET)) {
-      ReadService reads = new ReadService(cluster.node("a1").site(), (_, _) -> {});
+      ReadService reads = new ReadService(cluster.node("a1").localWorker(), (_, _) -> {});
       server.stream(
           StoreMethods.READ,
           (request, exchange) -> {

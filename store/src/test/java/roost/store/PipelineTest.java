@@ -197,7 +197,7 @@ class PipelineTest {
 
   @Test
   void aWorkerWhoseNameIsTakenIsFenced() throws Exception {
-    cluster.meta.register(cluster.node("a1").site().self());
+    cluster.meta.register(cluster.node("a1").localWorker().self());
     TestCluster.await("it is fenced", cluster.node("a1").store().fenced()::isDone);
   }
 

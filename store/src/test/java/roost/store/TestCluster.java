@@ -18,7 +18,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import roost.folders.WorkerFolder;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
@@ -39,7 +39,12 @@ final class TestCluster implements AutoCloseable {
   static final String SECRET = "test";
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  record Node(Site site, DiskSet claim, RpcServer server, BlockStore store, FaultyDisk disk) {}
+  record Node(
+      LocalWorker localWorker,
+      DiskSet claim,
+      RpcServer server,
+      BlockStore store,
+      FaultyDisk disk) {}
 
   record Answer(ByteString bytes, Locality cameFrom) {
     byte[] frames() {
@@ -76,11 +81,11 @@ final class TestCluster implements AutoCloseable {
     Throttle throttle =
         Throttle.create(
             root.resolve(name + ".budgets"), claim.folder().disks(), null, limits, 1 << 30);
-    Site site = new Site(info(name, server), claim.folder(), disk, throttle);
+    LocalWorker localWorker = new LocalWorker(info(name, server), claim.folder(), disk, throttle);
     BlockStore store =
-        BlockStore.start(site, claim, server, new MetaClient(rpc, List.of(meta.address())));
+        BlockStore.start(localWorker, claim, server, new MetaClient(rpc, List.of(meta.address())));
     server.start();
-    nodes.put(name, new Node(site, claim, server, store, disk));
+    nodes.put(name, new Node(localWorker, claim, server, store, disk));
     return node(name);
   }
 
@@ -151,7 +156,7 @@ final class TestCluster implements AutoCloseable {
 
   ReadRequest.Builder request(String reader, Extent extent) {
     return node(reader)
-        .site()
+        .localWorker()
         .request(extent.getBlock(), extent.getOffset(), Frames.storedEnd(extent))
         .setLocation(meta.location())
         .setExtent(extent);

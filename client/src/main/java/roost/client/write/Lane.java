@@ -15,7 +15,7 @@ import roost.wire.proto.WorkerInfo;
 public final class Lane implements WritableByteChannel {
   private final Window window;
   private Draft file = new Draft();
-  private @Nullable Chunk chunk;
+  private @Nullable FramePage page;
   private @Nullable ByteBuffer frame;
   private boolean open = true;
 
@@ -38,16 +38,16 @@ public final class Lane implements WritableByteChannel {
       return frame;
     }
     endFrame();
-    if (chunk != null && !chunk.hasRoomForFrame()) {
-      Chunk full = chunk;
-      chunk = null;
+    if (page != null && !page.hasRoomForFrame()) {
+      FramePage full = page;
+      page = null;
       window.add(full);
       window.send();
     }
-    if (chunk == null) {
-      chunk = new Chunk();
+    if (page == null) {
+      page = new FramePage();
     }
-    frame = chunk.openFrame();
+    frame = page.openFrame();
     return frame;
   }
 
@@ -74,9 +74,9 @@ public final class Lane implements WritableByteChannel {
 
   /** Waits until all ended files are synced on three machines, and gives the block back. */
   public void sync() throws IOException {
-    if (chunk != null) {
-      window.add(chunk);
-      chunk = null;
+    if (page != null) {
+      window.add(page);
+      page = null;
     }
     window.sync();
   }
@@ -90,16 +90,16 @@ public final class Lane implements WritableByteChannel {
   public void close() {
     open = false;
     frame = null;
-    if (chunk != null) {
-      chunk.release();
-      chunk = null;
+    if (page != null) {
+      page.release();
+      page = null;
     }
     window.close();
   }
 
   private void endFrame() {
-    if (chunk != null && frame != null && frame.position() > 0) {
-      chunk.closeFrame(file, frame.position());
+    if (page != null && frame != null && frame.position() > 0) {
+      page.closeFrame(file, frame.position());
     }
     frame = null;
   }

@@ -16,15 +16,15 @@ import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteRequest;
 
 /**
- * A lane's chunks that are not synced yet. It sends them through one session after another: the
- * next begins when a block is full, or when a pipeline breaks, and then with the first frame that
- * was not acknowledged.
+ * A lane's pages that are not synced yet. It sends them through one session after another: the next
+ * begins when a block is full, or when a pipeline breaks, and then with the first frame that was
+ * not acknowledged.
  */
 final class Window {
-  private static final int MOST_CHUNKS = 16;
+  private static final int MOST_PAGES = 16;
 
   /** More than lie between two syncs, so that a full window always has an answer coming. */
-  private static final int FEWEST_CHUNKS = 6;
+  private static final int FEWEST_PAGES = 6;
 
   private static final int BLOCKS_PER_GROUP = 8;
   private static final int MOST_BREAKS_IN_A_ROW = 10;
@@ -32,7 +32,7 @@ final class Window {
 
   private final Batch batch;
   private final Pipelines pipelines;
-  private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private final Deque<FramePage> pages = new ArrayDeque<>();
   private @Nullable WorkerInfo head;
   private @Nullable WriteSession session;
 
@@ -60,20 +60,20 @@ final class Window {
     }
   }
 
-  void add(Chunk chunk) {
-    if (chunk.allSynced()) {
-      chunk.release();
+  void add(FramePage page) {
+    if (page.allSynced()) {
+      page.release();
     } else {
-      chunks.addLast(chunk);
+      pages.addLast(page);
     }
   }
 
-  /** Sends all chunks, and waits until there is room for another. */
+  /** Sends all pages, and waits until there is room for another. */
   void send() throws IOException {
     drive(false);
   }
 
-  /** Sends all chunks, waits for their syncs and gives the block back. */
+  /** Sends all pages, waits for their syncs and gives the block back. */
   void sync() throws IOException {
     drive(true);
   }
@@ -83,16 +83,16 @@ final class Window {
       session.leave();
       session = null;
     }
-    chunks.forEach(Chunk::release);
-    chunks.clear();
+    pages.forEach(FramePage::release);
+    pages.clear();
   }
 
   private void drive(boolean toTheEnd) throws IOException {
     while (true) {
       try {
-        Chunk unsent = firstUnsent();
+        FramePage unsent = firstUnsent();
         if (unsent != null) {
-          sendFrom(unsent, toTheEnd && unsent == chunks.getLast());
+          sendFrom(unsent, toTheEnd && unsent == pages.getLast());
         } else if (session != null && toTheEnd) {
           endSession(session, ByteBuffer.allocate(0));
         } else if (session != null && isFull()) {
@@ -108,23 +108,23 @@ final class Window {
   }
 
   private boolean isFull() {
-    return chunks.size() >= (PagePool.scarce() ? FEWEST_CHUNKS : MOST_CHUNKS);
+    return pages.size() >= (PagePool.scarce() ? FEWEST_PAGES : MOST_PAGES);
   }
 
-  private @Nullable Chunk firstUnsent() {
-    for (Chunk chunk : chunks) {
-      if (!chunk.allSent()) {
-        return chunk;
+  private @Nullable FramePage firstUnsent() {
+    for (FramePage page : pages) {
+      if (!page.allSent()) {
+        return page;
       }
     }
     return null;
   }
 
-  private void sendFrom(Chunk chunk, boolean isLast) throws IOException, BrokenPipeline {
+  private void sendFrom(FramePage page, boolean isLast) throws IOException, BrokenPipeline {
     WriteSession current = session == null ? startSession() : session;
-    ByteBuffer frames = chunk.sealFor(current.block(), current.sentOffset(), current.capacity());
+    ByteBuffer frames = page.sealFor(current.block(), current.sentOffset(), current.capacity());
     batch.countCrossRack((long) frames.remaining() * current.rackCrossings());
-    if (isLast || !chunk.allSent()) {
+    if (isLast || !page.allSent()) {
       endSession(current, frames);
     } else {
       current.send(frames);
@@ -159,12 +159,12 @@ final class Window {
   private void settle(WriteSession current) {
     long before = settledOffset;
     WriteReceipt synced = current.receipt();
-    while (!chunks.isEmpty()) {
-      settledOffset = chunks.getFirst().settle(settledOffset, synced);
-      if (!chunks.getFirst().allSynced()) {
+    while (!pages.isEmpty()) {
+      settledOffset = pages.getFirst().settle(settledOffset, synced);
+      if (!pages.getFirst().allSynced()) {
         break;
       }
-      chunks.removeFirst().release();
+      pages.removeFirst().release();
     }
     if (settledOffset > before) {
       breaks = 0;
@@ -177,7 +177,7 @@ final class Window {
       settle(session);
       session = null;
     }
-    chunks.forEach(Chunk::rewind);
+    pages.forEach(FramePage::rewind);
     pipelines.blame(broken.worker);
     if (++breaks > MOST_BREAKS_IN_A_ROW) {
       throw new RoostException(

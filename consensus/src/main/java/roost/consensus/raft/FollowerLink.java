@@ -18,14 +18,14 @@ import roost.wire.methods.MemberMethods;
 import roost.wire.proto.RaftAnswer;
 import roost.wire.proto.RaftCall;
 
-/** A leader's appends to one follower. Each answer that counts is evidence for the reign. */
+/** A leader's appends to one follower. Each answer that counts shows that it still leads. */
 final class FollowerLink {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final LeaderState state;
   private final FollowerInfo follower;
   private final String member;
-  private final Reign reign;
+  private final LeaderProof proof;
   private final Peers peers;
   private final Standing standing;
   private volatile long sentNanos = System.nanoTime();
@@ -38,18 +38,18 @@ final class FollowerLink {
   record Outcome(@Nullable AppendEntriesReplyProto reply, boolean voter, boolean counts) {}
 
   FollowerLink(
-      LeaderState state, FollowerInfo follower, Reign reign, Peers peers, Standing standing) {
+      LeaderState state, FollowerInfo follower, LeaderProof proof, Peers peers, Standing standing) {
     this.state = state;
     this.follower = follower;
     this.member = follower.getId().toString();
-    this.reign = reign;
+    this.proof = proof;
     this.peers = peers;
     this.standing = standing;
   }
 
   Outcome append(@Nullable TermIndex previous, List<LogEntryProto> entries, long commitIndex)
       throws IOException {
-    long round = reign.round();
+    long round = proof.round();
     sentNanos = System.nanoTime();
     follower.updateLastRpcSendTime(entries.isEmpty());
     RaftAnswer answer =
@@ -61,10 +61,10 @@ final class FollowerLink {
         AppendEntriesReplyProto.parseFrom(answer.getBody().asReadOnlyByteBuffer());
     boolean counts =
         reply.getResult() != AppendResult.NOT_LEADER
-            && standing.counts(reign.term(), member, answer);
+            && standing.counts(proof.term(), member, answer);
     if (counts) {
       follower.updateLastRpcResponseTime();
-      reign.answered(member, round);
+      proof.answered(member, round);
     }
     return new Outcome(reply, answer.getVoter(), counts);
   }

@@ -42,7 +42,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   private final Standing standing;
   private final Engine engine;
   private final Gate gate;
-  private final Steward steward;
+  private final AdmissionDriver driver;
   private final Proposer proposer;
   private final ReadIndex readIndex;
   private final Leadership leadership;
@@ -84,7 +84,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     standing = new Standing(config.name(), ByteBuffer.wrap(Nonces.next()).getLong());
     engine = new Engine(folder, replica, peers, standing, limits, new Events());
     gate = new Gate(peers, standing, replica, engine);
-    steward = new Steward(peers, standing, replica, engine, gate);
+    driver = new AdmissionDriver(peers, standing, replica, engine, gate);
     proposer = new Proposer(peers, engine);
     readIndex = new ReadIndex(peers, engine);
   }
@@ -97,7 +97,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
       close();
       throw e;
     }
-    Membership membership = new Membership(peers, engine, proposer, steward);
+    Membership membership = new Membership(peers, engine, proposer, driver);
     server.handle(MemberMethods.STATUS, _ -> status());
     server.handle(MemberMethods.RECOVER, membership::recover);
     server.handle(MemberMethods.REPLACE, membership::replace);
@@ -108,7 +108,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.stream(
         MemberMethods.SNAPSHOT, new SnapshotReceiver(peers, engine, folder.scratch())::receive);
     server.stream(MemberMethods.BACKUP, (_, exchange) -> StatePages.send(this, exchange));
-    repeat("steward", this::tend);
+    repeat("admission", this::tend);
     repeat("leadership", this::announce);
     repeat("proposer", () -> proposer.logQueued(TICK));
   }
@@ -134,7 +134,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     boolean wasVoter = standing.voter();
     try {
       engine.with(ratis -> ratis.stepDownIfStuck(LONGEST_SILENCE));
-      steward.step();
+      driver.step();
     } catch (IOException e) {
       LOG.debug("{} will try again: {}", peers.self(), e.toString());
     }
@@ -146,7 +146,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
 
   private void announce() throws InterruptedException {
     Role role = engine.role();
-    announce(standing.voter() && role.reign() != null ? role.term() : NOT_LEADING);
+    announce(standing.voter() && role.proof() != null ? role.term() : NOT_LEADING);
     announcing.await(TICK);
   }
 
@@ -169,7 +169,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   }
 
   public MemberStatus status() throws IOException {
-    return steward.status();
+    return driver.status();
   }
 
   @Override
@@ -210,7 +210,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     Role role = engine.role();
     return role.leader().isEmpty()
         ? new RoostException(
-            ErrorCode.NOT_LEADER, peers.self() + " waits for " + steward.waitingFor())
+            ErrorCode.NOT_LEADER, peers.self() + " waits for " + driver.waitingFor())
         : peers.notLeader(role);
   }
 

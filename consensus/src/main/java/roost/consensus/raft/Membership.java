@@ -34,14 +34,14 @@ final class Membership {
   private final Peers peers;
   private final Engine engine;
   private final Proposer proposer;
-  private final Steward steward;
+  private final AdmissionDriver driver;
   private final ReentrantLock recovering = new ReentrantLock();
 
-  Membership(Peers peers, Engine engine, Proposer proposer, Steward steward) {
+  Membership(Peers peers, Engine engine, Proposer proposer, AdmissionDriver driver) {
     this.peers = peers;
     this.engine = engine;
     this.proposer = proposer;
-    this.steward = steward;
+    this.driver = driver;
   }
 
   LogPosition join(JoinRequest request) throws IOException {
@@ -63,7 +63,7 @@ final class Membership {
     String name = known(request.getName());
     String address = request.getAddress();
     Role role = engine.role();
-    if (role.reign() == null) {
+    if (role.proof() == null) {
       throw peers.notLeader(role);
     }
     String old = peers.address(name);
@@ -100,7 +100,7 @@ final class Membership {
 
   /** Has the member with the most up-to-date log stand before those that answer now. */
   RecoverReply recover(Empty request) throws IOException, InterruptedException {
-    return switch (steward.decide(peers.names())) {
+    return switch (driver.decide(peers.names())) {
       case Admission.Follow follow -> RecoverReply.newBuilder().setLeader(follow.leader()).build();
       case Admission.AwaitElection _ -> RecoverReply.newBuilder().setLeader(awaitLeader()).build();
       case Admission.AwaitMembers members ->
@@ -133,11 +133,11 @@ final class Membership {
         LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
         long skipped = SKIPPED_TERMS + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS);
         engine.with(ratis -> ratis.skipTerms(skipped));
-        steward.excuse(absent);
+        driver.excuse(absent);
       }
       return RecoverReply.newBuilder().setLeader(awaitLeader()).addAllAbsent(absent).build();
     } finally {
-      steward.excuse(Set.of());
+      driver.excuse(Set.of());
       recovering.unlock();
     }
   }
@@ -145,7 +145,7 @@ final class Membership {
   private String awaitLeader() throws IOException, InterruptedException {
     long start = System.nanoTime();
     while (true) {
-      MemberStatus status = steward.status();
+      MemberStatus status = driver.status();
       if (status.getCaughtUp()) {
         return status.getFollows();
       }

@@ -83,15 +83,15 @@ final class Proposer {
     if (queued.isEmpty()) {
       wakeup.await(longestWait);
     }
-    Reign reign = null;
+    LeaderProof proof = null;
     for (int i = 0; i < MOST_PER_WAKEUP; i++) {
       Proposal proposal = queued.poll();
       if (proposal == null) {
         break;
       }
       Role role = engine.role();
-      reign = role.reign();
-      if (reign == null) {
+      proof = role.proof();
+      if (proof == null) {
         fail(proposal, peers.notLeader(role));
       } else {
         var _ =
@@ -99,8 +99,8 @@ final class Proposer {
                 .whenComplete((reply, failure) -> finish(proposal, reply, failure));
       }
     }
-    if (reign != null) {
-      reign.wakeSenders();
+    if (proof != null) {
+      proof.wakeSenders();
     }
   }
 

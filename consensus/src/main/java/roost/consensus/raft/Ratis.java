@@ -200,7 +200,7 @@ final class Ratis implements AutoCloseable {
     return new Role(
         term,
         leader == null ? "" : leader.toString(),
-        ready && term == info.getCurrentTerm() ? transport.reign(term) : null,
+        ready && term == info.getCurrentTerm() ? transport.proof(term) : null,
         commitIndex);
   }
 
@@ -229,7 +229,7 @@ final class Ratis implements AutoCloseable {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
     boolean diskStalled = diskStalled();
-    if (!info.isLeader() || (!diskStalled && transport.reign(term).heardFromQuorum(silence))) {
+    if (!info.isLeader() || (!diskStalled && transport.proof(term).heardFromQuorum(silence))) {
       return false;
     }
     LOG.warn(

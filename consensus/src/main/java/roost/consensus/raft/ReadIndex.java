@@ -30,7 +30,7 @@ final class ReadIndex {
 
   TermIndex find() throws IOException, InterruptedException {
     Role role = engine.role();
-    return role.reign() == null ? askInBatch() : confirm(role);
+    return role.proof() == null ? askInBatch() : confirm(role);
   }
 
   LogPosition serve(MemberRoute route) throws RoostException, InterruptedException {
@@ -39,8 +39,8 @@ final class ReadIndex {
   }
 
   private TermIndex confirm(Role role) throws RoostException, InterruptedException {
-    Reign reign = role.reign();
-    if (reign == null || !reign.confirm(PATIENCE)) {
+    LeaderProof proof = role.proof();
+    if (proof == null || !proof.confirm(PATIENCE)) {
       throw peers.notLeader(engine.role());
     }
     return TermIndex.valueOf(role.term(), role.commitIndex());

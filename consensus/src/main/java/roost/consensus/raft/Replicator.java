@@ -32,7 +32,7 @@ final class Replicator extends LogAppenderBase {
   private static final int BATCH_BYTES = 4 << 20;
 
   private final String member;
-  private final Reign reign;
+  private final LeaderProof proof;
   private final FollowerLink link;
   private final SnapshotSender snapshots;
   private final Wakeup wakeup = new Wakeup();
@@ -50,16 +50,16 @@ final class Replicator extends LogAppenderBase {
       RaftServer.Division server,
       LeaderState state,
       FollowerInfo follower,
-      Reign reign,
+      LeaderProof proof,
       Peers peers,
       Standing standing,
       SnapshotSender snapshots) {
     super(server, state, follower);
     this.member = follower.getId().toString();
-    this.reign = reign;
-    this.link = new FollowerLink(state, follower, reign, peers, standing);
+    this.proof = proof;
+    this.link = new FollowerLink(state, follower, proof, peers, standing);
     this.snapshots = snapshots;
-    reign.addSender(member, wakeup);
+    proof.addSender(member, wakeup);
   }
 
   @Override
@@ -98,7 +98,7 @@ final class Replicator extends LogAppenderBase {
   private boolean hasNews() {
     return !matched
         || hasAppendEntries()
-        || sentRound != reign.round()
+        || sentRound != proof.round()
         || (!voter && sentCommit < getRaftLog().getLastCommittedIndex());
   }
 
@@ -122,7 +122,7 @@ final class Replicator extends LogAppenderBase {
       return;
     }
     long last = next - 1 + entries.size();
-    sentRound = reign.round();
+    sentRound = proof.round();
     heartbeatDueNanos = System.nanoTime() + HEARTBEAT.toNanos();
     sentCommit = getRaftLog().getLastCommittedIndex();
     FollowerLink.Outcome outcome = link.append(previous, entries, sentCommit);

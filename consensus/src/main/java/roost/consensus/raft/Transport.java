@@ -47,7 +47,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final SnapshotSender snapshots;
   private final Engine.Listener listener;
   private volatile @Nullable RaftServer server;
-  private Reign reign;
+  private LeaderProof proof;
 
   /** Ratis makes one by reflection, from the class's name. */
   public static final class Type implements RpcType {
@@ -75,7 +75,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
     this.appending = appending;
     this.snapshots = snapshots;
     this.listener = listener;
-    reign = new Reign(-1, peers.quorum());
+    proof = new LeaderProof(-1, peers.quorum());
   }
 
   Parameters asParameters() {
@@ -84,12 +84,12 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return parameters;
   }
 
-  /** The reign of a term in which this member leads. That of a past term confirms nothing. */
-  synchronized Reign reign(long term) {
-    if (term > reign.term()) {
-      reign = new Reign(term, peers.quorum());
+  /** The proof of a term in which this member leads. That of a past term confirms nothing. */
+  synchronized LeaderProof proof(long term) {
+    if (term > proof.term()) {
+      proof = new LeaderProof(term, peers.quorum());
     }
-    return term == reign.term() ? reign : new Reign(term, peers.quorum());
+    return term == proof.term() ? proof : new LeaderProof(term, peers.quorum());
   }
 
   @Override
@@ -99,7 +99,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
         division,
         state,
         follower,
-        reign(division.getInfo().getCurrentTerm()),
+        proof(division.getInfo().getCurrentTerm()),
         peers,
         standing,
         snapshots);
@@ -107,7 +107,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   @Override
   public synchronized void notifyNotLeader(RaftGroupId group) {
-    reign.end();
+    proof.end();
     listener.roleChanged();
   }
 

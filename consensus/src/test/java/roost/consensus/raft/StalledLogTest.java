@@ -148,7 +148,7 @@ class StalledLogTest implements Engine.Listener, StateMachine {
   }
 
   private boolean leadsWithin(Duration time) throws InterruptedException {
-    for (long start = System.nanoTime(); ratis.role().reign() == null; Thread.sleep(20)) {
+    for (long start = System.nanoTime(); ratis.role().proof() == null; Thread.sleep(20)) {
       if (System.nanoTime() - start > time.toNanos()) {
         return false;
       }

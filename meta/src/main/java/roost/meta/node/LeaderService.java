@@ -40,15 +40,15 @@ final class LeaderService {
    */
   private static final int BULK_FILES_IN_LOG = 16_000;
 
-  private final Office office;
+  private final Leadership leadership;
   private final Proposer proposer;
   private final ReplicatedLog log;
   private final MetaState state;
   private final Duration deleteDelay;
   private final Semaphore bulkRoom = new Semaphore(BULK_FILES_IN_LOG, true);
 
-  LeaderService(Office office, Proposer proposer, MetaState state, Duration deleteDelay) {
-    this.office = office;
+  LeaderService(Leadership leadership, Proposer proposer, MetaState state, Duration deleteDelay) {
+    this.leadership = leadership;
     this.proposer = proposer;
     this.log = proposer.log();
     this.state = state;
@@ -57,15 +57,15 @@ final class LeaderService {
 
   void serveOn(RpcServer server) {
     server.handleWithCaller(MetaMethods.MUTATE, this::mutate);
-    server.handle(MetaMethods.MAKE_ROOM, _ -> office.term().makeRoom());
-    server.handle(MetaMethods.PEERS, _ -> office.term().call(Controller::peers));
+    server.handle(MetaMethods.MAKE_ROOM, _ -> leadership.term().makeRoom());
+    server.handle(MetaMethods.PEERS, _ -> leadership.term().call(Controller::peers));
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);
     server.handle(MetaMethods.MANIFEST, this::manifest);
   }
 
   private Reply mutate(Command command, Caller caller) throws RoostException, InterruptedException {
-    Term current = office.term();
+    Term current = leadership.term();
     if (command.getId().size() != COMMAND_ID_BYTES
         || command.hasUpkeep()
         || command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
@@ -84,7 +84,7 @@ final class LeaderService {
           throw e;
         }
         // A leader that is cut off hears no workers, and must not speak for the cluster.
-        office.confirm();
+        leadership.confirm();
         return refusal(e);
       }
     }
@@ -135,7 +135,7 @@ final class LeaderService {
   }
 
   private Empty keep(KeepBlocks request) throws RoostException {
-    return office
+    return leadership
         .term()
         .call(
             leader -> {
@@ -145,7 +145,7 @@ final class LeaderService {
   }
 
   private HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {
-    Term current = office.term();
+    Term current = leadership.term();
     confirmIfUnknown(beat.getWorker(), beat.getIncarnation());
     // First, so that no worker counts as having reported before its ids are known.
     HeartbeatReply ids = current.ids().hear(beat);
@@ -153,12 +153,12 @@ final class LeaderService {
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {
-    office.term();
+    leadership.term();
     try (View.Snapshot snapshot = log.readLatest()) {
       Manifest.Builder manifest = new Catalog(snapshot).manifest(request.getGroup());
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))
-          .setLocation(office.withHints(manifest.getLocation()))
+          .setLocation(leadership.withHints(manifest.getLocation()))
           .setDeleteDelayMillis((Restoration.isFrozen(snapshot) ? NEVER : deleteDelay).toMillis())
           .build();
     }
@@ -167,7 +167,7 @@ final class LeaderService {
   /** A deposed leader may have missed a registration, and must not fence its worker. */
   private void confirmIfUnknown(String worker, long incarnation) throws RoostException {
     if (!state.topology().isCurrent(worker, incarnation)) {
-      office.confirm();
+      leadership.confirm();
     }
   }
 

@@ -22,7 +22,8 @@ import roost.wire.proto.TaskResult;
 import roost.wire.rpc.Rpc;
 
 /** The scheduler's view of the node that hosts it. */
-record Ledger(Proposer proposer, MetaState state, Office office, Rpc rpc) implements JobLedger {
+record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc)
+    implements JobLedger {
   /** Not all cores, as the node has other callers to answer. Idle threads end. */
   private static final Executor READERS =
       new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 2, 16));
@@ -53,13 +54,13 @@ record Ledger(Proposer proposer, MetaState state, Office office, Rpc rpc) implem
   @Override
   public void walkInput(JobRecord job, FileSink files) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      new JobRecords(snapshot).walkInput(job, READERS, office.term().walks(), files);
+      new JobRecords(snapshot).walkInput(job, READERS, leadership.term().walks(), files);
     }
   }
 
   @Override
   public GroupLocation locate(int id) {
-    return office.withHints(Catalog.location(id, state.topology()));
+    return leadership.withHints(Catalog.location(id, state.topology()));
   }
 
   @Override
@@ -69,7 +70,7 @@ record Ledger(Proposer proposer, MetaState state, Office office, Rpc rpc) implem
 
   @Override
   public Set<String> cutOff() {
-    return office.cutOff();
+    return leadership.cutOff();
   }
 
   @Override

@@ -15,7 +15,7 @@ import roost.wire.rpc.RpcServer;
 
 /** All that a metadata node serves on top of its log, the scheduler included. */
 public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
-  private final Office office;
+  private final Leadership leadership;
   private final SchedulerHost scheduler;
   private final MetaState state;
   private OptionalLong leadingTerm = OptionalLong.empty();
@@ -25,24 +25,26 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     this.state = state;
     Proposer proposer =
         new Proposer(log, InstantSource.system(), new Receipts(config.security().credential()));
-    office =
-        new Office(
+    leadership =
+        new Leadership(
             proposer,
             state,
             new Controller.Settings(config.blockSize(), config.repairDelay(), config.deleteDelay()),
             rpc);
-    new LeaderService(office, proposer, state, config.deleteDelay()).serveOn(server);
-    new StatusService(office, log, state).serveOn(server);
-    new ReadService(log, office::withHints).serveOn(server);
+    new LeaderService(leadership, proposer, state, config.deleteDelay()).serveOn(server);
+    new StatusService(leadership, log, state).serveOn(server);
+    new ReadService(log, leadership::withHints).serveOn(server);
     scheduler =
         new SchedulerHost(
-            new Ledger(proposer, state, office, rpc), server, config.folder().resolve("scratch"));
+            new Ledger(proposer, state, leadership, rpc),
+            server,
+            config.folder().resolve("scratch"));
   }
 
   @Override
   public synchronized void lead(long term) {
     leadingTerm = OptionalLong.of(term);
-    office.lead(term, this::runSchedulerOfEpoch);
+    leadership.lead(term, this::runSchedulerOfEpoch);
     runSchedulerOfEpoch();
   }
 
@@ -55,7 +57,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
   public synchronized void follow() {
     leadingTerm = OptionalLong.empty();
     scheduler.follow();
-    office.follow();
+    leadership.follow();
   }
 
   public void jobChanged(JobRecord job) {

@@ -18,7 +18,7 @@ import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.RpcServer;
 
 /** What the leader tells operators of the workers and of their copies. */
-record StatusService(Office office, ReplicatedLog log, MetaState state) {
+record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) {
   void serveOn(RpcServer server) {
     server.handle(MetaMethods.WORKERS, _ -> workers());
     server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
@@ -26,7 +26,7 @@ record StatusService(Office office, ReplicatedLog log, MetaState state) {
   }
 
   private WorkerList workers() throws RoostException {
-    WorkerList.Builder workers = office.term().call(Controller::workers).toBuilder();
+    WorkerList.Builder workers = leadership.term().call(Controller::workers).toBuilder();
     try (View.Snapshot snapshot = log.readLocal()) {
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
       WorkerList list = workers.build();
@@ -41,14 +41,14 @@ record StatusService(Office office, ReplicatedLog log, MetaState state) {
 
   private Objections objectionsToStopping(WorkerNames workers)
       throws RoostException, InterruptedException {
-    Term current = office.term();
+    Term current = leadership.term();
     current.awaitFreshReports();
-    office.confirm();
+    leadership.confirm();
     return current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
   }
 
   private Health health() throws RoostException, InterruptedException {
-    Term current = office.term();
+    Term current = leadership.term();
     current.awaitFreshReports();
     try (View.Snapshot snapshot = log.readLatest()) {
       return current

@@ -22,17 +22,17 @@ final class Backlog {
   private static final List<String> ANYWHERE = List.of();
   private static final String NO_ONE = "";
 
-  private record Filing(Site site, String holder) {}
+  private record Filing(HolderQueue queue, String holder) {}
 
   private static final class Share {
-    final Set<Site> sites = new LinkedHashSet<>();
+    final Set<HolderQueue> queues = new LinkedHashSet<>();
     long earmarkedCost;
   }
 
   private final Roster roster;
   private final Function<Task, List<String>> holdersOf;
   private final ToDoubleFunction<Worker> runningCost;
-  private final Map<List<String>, Site> sites = new LinkedHashMap<>();
+  private final Map<List<String>, HolderQueue> queues = new LinkedHashMap<>();
   private final Map<Task, Filing> filings = new HashMap<>();
   private final Map<String, Share> shares = new HashMap<>();
 
@@ -53,8 +53,8 @@ final class Backlog {
   }
 
   /** Those that have tasks. */
-  Collection<Site> sites() {
-    return sites.values();
+  Collection<HolderQueue> queues() {
+    return queues.values();
   }
 
   /** The cost that waits for a worker. */
@@ -65,24 +65,24 @@ final class Backlog {
 
   /** Adding the longest tasks first gives the most even shares. */
   void add(Task task) {
-    Site site = sites.computeIfAbsent(placeOf(task), Site::new);
-    List<Worker> live = roster.findAll(site.holders);
+    HolderQueue queue = queues.computeIfAbsent(placeOf(task), HolderQueue::new);
+    List<Worker> live = roster.findAll(queue.holders);
     String holder =
         live.stream()
             .filter(task::suits)
             .min(Comparator.comparingDouble(this::ahead))
             .map(Worker::name)
-            .orElse(site.holders.isEmpty() ? NO_ONE : site.holders.getFirst());
-    if (site.tasks.isEmpty()) {
-      site.holders.forEach(name -> share(name).sites.add(site));
+            .orElse(queue.holders.isEmpty() ? NO_ONE : queue.holders.getFirst());
+    if (queue.tasks.isEmpty()) {
+      queue.holders.forEach(name -> share(name).queues.add(queue));
     }
-    site.tasks.add(task);
-    site.cost += task.cost;
-    site.earmarkedFor(holder).add(task);
+    queue.tasks.add(task);
+    queue.cost += task.cost;
+    queue.earmarkedFor(holder).add(task);
     share(holder).earmarkedCost += task.cost;
-    filings.put(task, new Filing(site, holder));
+    filings.put(task, new Filing(queue, holder));
     live.forEach(roster::wake);
-    if (site.holders.isEmpty()) {
+    if (queue.holders.isEmpty()) {
       roster.wakeAll();
     }
   }
@@ -90,14 +90,14 @@ final class Backlog {
   void remove(Task task) {
     Filing filing = filings.remove(task);
     if (filing != null) {
-      Site site = filing.site;
-      site.tasks.remove(task);
-      site.cost -= task.cost;
-      site.earmarkedFor(filing.holder).remove(task);
+      HolderQueue queue = filing.queue;
+      queue.tasks.remove(task);
+      queue.cost -= task.cost;
+      queue.earmarkedFor(filing.holder).remove(task);
       share(filing.holder).earmarkedCost -= task.cost;
-      if (site.tasks.isEmpty()) {
-        sites.remove(site.holders);
-        site.holders.forEach(name -> share(name).sites.remove(site));
+      if (queue.tasks.isEmpty()) {
+        queues.remove(queue.holders);
+        queue.holders.forEach(name -> share(name).queues.remove(queue));
       }
     }
   }
@@ -113,12 +113,12 @@ final class Backlog {
     Task relief = null;
     long mostUrgent = -1;
     double widestGap = 0;
-    for (Site site : share(worker.name()).sites) {
-      for (String holder : site.holders) {
-        Task task = firstFor(worker, site.earmarkedFor(holder));
+    for (HolderQueue queue : share(worker.name()).queues) {
+      for (String holder : queue.holders) {
+        Task task = firstFor(worker, queue.earmarkedFor(holder));
         if (task != null && holder.equals(worker.name())) {
-          own = site.urgencyOf(task) > mostUrgent ? task : own;
-          mostUrgent = Math.max(mostUrgent, site.urgencyOf(task));
+          own = queue.urgencyOf(task) > mostUrgent ? task : own;
+          mostUrgent = Math.max(mostUrgent, queue.urgencyOf(task));
         } else if (task != null) {
           Worker other = roster.find(holder);
           double gap = other == null ? Double.MAX_VALUE : ahead(other) - ahead - task.cost;
@@ -132,7 +132,7 @@ final class Backlog {
     if (relief != null) {
       return relief;
     }
-    Site anywhere = sites.get(ANYWHERE);
+    HolderQueue anywhere = queues.get(ANYWHERE);
     return own != null || anywhere == null ? own : firstFor(worker, anywhere.tasks);
   }
 
@@ -169,24 +169,24 @@ final class Backlog {
 
   /** Files the tasks again whose groups have moved. */
   void refile() {
-    for (Site site : new ArrayList<>(sites.values())) {
-      if (!placeOf(site.tasks.first()).equals(site.holders)) {
-        refile(site);
+    for (HolderQueue queue : new ArrayList<>(queues.values())) {
+      if (!placeOf(queue.tasks.first()).equals(queue.holders)) {
+        refile(queue);
       }
     }
   }
 
   /** Files all tasks again that were counting on a worker. */
   void refileWithout(Worker worker) {
-    for (Site site : new ArrayList<>(sites.values())) {
-      if (site.holders.isEmpty() || site.holders.contains(worker.name())) {
-        refile(site);
+    for (HolderQueue queue : new ArrayList<>(queues.values())) {
+      if (queue.holders.isEmpty() || queue.holders.contains(worker.name())) {
+        refile(queue);
       }
     }
   }
 
-  private void refile(Site site) {
-    List<Task> tasks = List.copyOf(site.tasks);
+  private void refile(HolderQueue queue) {
+    List<Task> tasks = List.copyOf(queue.tasks);
     tasks.forEach(this::remove);
     tasks.forEach(this::add);
   }

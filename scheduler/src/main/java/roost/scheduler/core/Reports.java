@@ -44,13 +44,13 @@ final class Reports {
     }
     for (Stage stage : job.tasks.stages) {
       int forSlots = 0;
-      for (Site site : stage.backlog.sites()) {
-        if (site.holders.isEmpty() || !roster.findAll(site.holders).isEmpty()) {
-          forSlots += site.tasks.size();
+      for (HolderQueue queue : stage.backlog.queues()) {
+        if (queue.holders.isEmpty() || !roster.findAll(queue.holders).isEmpty()) {
+          forSlots += queue.tasks.size();
         } else if (reasons.size() < MOST_LINES) {
           reasons.add(
               "%s: no holder of its data is live; start one of %s"
-                  .formatted(site.tasks.first(), String.join(", ", site.holders)));
+                  .formatted(queue.tasks.first(), String.join(", ", queue.holders)));
         }
       }
       stage.backingOff().entrySet().stream()

@@ -34,11 +34,11 @@ final class Spillover {
     if (stage.nanosOpen() < SHORTEST_WAIT_NANOS) {
       return;
     }
-    for (Site site : List.copyOf(stage.backlog.sites())) {
-      while (!site.tasks.isEmpty()) {
+    for (HolderQueue queue : List.copyOf(stage.backlog.queues())) {
+      while (!queue.tasks.isEmpty()) {
         // The shortest task is the one that would wait the longest, and the cheapest to move.
-        Task task = site.tasks.last();
-        List<Worker> holders = roster.findAll(site.holders);
+        Task task = queue.tasks.last();
+        List<Worker> holders = roster.findAll(queue.holders);
         Worker worker =
             task.readsShuffle()
                 ? workerForReduce(job, task, holders, idle)

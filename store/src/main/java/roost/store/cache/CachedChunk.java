@@ -16,8 +16,8 @@ import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
+import roost.store.disk.LocalWorker;
 import roost.store.disk.ReadPacer;
-import roost.store.disk.Site;
 import roost.store.read.ReadStream;
 import roost.wire.proto.Traffic;
 
@@ -26,7 +26,7 @@ import roost.wire.proto.Traffic;
  * a slow one pins no memory.
  */
 final class CachedChunk implements FrameSource {
-  private final Site site;
+  private final LocalWorker localWorker;
   private final Chunk chunk;
   private final Path file;
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
@@ -37,8 +37,8 @@ final class CachedChunk implements FrameSource {
   private volatile boolean shared;
   private volatile long lastUsed;
 
-  CachedChunk(Site site, Chunk chunk, Path file) {
-    this.site = site;
+  CachedChunk(LocalWorker localWorker, Chunk chunk, Path file) {
+    this.localWorker = localWorker;
     this.chunk = chunk;
     this.file = file;
   }
@@ -75,7 +75,7 @@ final class CachedChunk implements FrameSource {
 
   void send(ReadStream stream) throws IOException, InterruptedException {
     long start = stream.position();
-    boolean forOwnRack = !site.isAcrossRacksFrom(stream.request().getRack());
+    boolean forOwnRack = !localWorker.isAcrossRacksFrom(stream.request().getRack());
     try (ReadPacer pacer = stream.pacer(file, fileId(), chunk.start(), Traffic.FOREGROUND)) {
       ReadStream.Pace pace =
           offset -> {
@@ -101,9 +101,12 @@ final class CachedChunk implements FrameSource {
     if (frames == null) {
       return;
     }
-    site.throttle().on(file).disk(Traffic.FOREGROUND, fileId(), chunk.start(), frames.length);
-    site.disk().run(() -> site.makeFolderFor(file));
-    try (BlockFile out = site.disk().open(file, CREATE, WRITE)) {
+    localWorker
+        .throttle()
+        .on(file)
+        .disk(Traffic.FOREGROUND, fileId(), chunk.start(), frames.length);
+    localWorker.disk().run(() -> localWorker.makeFolderFor(file));
+    try (BlockFile out = localWorker.disk().open(file, CREATE, WRITE)) {
       // In pieces, since each disk thread keeps a direct buffer as large as its largest write.
       for (int at = 0; at < frames.length; at += BufferPool.BUFFER_BYTES) {
         int length = Math.min(BufferPool.BUFFER_BYTES, frames.length - at);
@@ -114,7 +117,7 @@ final class CachedChunk implements FrameSource {
   }
 
   void deleteFile() throws IOException {
-    site.disk().run(() -> Files.deleteIfExists(file));
+    localWorker.disk().run(() -> Files.deleteIfExists(file));
   }
 
   @Override
@@ -125,7 +128,7 @@ final class CachedChunk implements FrameSource {
       into.put(frames, at, Math.min(into.remaining(), frames.length - at));
       return;
     }
-    try (BlockFile in = site.disk().open(file, READ)) {
+    try (BlockFile in = localWorker.disk().open(file, READ)) {
       in.read(into, at);
     }
   }

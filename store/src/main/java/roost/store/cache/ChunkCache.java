@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.read.Distance;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -93,7 +93,7 @@ final class ChunkCache {
     }
   }
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final Map<Chunk, CachedChunk> entries = new HashMap<>();
   private final Tier memory;
   private final Tier disk;
@@ -101,8 +101,8 @@ final class ChunkCache {
   private final AtomicLong piecesReceived = new AtomicLong();
   private long filesNamed;
 
-  ChunkCache(Site site, long memoryBytes, long diskBytes) {
-    this.site = site;
+  ChunkCache(LocalWorker localWorker, long memoryBytes, long diskBytes) {
+    this.localWorker = localWorker;
     memory = new Tier(memoryBytes, IDLE_IN_MEMORY);
     disk = new Tier(diskBytes, IDLE_ON_DISK);
   }
@@ -111,8 +111,8 @@ final class ChunkCache {
   synchronized CachedChunk get(Chunk chunk, boolean shared, Loader loader) {
     CachedChunk entry = entries.get(chunk);
     if (entry == null) {
-      Path file = site.folder().scratch(filesNamed).resolve("cache", "" + filesNamed++);
-      CachedChunk added = new CachedChunk(site, chunk, file);
+      Path file = localWorker.folder().scratch(filesNamed).resolve("cache", "" + filesNamed++);
+      CachedChunk added = new CachedChunk(localWorker, chunk, file);
       entries.put(chunk, added);
       Thread.startVirtualThread(() -> load(added, loader));
       entry = added;

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 import roost.client.read.Distance;
 import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.store.read.ReadService;
 import roost.store.read.ReadStream;
 import roost.wire.MetaClient;
@@ -37,7 +37,7 @@ public final class FetchService {
   private static final int CHUNKS_AHEAD = 4;
   private static final Duration HINT_TIMEOUT = Duration.ofSeconds(1);
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final Rpc rpc;
   private final ReadService reads;
   private final HolderReader holders;
@@ -46,13 +46,14 @@ public final class FetchService {
   private final CacheSweeper sweeper;
   private final Semaphore fetches = new Semaphore(CONCURRENT_FETCHES, true);
 
-  public FetchService(Site site, MetaClient meta, ReadService reads, HolderReader holders) {
-    this.site = site;
+  public FetchService(
+      LocalWorker localWorker, MetaClient meta, ReadService reads, HolderReader holders) {
+    this.localWorker = localWorker;
     this.rpc = meta.rpc();
     this.reads = reads;
     this.holders = holders;
-    routes = new Routes(site, meta, holders);
-    cache = new ChunkCache(site, CACHE_MEMORY_BYTES, CACHE_DISK_BYTES);
+    routes = new Routes(localWorker, meta, holders);
+    cache = new ChunkCache(localWorker, CACHE_MEMORY_BYTES, CACHE_DISK_BYTES);
     sweeper =
         new CacheSweeper(
             cache,
@@ -86,13 +87,15 @@ public final class FetchService {
     try (ReadStream stream = reads.answer(request, exchange)) {
       // A holder's disk feeds its rack's cache anyway, and need not read a shared range twice.
       boolean viaCache = request.getShared() && request.hasExtent();
-      if (!viaCache && site.holds(request.getLocation()) && sendsOwnCopy(stream)) {
+      if (!viaCache && localWorker.holds(request.getLocation()) && sendsOwnCopy(stream)) {
         return;
       }
       ReadRequest elsewhere =
           viaCache
               ? request
-              : request.toBuilder().setLocation(site.withoutSelf(request.getLocation())).build();
+              : request.toBuilder()
+                  .setLocation(localWorker.withoutSelf(request.getLocation()))
+                  .build();
       fetches.acquire();
       try {
         if (request.hasExtent()) {
@@ -138,7 +141,7 @@ public final class FetchService {
   private Chunk warm(ReadRequest request, Chunk chunk) throws InterruptedException {
     ReadRequest hint = part(request, chunk.start(), chunk.end());
     routes
-        .caches(chunk, site.self().getRack())
+        .caches(chunk, localWorker.self().getRack())
         .findFirst()
         .ifPresent(owner -> Thread.startVirtualThread(() -> sendHint(owner, hint)));
     return chunk;
@@ -201,8 +204,8 @@ public final class FetchService {
     return request.toBuilder()
         .setOffset(start)
         .setStoredLength(end - start)
-        .setRack(site.self().getRack())
-        .setMachine(site.self().getMachine())
+        .setRack(localWorker.self().getRack())
+        .setMachine(localWorker.self().getMachine())
         .build();
   }
 }

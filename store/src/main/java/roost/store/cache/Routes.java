@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.wire.MetaClient;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
@@ -35,7 +35,7 @@ final class Routes {
 
   private static final int OWNERS_TO_TRY = 2;
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final MetaClient meta;
   private final HolderReader holders;
   private final CountDownLatch firstAnswer = new CountDownLatch(1);
@@ -43,8 +43,8 @@ final class Routes {
   private boolean refreshing;
   private long staleAt = System.nanoTime();
 
-  Routes(Site site, MetaClient meta, HolderReader holders) {
-    this.site = site;
+  Routes(LocalWorker localWorker, MetaClient meta, HolderReader holders) {
+    this.localWorker = localWorker;
     this.meta = meta;
     this.holders = holders;
   }
@@ -57,7 +57,7 @@ final class Routes {
     if (!part.getShared() && (sliver || rackHasCopy(part))) {
       nearestUnlessHot(part).forEach(sources::add);
     }
-    caches(chunk, site.self().getRack()).limit(OWNERS_TO_TRY).forEach(sources::add);
+    caches(chunk, localWorker.self().getRack()).limit(OWNERS_TO_TRY).forEach(sources::add);
     sources.addAll(direct(part));
     return sources;
   }
@@ -69,7 +69,8 @@ final class Routes {
       if (!whole.getShared()) {
         nearestUnlessHot(whole).forEach(sources::add);
       }
-      for (String rack : topology().ancestors(chunk, site.self().getRack(), whole.getLocation())) {
+      for (String rack :
+          topology().ancestors(chunk, localWorker.self().getRack(), whole.getLocation())) {
         caches(chunk, rack).limit(1).forEach(sources::add);
       }
     }
@@ -83,7 +84,8 @@ final class Routes {
 
   boolean rackHasCopy(ReadRequest request) {
     return request.getLocation().getHoldersList().stream()
-        .anyMatch(holder -> holder.getRack().equals(site.self().getRack()) && isTrusted(holder));
+        .anyMatch(
+            holder -> holder.getRack().equals(localWorker.self().getRack()) && isTrusted(holder));
   }
 
   Stream<Source> caches(Chunk chunk, String rack) throws InterruptedException {

@@ -7,8 +7,8 @@ import java.nio.file.StandardOpenOption;
 import roost.client.read.Distance;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
+import roost.store.disk.LocalWorker;
 import roost.store.disk.ReadPacer;
-import roost.store.disk.Site;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.methods.StoreMethods;
@@ -26,16 +26,16 @@ public final class ReadService {
     void suspect(long block, long offset);
   }
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final DamageListener damage;
   private final BufferPool buffers = new BufferPool(BUFFERS);
   private final RepairStreams repairs;
   private final Heat heat = new Heat();
 
-  public ReadService(Site site, DamageListener damage) {
-    this.site = site;
+  public ReadService(LocalWorker localWorker, DamageListener damage) {
+    this.localWorker = localWorker;
     this.damage = damage;
-    repairs = new RepairStreams(site);
+    repairs = new RepairStreams(localWorker);
   }
 
   public void serveOn(RpcServer server) {
@@ -44,14 +44,15 @@ public final class ReadService {
   }
 
   public ReadStream answer(ReadRequest request, Exchange exchange) throws RoostException {
-    return new ReadStream(site, request, exchange, buffers);
+    return new ReadStream(localWorker, request, exchange, buffers);
   }
 
   /** Sends the rest of the stream from this worker's copy, as far as that is good. */
   public void sendOwnCopy(ReadStream stream) throws IOException, InterruptedException {
     long block = stream.request().getBlock();
-    Path path = stream.silently(() -> site.blockFile(block));
-    try (BlockFile file = stream.silently(() -> site.disk().open(path, StandardOpenOption.READ));
+    Path path = stream.silently(() -> localWorker.blockFile(block));
+    try (BlockFile file =
+            stream.silently(() -> localWorker.disk().open(path, StandardOpenOption.READ));
         ReadPacer pacer = stream.pacer(path, block, 0, stream.request().getTraffic())) {
       stream.sendFrom(file, stream.end(), pacer::awaitBytesBefore, Distance.LOCAL);
     } catch (IOException e) {
@@ -61,7 +62,7 @@ public final class ReadService {
       throw e instanceof NoSuchFileException
           ? new RoostException(
               ErrorCode.NOT_FOUND,
-              site.self().getName() + " has no copy of block " + Frames.blockName(block))
+              localWorker.self().getName() + " has no copy of block " + Frames.blockName(block))
           : e;
     }
   }
@@ -78,7 +79,8 @@ public final class ReadService {
       throws IOException, InterruptedException {
     if (heat.isHotAfter(request, System.nanoTime())) {
       throw new RoostException(
-          ErrorCode.UNAVAILABLE, site.self().getName() + " leaves this hot range to the caches");
+          ErrorCode.UNAVAILABLE,
+          localWorker.self().getName() + " leaves this hot range to the caches");
     }
     read(request, exchange);
   }

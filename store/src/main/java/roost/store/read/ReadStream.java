@@ -11,8 +11,8 @@ import roost.client.read.Distance;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
+import roost.store.disk.LocalWorker;
 import roost.store.disk.ReadPacer;
-import roost.store.disk.Site;
 import roost.throttle.FileWork;
 import roost.throttle.QueuedFile;
 import roost.throttle.Throttle;
@@ -40,7 +40,7 @@ public final class ReadStream implements AutoCloseable {
     void awaitBytesBefore(long offset) throws IOException;
   }
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final ReadRequest request;
   private final Exchange exchange;
   private final BufferPool buffers;
@@ -49,9 +49,9 @@ public final class ReadStream implements AutoCloseable {
   private final AtomicInteger reading = new AtomicInteger();
   private volatile boolean readerGone;
 
-  ReadStream(Site site, ReadRequest request, Exchange exchange, BufferPool buffers)
+  ReadStream(LocalWorker localWorker, ReadRequest request, Exchange exchange, BufferPool buffers)
       throws RoostException {
-    this.site = site;
+    this.localWorker = localWorker;
     this.request = request;
     this.exchange = exchange;
     this.buffers = buffers;
@@ -92,7 +92,7 @@ public final class ReadStream implements AutoCloseable {
    * @param fileStart the offset in the block of the file's first byte
    */
   public ReadPacer pacer(Path file, long fileId, long fileStart, Traffic traffic) {
-    QueuedFile queued = new QueuedFile(file, fileId, site.throttle(), this::runOnDisk);
+    QueuedFile queued = new QueuedFile(file, fileId, localWorker.throttle(), this::runOnDisk);
     return new ReadPacer(queued, traffic, position - fileStart, end() - fileStart);
   }
 
@@ -113,7 +113,9 @@ public final class ReadStream implements AutoCloseable {
               ErrorCode.CORRUPT,
               "%s has no good frame of block %s at byte %d"
                   .formatted(
-                      site.self().getName(), Frames.blockName(request.getBlock()), position));
+                      localWorker.self().getName(),
+                      Frames.blockName(request.getBlock()),
+                      position));
         }
         send(buffer, origin);
       } finally {
@@ -140,12 +142,12 @@ public final class ReadStream implements AutoCloseable {
   }
 
   private void runOnDisk(FileWork work) throws IOException {
-    silently(() -> Disk.await(site.disk().start(work).thenApply(_ -> true)));
+    silently(() -> Disk.await(localWorker.disk().start(work).thenApply(_ -> true)));
   }
 
   private long bookSend(long bytes) {
-    return site.isAcrossRacksFrom(request.getRack())
-        ? site.throttle().bookSend(request.getTraffic(), bytes)
+    return localWorker.isAcrossRacksFrom(request.getRack())
+        ? localWorker.throttle().bookSend(request.getTraffic(), bytes)
         : System.nanoTime();
   }
 
@@ -174,7 +176,7 @@ public final class ReadStream implements AutoCloseable {
   /** Nothing may follow the last frame: by then the connection serves another request. */
   private synchronized void showLife() throws RoostException {
     if (reading.get() == 0
-        && !site.disk().isJammed()
+        && !localWorker.disk().isJammed()
         && position < end()
         && closed.getCount() > 0) {
       exchange.send(ReadChunk.getDefaultInstance());

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.wire.proto.Traffic;
 
 /**
@@ -23,7 +23,7 @@ final class RepairStreams {
     void close();
   }
 
-  private final Site site;
+  private final LocalWorker localWorker;
 
   /** Last copies don't wait for others. */
   private final Map<Traffic, Semaphore> room =
@@ -33,15 +33,15 @@ final class RepairStreams {
           Traffic.URGENT_REPAIR,
           new Semaphore(MOST, true));
 
-  RepairStreams(Site site) {
-    this.site = site;
+  RepairStreams(LocalWorker localWorker) {
+    this.localWorker = localWorker;
   }
 
   /** A stream shows life while it waits, so it must not wait behind reads that hang. */
   Permit admit(ReadStream stream) throws InterruptedException {
     Semaphore permits = room.get(stream.request().getTraffic());
-    if (permits != null && site.isAcrossRacksFrom(stream.request().getRack())) {
-      while (!stream.readerGone() && !site.disk().isHung(System.nanoTime())) {
+    if (permits != null && localWorker.isAcrossRacksFrom(stream.request().getRack())) {
+      while (!stream.readerGone() && !localWorker.disk().isHung(System.nanoTime())) {
         if (permits.tryAcquire(LOOK_SECONDS, SECONDS)) {
           return permits::release;
         }

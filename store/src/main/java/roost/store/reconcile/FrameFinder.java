@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import roost.store.disk.BlockFile;
 import roost.store.disk.FrameSource;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.throttle.QueuedFile;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -30,11 +30,11 @@ final class FrameFinder {
   private static final int WINDOW_BYTES = 4 * Frames.FULL_BYTES;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final Rpc rpc;
 
-  FrameFinder(Site site, Rpc rpc) {
-    this.site = site;
+  FrameFinder(LocalWorker localWorker, Rpc rpc) {
+    this.localWorker = localWorker;
     this.rpc = rpc;
   }
 
@@ -42,15 +42,15 @@ final class FrameFinder {
   long next(long block, long lost, long end, GroupLocation others, Traffic traffic) {
     List<WorkerInfo> holders = new ArrayList<>(others.getHoldersList());
     holders.removeIf(WorkerInfo::getSilent);
-    holders.add(site.self());
+    holders.add(localWorker.self());
     for (long start = lost + 1; start < end && holders.size() > 1; start += WINDOW_BYTES) {
-      ReadRequest request = site.request(block, start, end).setTraffic(traffic).build();
+      ReadRequest request = localWorker.request(block, start, end).setTraffic(traffic).build();
       long first = end;
       for (WorkerInfo holder : List.copyOf(holders)) {
         try {
           first = Math.min(first, ask(holder, request));
         } catch (IOException e) {
-          holders.removeIf(other -> other.equals(holder) && !site.is(other));
+          holders.removeIf(other -> other.equals(holder) && !localWorker.is(other));
         }
       }
       if (first < end) {
@@ -67,11 +67,12 @@ final class FrameFinder {
     ByteBuffer bytes =
         ByteBuffer.allocate(
             Math.clamp(request.getStoredLength(), 0, WINDOW_BYTES + Frames.FULL_BYTES));
-    try (BlockFile file = site.disk().open(site.blockFile(block), READ)) {
+    try (BlockFile file = localWorker.disk().open(localWorker.blockFile(block), READ)) {
       if (start < 0 || start >= file.size()) {
         throw new RoostException(ErrorCode.NOT_FOUND, "its copy ends before byte " + start);
       }
-      QueuedFile queued = new QueuedFile(file.path(), block, site.throttle(), site.disk()::run);
+      QueuedFile queued =
+          new QueuedFile(file.path(), block, localWorker.throttle(), localWorker.disk()::run);
       try (var _ = queued.loadOnce(request.getTraffic(), start, start + bytes.limit())) {
         readAroundBadSectors(file, bytes, start);
       }
@@ -100,7 +101,7 @@ final class FrameFinder {
   }
 
   private long ask(WorkerInfo holder, ReadRequest request) throws IOException {
-    return (site.is(holder)
+    return (localWorker.is(holder)
             ? search(request)
             : rpc.call(holder.getAddress(), StoreMethods.FIND_FRAME, request, TIMEOUT))
         .getOffset();

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import roost.folders.WorkerFolder;
 import roost.store.disk.Disk;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.wire.Frames;
 
@@ -34,21 +34,21 @@ public final class GroupFolder {
 
   private static final Pattern GROUP_NAME = Pattern.compile(ID);
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final int group;
   private final Pattern blockName;
 
-  GroupFolder(Site site, int group) {
-    this.site = site;
+  GroupFolder(LocalWorker localWorker, int group) {
+    this.localWorker = localWorker;
     this.group = group;
     blockName = Pattern.compile(group + "\\.(0|" + ID + ")(\\" + UNFINISHED + ")?");
   }
 
   /** The groups that have a folder on any disk, in rising order. */
-  static List<Integer> groupsIn(Site site) throws IOException {
+  static List<Integer> groupsIn(LocalWorker localWorker) throws IOException {
     List<String> names = new ArrayList<>();
-    for (Path disk : site.folder().disks()) {
-      names.addAll(site.disk().call(() -> names(WorkerFolder.blocks(disk))));
+    for (Path disk : localWorker.folder().disks()) {
+      names.addAll(localWorker.disk().call(() -> names(WorkerFolder.blocks(disk))));
     }
     return names.stream()
         .filter(GROUP_NAME.asMatchPredicate())
@@ -59,7 +59,7 @@ public final class GroupFolder {
   }
 
   SortedMap<Long, Copy> list() throws IOException {
-    return site.disk().call(this::listNow);
+    return localWorker.disk().call(this::listNow);
   }
 
   /**
@@ -68,14 +68,14 @@ public final class GroupFolder {
    * @return the file to repair
    */
   Path markUnfinished(long block) throws IOException {
-    Path file = site.placeBlock(block);
-    site.disk().run(() -> Files.write(marker(file), new byte[0], CREATE));
+    Path file = localWorker.placeBlock(block);
+    localWorker.disk().run(() -> Files.write(marker(file), new byte[0], CREATE));
     syncEntries(file);
     return file;
   }
 
   boolean isUnfinished(long block) throws IOException {
-    return site.disk().call(() -> Files.exists(marker(site.folder().block(block))));
+    return localWorker.disk().call(() -> Files.exists(marker(localWorker.folder().block(block))));
   }
 
   /**
@@ -83,8 +83,9 @@ public final class GroupFolder {
    * process. The marker's length records that, since a full disk can still change it.
    */
   void setFailedSync(long block, boolean failed) throws IOException {
-    File marker = marker(site.blockFile(block)).toFile();
-    site.disk()
+    File marker = marker(localWorker.blockFile(block)).toFile();
+    localWorker
+        .disk()
         .run(
             () -> {
               try (RandomAccessFile file = new RandomAccessFile(marker, "rw")) {
@@ -94,22 +95,22 @@ public final class GroupFolder {
   }
 
   boolean hasFailedSync(long block) throws IOException {
-    return site.disk().call(marker(site.blockFile(block)).toFile()::length) > 0;
+    return localWorker.disk().call(marker(localWorker.blockFile(block)).toFile()::length) > 0;
   }
 
   /** The copy that is read is whole, so any other can go, such as one on a disk that came back. */
   void markFinished(long block) throws IOException {
-    Path whole = site.blockFile(block);
+    Path whole = localWorker.blockFile(block);
     for (Path file : files(block)) {
       if (!file.equals(whole)) {
         delete(file);
       }
     }
-    site.disk().run(() -> Files.deleteIfExists(marker(whole)));
+    localWorker.disk().run(() -> Files.deleteIfExists(marker(whole)));
   }
 
   void syncEntries(Path file) throws IOException {
-    Disk.await(site.disk().startSyncOfEntries(file));
+    Disk.await(localWorker.disk().startSyncOfEntries(file));
   }
 
   void delete(long block) throws IOException {
@@ -120,25 +121,25 @@ public final class GroupFolder {
 
   /** The marker goes last: a half-copied file must never be without it. */
   private void delete(Path file) throws IOException {
-    site.disk().run(() -> Files.deleteIfExists(file));
-    if (site.disk().call(() -> Files.exists(marker(file)))) {
+    localWorker.disk().run(() -> Files.deleteIfExists(file));
+    if (localWorker.disk().call(() -> Files.exists(marker(file)))) {
       syncEntries(file);
-      site.disk().run(() -> Files.deleteIfExists(marker(file)));
+      localWorker.disk().run(() -> Files.deleteIfExists(marker(file)));
     }
   }
 
   void punch(Plan.Punch punch) throws IOException {
     for (Path file : files(punch.block())) {
-      if (site.disk().call(() -> Files.exists(file))) {
-        site.disk().run(() -> Holes.punch(file, punch.holes()));
+      if (localWorker.disk().call(() -> Files.exists(file))) {
+        localWorker.disk().run(() -> Holes.punch(file, punch.holes()));
       }
     }
   }
 
   void removeIfEmpty() throws IOException {
-    for (Path disk : site.folder().disks()) {
+    for (Path disk : localWorker.folder().disks()) {
       try {
-        site.disk().run(() -> Files.deleteIfExists(WorkerFolder.group(disk, group)));
+        localWorker.disk().run(() -> Files.deleteIfExists(WorkerFolder.group(disk, group)));
       } catch (DirectoryNotEmptyException ignored) {
         // What is left isn't ours.
       }
@@ -148,7 +149,7 @@ public final class GroupFolder {
   /** A block that is on two disks counts as unfinished, since one of them is old. */
   private SortedMap<Long, Copy> listNow() throws IOException {
     SortedMap<Long, Copy> copies = new TreeMap<>();
-    for (Path disk : site.folder().disks()) {
+    for (Path disk : localWorker.folder().disks()) {
       listOn(disk)
           .forEach(
               (block, copy) ->
@@ -174,7 +175,9 @@ public final class GroupFolder {
   }
 
   private List<Path> files(long block) {
-    return site.folder().disks().stream().map(disk -> WorkerFolder.block(disk, block)).toList();
+    return localWorker.folder().disks().stream()
+        .map(disk -> WorkerFolder.block(disk, block))
+        .toList();
   }
 
   private static Path marker(Path file) {

@@ -23,15 +23,15 @@ final class GroupKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(GroupKeeper.class);
 
   private final int group;
-  private final Workshop shop;
+  private final ReconcileContext context;
   private final GroupFolder folder;
   private final GroupState state;
 
-  GroupKeeper(int group, Workshop shop) {
+  GroupKeeper(int group, ReconcileContext context) {
     this.group = group;
-    this.shop = shop;
-    folder = new GroupFolder(shop.site(), group);
-    state = new GroupState(group, shop.site().self().getName(), shop.clusterId());
+    this.context = context;
+    folder = new GroupFolder(context.localWorker(), group);
+    state = new GroupState(group, context.localWorker().self().getName(), context.clusterId());
   }
 
   @Nullable Assignment assignment() {
@@ -75,7 +75,7 @@ final class GroupKeeper {
 
   private boolean reconcile() throws IOException, InterruptedException {
     long askedAt = System.nanoTime();
-    Manifest manifest = shop.manifest(group);
+    Manifest manifest = context.manifest(group);
     SortedMap<Long, Copy> copies = folder.list();
     Plan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
@@ -113,16 +113,16 @@ final class GroupKeeper {
   }
 
   private void mend(Mend mend, Manifest manifest) throws InterruptedException {
-    shop.slots().acquire(group, state::isUrgent);
+    context.slots().acquire(group, state::isUrgent);
     try {
       Traffic traffic = state.isUrgent() ? Traffic.URGENT_REPAIR : Traffic.REPAIR;
-      shop.mender().mend(mend, manifest.getLocation(), traffic, () -> markDamaged(mend.block()));
+      context.mender().mend(mend, manifest.getLocation(), traffic, () -> markDamaged(mend.block()));
       state.mended(mend.block());
     } catch (IOException e) {
       LOG.warn("Cannot repair block {} yet: {}", Frames.blockName(mend.block()), e.getMessage());
       markDamaged(mend.block());
     } finally {
-      shop.slots().release();
+      context.slots().release();
     }
   }
 
@@ -133,7 +133,7 @@ final class GroupKeeper {
 
   private void tellNews() {
     if (state.takeNews()) {
-      shop.onNews().run();
+      context.onNews().run();
     }
   }
 

@@ -18,7 +18,7 @@ import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
 import roost.store.disk.BlockFile;
 import roost.store.disk.Disk;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.store.disk.WritePacer;
 import roost.store.reconcile.Plan.Mend;
 import roost.throttle.FileWork;
@@ -42,14 +42,14 @@ final class Mender {
   /** Repair is in no hurry to cross racks because a rack mate is slow. */
   private static final Duration HEDGE_AFTER = Duration.ofSeconds(5);
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final HolderReader holders;
   private final Verifier verifier;
   private final FrameFinder finder;
 
-  Mender(Site site, HolderReader holders, Verifier verifier, FrameFinder finder) {
+  Mender(LocalWorker localWorker, HolderReader holders, Verifier verifier, FrameFinder finder) {
     this.finder = finder;
-    this.site = site;
+    this.localWorker = localWorker;
     this.holders = holders;
     this.verifier = verifier;
   }
@@ -61,7 +61,7 @@ final class Mender {
    */
   void mend(Mend mend, GroupLocation location, Traffic traffic, Runnable onDamage)
       throws IOException, InterruptedException {
-    try (Repair repair = new Repair(mend, site.withoutSelf(location), traffic, onDamage)) {
+    try (Repair repair = new Repair(mend, localWorker.withoutSelf(location), traffic, onDamage)) {
       repair.run();
     }
   }
@@ -94,7 +94,7 @@ final class Mender {
       this.traffic = traffic;
       this.onDamage = onDamage;
       block = mend.block();
-      folder = new GroupFolder(site, Frames.group(block));
+      folder = new GroupFolder(localWorker, Frames.group(block));
       trustsOwnFrames = !folder.hasFailedSync(block);
     }
 
@@ -156,7 +156,7 @@ final class Mender {
     private void fetch(long end) throws IOException {
       BlockFile out = file();
       long start = position;
-      ReadRequest request = site.request(block, start, end).setTraffic(traffic).build();
+      ReadRequest request = localWorker.request(block, start, end).setTraffic(traffic).build();
       List<Source> sources =
           holders.nearestFirst(request, others).stream()
               .map(source -> new Source(source.worker(), source.method(), HEDGE_AFTER))
@@ -201,7 +201,7 @@ final class Mender {
             awaitWritten(out.startSync());
             folder.syncEntries(out.path());
           };
-      site.throttle().on(out.path()).inTurn(traffic, block, position, 0, sync);
+      localWorker.throttle().on(out.path()).inTurn(traffic, block, position, 0, sync);
     }
 
     /** The kernel reports a lost write only once, and the frames may still read as good. */
@@ -216,16 +216,17 @@ final class Mender {
 
     private WritePacer pacer() throws IOException {
       if (pacer == null) {
-        FileWork.Threads threads = work -> awaitWritten(site.disk().start(work));
+        FileWork.Threads threads = work -> awaitWritten(localWorker.disk().start(work));
         pacer =
-            new WritePacer(new QueuedFile(file().path(), block, site.throttle(), threads), traffic);
+            new WritePacer(
+                new QueuedFile(file().path(), block, localWorker.throttle(), threads), traffic);
       }
       return pacer;
     }
 
     private BlockFile file() throws IOException {
       if (file == null) {
-        file = site.disk().open(folder.markUnfinished(block), CREATE, READ, WRITE);
+        file = localWorker.disk().open(folder.markUnfinished(block), CREATE, READ, WRITE);
         lengthAtStart = file.size();
       }
       return file;

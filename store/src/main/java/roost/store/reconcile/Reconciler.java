@@ -10,7 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import roost.client.read.HolderReader;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.methods.StoreMethods;
@@ -26,7 +26,7 @@ import roost.wire.rpc.RpcServer;
 public final class Reconciler implements AutoCloseable {
   private static final int CONCURRENT_LOOKUPS = 2;
 
-  private final Workshop shop;
+  private final ReconcileContext context;
   private final FrameFinder finder;
   private final Scrubber scrubber;
   private final Map<Integer, GroupKeeper> keepers = new TreeMap<>();
@@ -34,18 +34,24 @@ public final class Reconciler implements AutoCloseable {
 
   /** {@code onNews} runs when {@link #report} has something new to say. */
   public Reconciler(
-      Site site, String clusterId, MetaClient meta, HolderReader holders, Runnable onNews) {
-    Verifier verifier = new Verifier(site);
-    finder = new FrameFinder(site, meta.rpc());
-    Mender mender = new Mender(site, holders, verifier, finder);
+      LocalWorker localWorker,
+      String clusterId,
+      MetaClient meta,
+      HolderReader holders,
+      Runnable onNews) {
+    Verifier verifier = new Verifier(localWorker);
+    finder = new FrameFinder(localWorker, meta.rpc());
+    Mender mender = new Mender(localWorker, holders, verifier, finder);
     Semaphore lookups = new Semaphore(CONCURRENT_LOOKUPS, true);
-    shop = new Workshop(site, clusterId, meta, lookups, mender, new RepairSlots(), onNews);
-    scrubber = new Scrubber(shop, verifier, this::suspect);
+    context =
+        new ReconcileContext(
+            localWorker, clusterId, meta, lookups, mender, new RepairSlots(), onNews);
+    scrubber = new Scrubber(context, verifier, this::suspect);
   }
 
   public void serveOn(RpcServer server) {
     server.handle(StoreMethods.FIND_FRAME, finder::search);
-    server.handle(StoreMethods.INVENTORY, _ -> new Stocktaking(shop).take());
+    server.handle(StoreMethods.INVENTORY, _ -> new GroupInventory(context).take());
     server.handle(
         StoreMethods.REPORT_DAMAGE,
         report -> {
@@ -56,7 +62,7 @@ public final class Reconciler implements AutoCloseable {
 
   /** Looks after the folders on disk too, which may be of groups that this worker has left. */
   public void adoptFolders() throws IOException {
-    GroupFolder.groupsIn(shop.site()).forEach(this::ensureKeeper);
+    GroupFolder.groupsIn(context.localWorker()).forEach(this::ensureKeeper);
   }
 
   /** Takes a heartbeat's answer. */
@@ -102,7 +108,7 @@ public final class Reconciler implements AutoCloseable {
 
   private synchronized void ensureKeeper(int group) {
     if (!keepers.containsKey(group) && !threads.isShutdown()) {
-      GroupKeeper keeper = new GroupKeeper(group, shop);
+      GroupKeeper keeper = new GroupKeeper(group, context);
       keepers.put(group, keeper);
       threads.execute(() -> keep(group, keeper));
     }

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.store.read.ReadService.DamageListener;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -32,26 +32,26 @@ final class Scrubber {
   /** On a disk that is never idle it still reads a stride this often. */
   private static final int LONGEST_YIELD_SECONDS = 30;
 
-  private final Workshop shop;
-  private final Site site;
+  private final ReconcileContext context;
+  private final LocalWorker localWorker;
   private final Verifier verifier;
   private final DamageListener damage;
   private final Path cursorFile;
   private final DiskDemand demand;
 
-  Scrubber(Workshop shop, Verifier verifier, DamageListener damage) {
-    this.shop = shop;
+  Scrubber(ReconcileContext context, Verifier verifier, DamageListener damage) {
+    this.context = context;
     this.verifier = verifier;
     this.damage = damage;
-    site = shop.site();
-    cursorFile = site.folder().scrubCursor();
-    demand = new DiskDemand(site.throttle(), STRIDE_BYTES / 2);
+    localWorker = context.localWorker();
+    cursorFile = localWorker.folder().scrubCursor();
+    demand = new DiskDemand(localWorker.throttle(), STRIDE_BYTES / 2);
   }
 
   /** Goes on from where the last run stopped, to the last block. */
   void finishPass() throws IOException, InterruptedException {
     long cursor = loadCursor();
-    for (int group : GroupFolder.groupsIn(site)) {
+    for (int group : GroupFolder.groupsIn(localWorker)) {
       if (group >= Frames.group(cursor)) {
         scrubGroup(group, cursor);
       }
@@ -63,14 +63,14 @@ final class Scrubber {
     yieldToOthers();
     Manifest manifest;
     try {
-      manifest = shop.manifest(group);
+      manifest = context.manifest(group);
     } catch (RoostException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {
         return;
       }
       throw e;
     }
-    if (!site.holds(manifest.getLocation())) {
+    if (!localWorker.holds(manifest.getLocation())) {
       return;
     }
     for (BlockState state : manifest.getBlocksList()) {
@@ -107,13 +107,13 @@ final class Scrubber {
   }
 
   private boolean isDiskNeeded() {
-    return demand.isPresent(System.nanoTime()) || !shop.slots().isIdle();
+    return demand.isPresent(System.nanoTime()) || !context.slots().isIdle();
   }
 
   /** The cursor is a hint, never synced: losing it only starts the pass again. */
   private long loadCursor() {
     try {
-      return Long.parseLong(site.disk().call(() -> Files.readString(cursorFile)));
+      return Long.parseLong(localWorker.disk().call(() -> Files.readString(cursorFile)));
     } catch (IOException | NumberFormatException e) {
       return 0;
     }
@@ -121,7 +121,7 @@ final class Scrubber {
 
   private void saveCursor(long block) {
     try {
-      site.disk().run(() -> Files.writeString(cursorFile, Long.toString(block)));
+      localWorker.disk().run(() -> Files.writeString(cursorFile, Long.toString(block)));
     } catch (IOException e) {
       LOG.debug("Cannot save the scrubber's place: {}", e.toString());
     }

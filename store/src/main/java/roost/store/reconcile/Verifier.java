@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.store.disk.BlockFile;
 import roost.store.disk.BufferPool;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.throttle.QueuedFile;
 import roost.wire.Frames;
 import roost.wire.proto.Traffic;
@@ -20,11 +20,11 @@ final class Verifier {
   private static final Logger LOG = LoggerFactory.getLogger(Verifier.class);
   private static final int BUFFERS = 4;
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final BufferPool buffers = new BufferPool(BUFFERS);
 
-  Verifier(Site site) {
-    this.site = site;
+  Verifier(LocalWorker localWorker) {
+    this.localWorker = localWorker;
   }
 
   /**
@@ -35,9 +35,10 @@ final class Verifier {
   long advance(long block, long start, long end, int stride, Traffic traffic)
       throws InterruptedException {
     long position = start;
-    try (BlockFile file = site.disk().open(site.blockFile(block), READ)) {
+    try (BlockFile file = localWorker.disk().open(localWorker.blockFile(block), READ)) {
       long limit = Math.clamp(file.size(), start, Math.min(end, start + stride));
-      QueuedFile queued = new QueuedFile(file.path(), block, site.throttle(), site.disk()::run);
+      QueuedFile queued =
+          new QueuedFile(file.path(), block, localWorker.throttle(), localWorker.disk()::run);
       try (var _ = queued.loadOnce(traffic, start, limit)) {
         ByteBuffer buffer = buffers.take();
         try {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
 import roost.store.disk.FrameSource;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.throttle.Throttle;
 import roost.wire.AwakeClock;
 import roost.wire.Frames;
@@ -29,7 +29,7 @@ final class Hop {
   private static final Duration STUCK_DISK = Duration.ofSeconds(20);
   private static final ByteBuffer NO_FRAMES = ByteBuffer.allocate(0);
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final ReplicateRequest place;
   private final Upstream upstream;
   private final BufferPool buffers;
@@ -41,12 +41,12 @@ final class Hop {
   private long uplinkBusyUntil = System.nanoTime();
   private long diskWorkedAt;
 
-  Hop(Site site, ReplicateRequest place, Upstream upstream, BufferPool buffers) {
-    this.site = site;
+  Hop(LocalWorker localWorker, ReplicateRequest place, Upstream upstream, BufferPool buffers) {
+    this.localWorker = localWorker;
     this.place = place;
     this.upstream = upstream;
     this.buffers = buffers;
-    acknowledger = new Acknowledger(upstream, site.self().getName(), this::watchDisk);
+    acknowledger = new Acknowledger(upstream, localWorker.self().getName(), this::watchDisk);
   }
 
   /**
@@ -153,12 +153,12 @@ final class Hop {
   /** Books this step and waits only for the one before, so that disks and uplinks overlap. */
   private void charge(Replica copy, long offset, int bytes) throws IOException {
     long previous = uplinkBusyUntil;
-    Throttle throttle = site.throttle();
+    Throttle throttle = localWorker.throttle();
     Downstream next = downstream;
-    if (site.isAcrossRacksFrom(upstream.rack())) {
+    if (localWorker.isAcrossRacksFrom(upstream.rack())) {
       uplinkBusyUntil = Math.max(uplinkBusyUntil, throttle.bookReceive(Traffic.FOREGROUND, bytes));
     }
-    if (next != null && site.isAcrossRacksFrom(next.worker().getRack())) {
+    if (next != null && localWorker.isAcrossRacksFrom(next.worker().getRack())) {
       uplinkBusyUntil = Math.max(uplinkBusyUntil, throttle.bookSend(Traffic.FOREGROUND, bytes));
     }
     copy.pacer().wrote(offset, bytes);
@@ -168,10 +168,11 @@ final class Hop {
   private void watchDisk() {
     long now = clock.advance(System.nanoTime());
     Replica copy = replica;
-    if (copy != null && !copy.madeNoProgress() && !site.disk().isJammed()) {
+    if (copy != null && !copy.madeNoProgress() && !localWorker.disk().isJammed()) {
       diskWorkedAt = now;
     } else if (now - diskWorkedAt >= STUCK_DISK.toNanos()) {
-      upstream.fail(site.self().getName(), "its disk hung for " + STUCK_DISK.toSeconds() + " s");
+      upstream.fail(
+          localWorker.self().getName(), "its disk hung for " + STUCK_DISK.toSeconds() + " s");
     }
   }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import roost.store.disk.BlockFile;
 import roost.store.disk.Disk;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.store.disk.WritePacer;
 import roost.throttle.FileWork;
 import roost.throttle.QueuedFile;
@@ -24,12 +24,18 @@ final class Replica implements AutoCloseable {
   private long syncRequestedAt;
   private int finishedAtLastLook;
 
-  Replica(Site site, long block, BlockFile file, long end, CompletableFuture<?> entriesSynced) {
+  Replica(
+      LocalWorker localWorker,
+      long block,
+      BlockFile file,
+      long end,
+      CompletableFuture<?> entriesSynced) {
     this.file = file;
-    FileWork.Threads threads = work -> Disk.await(watched(site.disk().start(work)));
+    FileWork.Threads threads = work -> Disk.await(watched(localWorker.disk().start(work)));
     pacer =
         new WritePacer(
-            new QueuedFile(file.path(), block, site.throttle(), threads), Traffic.FOREGROUND);
+            new QueuedFile(file.path(), block, localWorker.throttle(), threads),
+            Traffic.FOREGROUND);
     this.end = end;
     this.syncRequestedAt = end;
     this.entriesSynced = watched(entriesSynced);

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import roost.store.disk.BlockFile;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -26,29 +26,29 @@ final class Replicas {
 
   private record Resting(long end, long since) {}
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final EraWitness eras;
   private final Map<Long, Resting> resting = new HashMap<>();
 
-  Replicas(Site site, EraWitness eras) {
+  Replicas(LocalWorker localWorker, EraWitness eras) {
     this.eras = eras;
-    this.site = site;
+    this.localWorker = localWorker;
   }
 
   /** Opens a copy for one session. It takes no more bytes afterwards, unless {@link #rest}s. */
   Replica open(long block, long offset) throws IOException {
     if (wake(block, offset)) {
-      return reopen(block, site.blockFile(block), offset);
+      return reopen(block, localWorker.blockFile(block), offset);
     }
     if (offset != 0) {
       throw refusal(block, offset);
     }
-    Path path = site.placeBlock(block);
+    Path path = localWorker.placeBlock(block);
     try {
-      BlockFile file = site.disk().open(path, CREATE_NEW, WRITE);
+      BlockFile file = localWorker.disk().open(path, CREATE_NEW, WRITE);
       CompletableFuture<?> entriesSynced =
-          CompletableFuture.allOf(site.disk().startSyncOfEntries(path), eras.startSave());
-      return new Replica(site, block, file, 0, entriesSynced);
+          CompletableFuture.allOf(localWorker.disk().startSyncOfEntries(path), eras.startSave());
+      return new Replica(localWorker, block, file, 0, entriesSynced);
     } catch (FileAlreadyExistsException e) {
       throw refusal(block, offset);
     }
@@ -68,12 +68,12 @@ final class Replicas {
   }
 
   private Replica reopen(long block, Path path, long offset) throws IOException {
-    BlockFile file = site.disk().open(path, WRITE);
+    BlockFile file = localWorker.disk().open(path, WRITE);
     if (file.size() != offset) {
       file.close();
       throw refusal(block, offset);
     }
-    return new Replica(site, block, file, offset, CompletableFuture.completedFuture(true));
+    return new Replica(localWorker, block, file, offset, CompletableFuture.completedFuture(true));
   }
 
   private static RoostException refusal(long block, long offset) {

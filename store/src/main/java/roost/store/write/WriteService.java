@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.store.disk.BufferPool;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -39,7 +39,7 @@ public final class WriteService {
 
   private static final Duration LONGEST_WAIT_TO_OPEN = Duration.ofSeconds(35);
 
-  private final Site site;
+  private final LocalWorker localWorker;
   private final MetaClient meta;
   private final long incarnation;
   private final EraWitness eras;
@@ -55,14 +55,18 @@ public final class WriteService {
 
   /** {@code onWritten} gets the block of each session that ends here, well or badly. */
   public WriteService(
-      Site site, MetaClient meta, long incarnation, EraWitness eras, LongConsumer onWritten) {
+      LocalWorker localWorker,
+      MetaClient meta,
+      long incarnation,
+      EraWitness eras,
+      LongConsumer onWritten) {
     this.eras = eras;
     this.onWritten = onWritten;
-    this.site = site;
+    this.localWorker = localWorker;
     this.meta = meta;
     receipts = new Receipts(meta.rpc().credential());
     this.incarnation = incarnation;
-    this.replicas = new Replicas(site, eras);
+    this.replicas = new Replicas(localWorker, eras);
   }
 
   public void serveOn(RpcServer server) {
@@ -110,7 +114,7 @@ public final class WriteService {
     if (end.isPresent()) {
       openBlocks.giveBack(grant, end.getAsLong(), System.nanoTime());
     } else {
-      boolean ownFault = writer.culprit().equals(site.self().getName());
+      boolean ownFault = writer.culprit().equals(localWorker.self().getName());
       openBlocks.fail(grant, ownFault ? List.of() : List.of(writer.culprit()));
     }
     conclude(writer, end);
@@ -138,9 +142,10 @@ public final class WriteService {
     if (place.getPipelineCount() != HOPS
         || hop < 1
         || hop >= HOPS
-        || !site.is(place.getPipeline(hop))) {
+        || !localWorker.is(place.getPipeline(hop))) {
       throw new RoostException(
-          ErrorCode.INVALID, site.self().getName() + " is not member " + hop + " of this pipeline");
+          ErrorCode.INVALID,
+          localWorker.self().getName() + " is not member " + hop + " of this pipeline");
     }
     exchange.timeout(MEMBER_TIMEOUT);
     Upstream previous = new Upstream(exchange, place.getPipeline(hop - 1).getRack());
@@ -150,7 +155,7 @@ public final class WriteService {
   private OpenedBlock openBlock(WriteRequest request, long arrivalNanos) throws IOException {
     OpenBlock.Builder open =
         OpenBlock.newBuilder()
-            .setHead(site.self().getName())
+            .setHead(localWorker.self().getName())
             .setIncarnation(incarnation)
             .addAllAvoid(request.getAvoidList())
             .setAvoidAgeMillis(
@@ -166,7 +171,7 @@ public final class WriteService {
           ? new RoostException(ErrorCode.UNAVAILABLE, "Cannot open a block. " + e.getMessage(), e)
           : e;
     }
-    if (opened.getPipelineCount() != HOPS || !site.is(opened.getPipeline(0))) {
+    if (opened.getPipelineCount() != HOPS || !localWorker.is(opened.getPipeline(0))) {
       throw new IllegalStateException("Not a pipeline of three from this worker: " + opened);
     }
     eras.note(opened.getEra());
@@ -177,11 +182,12 @@ public final class WriteService {
   private OptionalLong relay(ReplicateRequest place, Upstream upstream) {
     try {
       eras.note(place.getEra());
-      Hop hop = new Hop(site, place, upstream, buffersByHop.get(place.getHop()));
+      Hop hop = new Hop(localWorker, place, upstream, buffersByHop.get(place.getHop()));
       return OptionalLong.of(hop.run(meta.rpc(), replicas));
     } catch (IOException | InterruptedException | RuntimeException e) {
       String reason = Objects.requireNonNullElse(e.getMessage(), e.toString());
-      upstream.fail(site.self().getName(), e instanceof RoostException ? reason : e.toString());
+      upstream.fail(
+          localWorker.self().getName(), e instanceof RoostException ? reason : e.toString());
       LOG.info(
           "A write to block {} ended early: {}",
           Frames.blockName(place.getBlock()),

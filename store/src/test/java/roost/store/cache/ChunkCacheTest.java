@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.client.read.Distance;
 import roost.folders.WorkerFolder;
 import roost.store.disk.Disk;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.proto.BlockState;
@@ -36,10 +36,10 @@ class ChunkCacheTest {
   @BeforeEach
   void create() throws IOException {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
-    Site site =
-        new Site(
+    LocalWorker localWorker =
+        new LocalWorker(
             WorkerInfo.getDefaultInstance(), new WorkerFolder(root), new Disk(), Throttle.NONE);
-    cache = new ChunkCache(site, 100L * SIZE, 2L * SIZE);
+    cache = new ChunkCache(localWorker, 100L * SIZE, 2L * SIZE);
   }
 
   @Test

@@ -6,7 +6,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** The waiting tasks that have the same holders. With no holders, any worker will do. */
-final class Site {
+final class HolderQueue {
   private static final int TASKS_LEFT_TO_THE_END = 4;
 
   final List<String> holders;
@@ -19,7 +19,7 @@ final class Site {
 
   private final List<NavigableSet<Task>> earmarked = new ArrayList<>();
 
-  Site(List<String> holders) {
+  HolderQueue(List<String> holders) {
     this.holders = holders;
     for (int i = 0; i < Math.max(1, holders.size()); i++) {
       earmarked.add(new TreeSet<>(Task.LONGEST_FIRST));

@@ -12,14 +12,14 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.rpc.Rpc;
 
 /** Holds this node's term while it leads, and makes sure that it still does. Thread-safe. */
-final class Office {
+final class Leadership {
   private final Proposer proposer;
   private final MetaState state;
   private final Controller.Settings settings;
   private final Rpc rpc;
   private volatile @Nullable Term term;
 
-  Office(Proposer proposer, MetaState state, Controller.Settings settings, Rpc rpc) {
+  Leadership(Proposer proposer, MetaState state, Controller.Settings settings, Rpc rpc) {
     this.rpc = rpc;
     this.proposer = proposer;
     this.state = state;

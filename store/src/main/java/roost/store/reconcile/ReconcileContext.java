@@ -2,7 +2,7 @@ package roost.store.reconcile;
 
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
-import roost.store.disk.Site;
+import roost.store.disk.LocalWorker;
 import roost.wire.MetaClient;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Manifest;
@@ -14,8 +14,8 @@ import roost.wire.proto.ManifestRequest;
  * @param lookups keeps a starting worker from asking for all its manifests at once
  * @param onNews asks for a heartbeat now
  */
-record Workshop(
-    Site site,
+record ReconcileContext(
+    LocalWorker localWorker,
     String clusterId,
     MetaClient meta,
     Semaphore lookups,

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  * <p>Ratis's own read index is not used: it skips this check whenever the commit index has not
  * moved since the last one, so a leader that is cut off would serve stale reads.
  */
-final class Reign {
+final class LeaderProof {
   private final long term;
   private final int followersNeeded;
   private final long startNanos = System.nanoTime();
@@ -25,7 +25,7 @@ final class Reign {
 
   private record Answer(long round, long atNanos) {}
 
-  Reign(long term, int quorum) {
+  LeaderProof(long term, int quorum) {
     this.term = term;
     this.followersNeeded = quorum - 1;
   }

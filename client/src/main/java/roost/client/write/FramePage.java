@@ -11,7 +11,7 @@ import roost.wire.proto.WriteReceipt;
  * A page of frames on their way to a block. A frame gets its address and its checksum when it is
  * sent, so after a failure the same page can go to another block.
  */
-final class Chunk {
+final class FramePage {
   private final ByteBuffer page = PagePool.take();
 
   /** The file of each frame that is not synced yet. */
@@ -62,7 +62,7 @@ final class Chunk {
   /**
    * Gives synced frames to their files.
    *
-   * @param offset where this chunk's first frame that was not yet synced lies in the block
+   * @param offset where this page's first frame that was not yet synced lies in the block
    * @return where the next such frame lies
    */
   long settle(long offset, WriteReceipt receipt) {

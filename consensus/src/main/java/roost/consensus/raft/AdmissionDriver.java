@@ -18,8 +18,8 @@ import roost.wire.proto.JoinRequest;
 import roost.wire.proto.MemberStatus;
 
 /** Carries out {@link Admission}'s decisions: gets this member admitted, and the group a leader. */
-final class Steward {
-  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+final class AdmissionDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(AdmissionDriver.class);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration APPLY_PATIENCE = Duration.ofMillis(200);
 
@@ -35,7 +35,7 @@ final class Steward {
   private volatile String waitingFor = "the other members to answer";
   private @Nullable TermIndex admission;
 
-  Steward(Peers peers, Standing standing, Replica replica, Engine engine, Gate gate) {
+  AdmissionDriver(Peers peers, Standing standing, Replica replica, Engine engine, Gate gate) {
     this.peers = peers;
     this.standing = standing;
     this.replica = replica;
@@ -51,7 +51,7 @@ final class Steward {
     long applied = replica.applied().getIndex();
     boolean settled = standing.voter() && !role.leader().isEmpty();
     boolean caughtUp = settled && gate.leaderCommit() - applied <= TOLERATED_LAG;
-    boolean leader = standing.voter() && role.reign() != null;
+    boolean leader = standing.voter() && role.proof() != null;
     return MemberStatus.newBuilder()
         .setName(peers.self())
         .setLeader(leader)

@@ -11,11 +11,12 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Inventory;
 
 /** Says which groups lie on the disks, for metadata that was restored from a backup. */
-record Stocktaking(Workshop shop) {
+record GroupInventory(ReconcileContext context) {
   Inventory take() throws IOException, InterruptedException {
-    Inventory.Builder inventory = Inventory.newBuilder().setWorker(shop.site().self().getName());
-    for (int group : GroupFolder.groupsIn(shop.site())) {
-      SortedMap<Long, Copy> copies = new GroupFolder(shop.site(), group).list();
+    Inventory.Builder inventory =
+        Inventory.newBuilder().setWorker(context.localWorker().self().getName());
+    for (int group : GroupFolder.groupsIn(context.localWorker())) {
+      SortedMap<Long, Copy> copies = new GroupFolder(context.localWorker(), group).list();
       if (!copies.isEmpty()) {
         inventory
             .addGroupsBuilder()
@@ -42,7 +43,7 @@ record Stocktaking(Workshop shop) {
 
   private List<BlockState> blocksOf(int group) throws IOException, InterruptedException {
     try {
-      return shop.manifest(group).getBlocksList();
+      return context.manifest(group).getBlocksList();
     } catch (RoostException e) {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;

@@ -10,9 +10,9 @@ import roost.wire.proto.ReadRequest;
 import roost.wire.proto.WorkerInfo;
 
 /** The worker that a part of the store runs on: its labels, its folders and its disks. */
-public record Site(
+public record LocalWorker(
     WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle, Space space) {
-  public Site(WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle)
+  public LocalWorker(WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle)
       throws IOException {
     this(self, folder, disk, throttle, new Space(folder));
   }
