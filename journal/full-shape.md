@@ -156,3 +156,53 @@ tasks. Skipping choices for full workers and locating each group once an event (
 To profile one worker I started it as a rack of one, which gave it an uplink of 2 MiB/s in its rack's shared budget. Scans of 200 workers went
 from 16 s to 64 s, and I searched the day's commits for the cause. Later a profiler's option reached a runner that was not allowed to write
 the file, so that worker's attempts failed in the two scans above. No figure in the manual comes from either.
+
+## Thirty million files on 200 machines
+
+The figures are in [docs/performance.md](../docs/performance.md#the-full-shape). [An earlier try](real-machines.md#what-broke-at-each-size) could not load them.
+
+### What a load cost the leader
+
+These were found by reading, and went in together. The collapse was not reproduced on a small cluster, so I can't say which of them ended it.
+
+| Cost | Change |
+|---|---|
+| The generator dealt files to machines one by one, so each commit touched hundreds of folders, and no two neighbours shared a run | It deals whole folders. This was the benchmark's fault, and is my guess for the 17,000 files a second |
+| Each call at once is a connection with a handshake, and every lane made its head ask for a block | A head opens one block at a time |
+| Each loader kept three commits of up to 512 KiB in flight. By arithmetic 200 of them queue for 43 s, and a client waits 30 | A window that halves when a commit takes over a second. A second commit starts only when it is full |
+| Those commits stood in the log before everyone else's | They queue outside it, and it holds 16,000 of their names |
+| Each file carried its session's receipt, which is as long as the rest of it | Once in a commit |
+| A tree was cut into 32 runs for each worker, so on 600 into runs of 64 KiB | About 512 runs in all, where that makes them longer |
+| A leader that heard nobody began to repair last copies at once | It waits 30 s if many workers in three racks fall silent together |
+
+| | Before | After |
+|---|---|---|
+| Files a second, from 200 machines | Failed; 17,000 with a changed loader | About 110,000, and 84,000 with the start and the tail |
+| Connections that the leader took, and dropped | 269,000 dropped in three tries | 3,219, and none |
+
+The apply thread is now the limit, at about 8 µs a file. On a busy local machine the state machine and RocksDB alone took 4 to 6 µs a file in commits of 250, and 9 in commits of 20.
+So the batching that a slow leader brings about is worth a factor of two. Sharing the start of paths in a commit would cut the log's bytes by half or more, and was not built.
+
+Loaders that each spread over all workers, as the first failed try did, ran only on 21 machines: 267,000 files in 62 s. At 200 that step was cut off as it began. The import, whose 1,200 tasks all commit, did run there.
+
+### The disks read twice the input
+
+The old timeline had the answer: in the 12 s of planning, with no task running, each disk read 45 MB/s. That is three scrubbers at 16 MiB/s. A scrubber gave way if its worker had read since its last stride, 60 ms
+before, and a task that is bound by its core reads far less often. It now wants 10 s of quiet. The disks read 1.97× the input before, 1.11× on 21 machines afterwards, and 1.20× on 200. Those figures include the shuffle.
+
+### What broke at each size
+
+| Size | What happened | What was done |
+|---|---|---|
+| 9 machines, with metadata nodes of one core | An election took a few seconds, but a client's calls waited 14. It had started hundreds meanwhile, and my guess is that each shook hands with the cold leader | Nothing. With 4 or 8 cores they waited 3.3 s |
+| 21 | The load was bound by making the files, at 16,000 a second. Planning took 4.0 s for 3 million | [The leader remembers walks](planning.md#later-nights) |
+| 200 | 1,139 moves began to rebalance the cluster in the load's last 80 s | [It waits for a load](rebalancing.md#a-fresh-load). That has not run at this size |
+| 200 | **The shuffle took 160 s after the last map**, with every disk at its cap on operations and the cores a quarter busy. Reads were 13 KB | Nothing: see below |
+| 200 | After the leader's death the job stood still for 44 s, while a follower that had never planned read 30 million names | Nothing. Followers could walk each job's input too, for four times the CPU |
+| 200 | One live worker was given up, seconds after the disks' caps had been changed from outside | Its log was not kept, so the cause is unknown |
+
+The rehearsal could not show the slow shuffle. With the same data on each worker, ten times the workers cut each map's output into ten times the slices: 4,700 for a machine's disk at 21 machines, and 45,000 at 200.
+At 125 a second the latter take 360 s if none is served from memory or shares a read. I should have done that sum beforehand. With the cap on operations lifted, a night that also had a death took 96 s, though its plan was 15 s quicker.
+
+At 400 TB a worker has 15,000 slices of 3.6 MB, whose seeks take two minutes of an hour. Here the shuffle's buffer was also shrunk, and its files were kept out of the page cache.
+The case that remains real is a later night whose new output is too large for memory, and still has small slices. A source that read each batch once for many homes would cure it.

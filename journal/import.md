@@ -49,3 +49,15 @@ It looks like a source with nothing new, and the import would succeed every nigh
 The test of spreading found three heads of four when it ran just after the test that kills and restarts a worker, at a load average
 of 400. The split was 36, 38 and 26 files, which is eight shares on three workers: the scheduler didn't count the fourth as live. Shares
 go to the workers that are there at the job's start, and that stands. The killing test now runs last.
+
+## Workers that come and go
+
+Shares stayed where their tasks ran. So a worker that was restarting at the start got no first copies for hours, and a lost worker's went to two others. Each run of files now picks its head from the workers that are live then,
+by its share's place in the scheduler's order of homes. With nobody away that is the task's own worker. Otherwise some runs go to a neighbour, nearly always in the same rack. Waiting for absent workers at the start
+would be simpler, but does nothing for a later restart, and a dead worker would delay every night.
+
+## On 600 workers
+
+60 GB in 30,000 files took 59 s, where the uplinks need 29. The listing was done within 7 s, and nine tenths of the tasks within 43. The source was a sparse tree in each machine's memory, so this says nothing of a file server.
+
+Copying while listing is still not built. Reduces can't start before their map ends, and maps that waited for lists from another would hold every slot if that one were lost. By the arithmetic above it would save 8 minutes of 5.5 hours, once.

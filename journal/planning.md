@@ -62,3 +62,24 @@ the defaults are at least 96 and 12, where the input is large enough. These numb
 
 **The sample** is drawn by bytes from windows of 64 KiB. A plain gzip file yields keys only from its first window, so an input of large
 plain gzip files gives few keys and uneven reduces. The answer is still right.
+
+## Later nights
+
+A profile of the walk is flat: about 0.9 µs of CPU for each file, spread over RocksDB's iterator, JNI and parsing. So no tuning gets 30 million under 5 s, and a later night must not walk.
+
+Each folder's record now has the index of the last change below it, which costs nothing, since its totals are rewritten anyway. The leader keeps what each read of a span found, as packed runs, under the span
+and that index. A job that is pinned before the last change walks. The plan can't tell, because it never depended on how the walk was cut.
+
+| Option | Verdict |
+|---|---|
+| Store each folder's runs in the replicated state | It would help a first night and a new leader too, but every commit would rewrite runs. Not built |
+| Keep the planner's own pieces | It would save packing them again, but they depend on whether the job can split files. Not built |
+| **Keep packed runs in the leader's memory** | Chosen. A quarter of the heap holds about 50 million files, by arithmetic. Beyond that it forgets at random, since forgetting the oldest would miss every time |
+
+| | First plan | Later plans |
+|---|---|---|
+| 6 million files, CPU seconds of the walk on a busy machine: before | 8.9, 8.9 | 5.8 to 6.1 |
+| The same: after, with the same fingerprint | 10.5, 9.4 | 0.9 to 1.0 |
+| 30 million files on a leader of 8 cores, seconds for the whole plan | 18.4 | 4.7 with 2% new; 3.2 to 3.5 with none |
+
+A second reading found a hole: while an upgrade still counts the totals, a removal did not move its folder's index. That is fixed and tested.

@@ -61,3 +61,9 @@ With 20 racks, owners that all asked the holders would make them read the file 1
 racks instead, ordered by a hash of the chunk, so that no uplink sends over 1.05 times the file (`TopologyTest`, 20 racks of 30;
 real runs went to 6 racks of 5). A parent always ranks before its child, so workers with different lists of racks can't wait for
 each other in a circle. The tree may pull a chunk into a rack that has no reader, which is why cold reads skip it.
+
+## Racks of 30
+
+On 200 machines, a declared reference of 175 MB entered the 18 racks that lacked it 18.02 times, and added 26 s. The cache was not changed for this. The second copy that the release drew is gone, probably since
+[a slow source is no longer taken for a dead one](slow-is-not-dead.md). The disks read 185 GB meanwhile: the benchmark drops new files from the page cache, so tasks read each worker's copy back from its disk.
+Three workers shared each machine, and each kept a copy of its own.

@@ -58,7 +58,7 @@ The reduce takes 1.7 ms a variant on these VMs, of which the kernel alone, [on a
 | 200, with 600 workers | Two hundred loaders that each spread over all workers: "the metadata service is unavailable" within a minute, twice, and repair began with nothing dead | `generate --here`, which was not enough: a third load failed in the same way |
 | The same | Over those three loads the leader sent 3.6 GB and dropped 269,000 attempts to connect. Its VM's tunnel had one core, which was full | A client now asks for a long list of workers once, which I had no time to try at this size |
 | The same, with a changed loader | Stable, but 17,000 files a second while the workers idled. The apply thread was 42% busy, and I did not find the limit | 30 million files would have taken half an hour, so I loaded 4 million |
-| The same, scanning | Both nights were right, and no map ran again. The first map ended at 25 s and the last at 189, with the disks at two thirds of their cap. **The disks read 1.5 TB for an input of 0.77**, and 337 GB on the later night for about 70 | Not explained. Three workers shared each disk, each with its own queue and scrubber |
+| The same, scanning | Both nights were right, and no map ran again. The first map ended at 25 s and the last at 189, with the disks at two thirds of their cap. **The disks read 1.5 TB for an input of 0.77**, and 337 GB on the later night for about 70 | [It was the scrubbers](full-shape.md#the-disks-read-twice-the-input) |
 
 The changed loader, which is not in the product, differed in five ways at once, so I don't know which mattered. It fetched the list of workers at most every 5 s and from one thread,
 waited up to 2 s between tries and 120 s in all, spaced its commits by 3 s, ran at a lower priority, and started over 75 s. My first suspect is the list: a client fetches all 600 entries again whenever a head is slow.

@@ -90,3 +90,13 @@ the data, but a version that crashes at start would then take down many workers 
 With one metadata node down, restarting two more stops the service. The two remaining voters can't vouch for the others: they may have
 been cut off while the other three committed an entry, which only the absent node still has if the two came back with old folders.
 So the protocol stays, and `can-stop` refuses the first restart.
+
+## A fresh load
+
+Clusters of 12 and 60 workers rebalanced after an even load. Heads get equal bytes, but a large file stays in one group for eight blocks, so the other two copies fall unevenly. That is a reading of the placement, and was not measured.
+The scheduler evens a scan out among three holders anyway. So a worker must now be 16 blocks off as well as 10%, or a third of a small share. A load of small files on 63 workers left them within 9% of the mean, and nothing moved.
+
+On 600 workers, with a repair delay of 5 s, 1,139 moves still began near the load's end. A group that is being written to reports its size every two minutes, and the moves began just as the second reports came, so I take
+the unevenness for old figures. While a quarter of the groups have open blocks, rebalancing now waits ten minutes.
+
+The first form of that rule would also have kept a new worker empty in any small, busy cluster, and so have taken rebalancing out of two faults without failing them. A worker that is half its share off now doesn't wait.
