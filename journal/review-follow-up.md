@@ -12,7 +12,7 @@ The last section says how much it read.
 | 19 of 32 classes in `scheduler/core` formed a cycle through `Job` | **In part.** `Job`, `Briefings`, `Recorder` and `Reports` are in no cycle now. By a search of the sources for class names, 11 of 41 still are: tasks, attempts, stages and workers point at each other, and at what they consult |
 | Reuse was 2,000 lines in seven modules, under five words | **In part.** It has one way of writing, the shuffle's own, and its home is `shuffle/kept`. Packs and follow-ups are gone. *Kept*, *cell* and *form* stay, since they name three things. The scheduler still chooses and the runner still adopts, and it is no smaller |
 | `wire` held disk code | **Done.** `KeptFile` and `Prefetch` are deleted. `Syncs`, `Trees` and `WorkerFolder` are the module `folders` |
-| Names with several meanings, or that need translating | **In part.** Ward and heir went with the old shuffle. Of the surveys, a restore's is `Relocate`, an import's is `Deal`, and only `KeptSurvey` keeps the word. Some 50 simple names, such as `Roster` and `Batch`, still occur in two packages. Ids are still plain numbers: typing them would touch most files, and protobuf hands them over untyped |
+| Names with several meanings, or that need translating | **In part.** Ward and heir went with the old shuffle. `Workshop`, `Office`, `Reign` and `Steward` are `ReconcileContext`, `Leadership`, `LeaderProof` and `AdmissionDriver`. A `Site` is now only a VCF's, and a `Chunk` only the cache's. There are still two of `Piece`. Of the surveys, a restore's is `Relocate`, an import's is `Deal`, and only `KeptSurvey` keeps the word. Some 50 simple names, such as `Roster` and `Batch`, still occur in two packages. Ids are still plain numbers: typing them would touch most files, and protobuf hands them over untyped |
 | `bin/roost` and `Jvm` built different command lines | **Done.** `Jvm` starts `bin/roost`, and each role has one file of options |
 | A clock that ignores its own pauses was written five times, and five commands each built a `MetaClient` | **Done.** Both are written once |
 | `consensus/raft` replaces four parts of Ratis | **All four stay.** With Ratis's behaviour put back, [a test fails for each](ratis-integration.md#which-of-these-are-needed). Stock Ratis itself can't run these tests, as they go over our transport |
@@ -62,7 +62,8 @@ Three defaults were looked at and left:
 ## What was read
 
 Whole: the docs, `cli`, `s3`, `web`, `stream`, `examples`, `consensus` but for its storage, the names, jobs, trash and owners of `meta`, and the runner's tasks and adoption.
-In part: the write pipeline, and the shuffle's homes, sources and kept output. The scheduler's core, the store's repair and the scan were only searched. In owners, pins and the trash,
+In part: the write pipeline, the pacing of loads, the planner's memory, and the shuffle's homes, sources, merge and kept output. The scheduler's core, the store's repair and the scan were only searched. In owners, pins and the trash,
 which had had no independent reading, no defect was found.
 
 Jars and a Java client that were built against the release ran unchanged: the examples, and the two programs of its docs. No flag, JSON field or metric of the release is gone.
+Eight separately started nodes of the release, all on loopback, were stopped and started on the new archive. Their files read back the same, and a new scan agreed with the old.
