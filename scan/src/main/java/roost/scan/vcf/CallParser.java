@@ -10,6 +10,7 @@ final class CallParser {
   private final DecodeOptions.HalfCall halfCallsAs;
   private final SampleFields fields;
   private final FormatKeys keys;
+  private final CommonCalls commonCalls = new CommonCalls();
   private final Call call = new Call();
   private final Genotypes firstAlt = new Genotypes();
   private final Genotypes laterAlt = new Genotypes();
@@ -69,7 +70,7 @@ final class CallParser {
       return -1;
     }
     text[end] = '\t'; // For now, so that the last call is like the others.
-    boolean common = CommonCalls.decodeAll(text, from, firstAlt);
+    boolean common = commonCalls.decodeAll(text, from, firstAlt);
     text[end] = ender;
     return common ? newline + 1 : -1;
   }

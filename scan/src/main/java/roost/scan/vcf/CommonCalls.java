@@ -1,5 +1,8 @@
 package roost.scan.vcf;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
@@ -30,34 +33,54 @@ final class CommonCalls {
   private static final int MISSING = '.' | '/' << 8 | '.' << 16;
   private static final int TO_PHASED = ('/' ^ '|') << 8;
 
-  private CommonCalls() {}
+  private static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Bit sets of a line's calls that have no 1, and of those that are 1/1 or ./. */
+  private byte[] noOnes = {};
+
+  private byte[] doubles = {};
 
   /** Decodes calls that are each followed by a tab. Returns false if any is something else. */
-  static boolean decodeAll(byte[] calls, int from, Genotypes into) {
+  boolean decodeAll(byte[] calls, int from, Genotypes into) {
     int whole = into.samples() / Long.SIZE;
-    long[] carriers = into.carriers();
-    long[] homozygous = into.homozygous();
-    long[] missing = into.missing();
+    if (noOnes.length < whole * Long.BYTES) {
+      noOnes = new byte[whole * Long.BYTES];
+      doubles = new byte[whole * Long.BYTES];
+    }
+    if (!classify(calls, from, whole * Long.BYTES, noOnes, doubles)) {
+      return false;
+    }
     for (int word = 0; word < whole; word++) {
-      int at = from + word * BYTES_PER_WORD;
-      IntVector changes = IntVector.zero(INTS);
-      long carrying = 0;
-      long doubled = 0;
-      for (int column = 0; column < Long.SIZE; column += LANES) {
-        IntVector change = change(calls, at + BYTES_PER_CALL * column, REFERENCE | '\t' << 24);
-        changes = changes.or(change.blend(0, change.eq(MISSING ^ REFERENCE)));
-        carrying |= change.and(ALTS).compare(VectorOperators.NE, 0).toLong() << column;
-        doubled |= change.compare(VectorOperators.GT, ALTS - 1).toLong() << column;
-      }
-      if (changes.and(~ALTS).compare(VectorOperators.NE, 0).anyTrue()) {
-        return false;
-      }
-      carriers[word] = carrying;
-      homozygous[word] = doubled & carrying;
-      missing[word] = doubled & ~carrying;
+      long carrying = ~Fields.word(noOnes, word * Long.BYTES);
+      long doubled = Fields.word(doubles, word * Long.BYTES);
+      into.carriers()[word] = carrying;
+      into.homozygous()[word] = doubled & carrying;
+      into.missing()[word] = doubled & ~carrying;
     }
     long rest = (1L << into.samples()) - 1;
     return rest == 0 || decode(calls, from + whole * BYTES_PER_WORD, rest, '\t', into, whole) == 0;
+  }
+
+  /** One flat loop, which the compiler frees of its bounds checks. See journal/vcf-decoding.md. */
+  private static boolean classify(
+      byte[] calls, int from, int bytes, byte[] noOnes, byte[] doubles) {
+    IntVector changes = IntVector.zero(INTS);
+    for (int at = 0; at < bytes; at += Short.BYTES) {
+      long noOne = 0;
+      long doubled = 0;
+      for (int column = 0; column < Short.SIZE; column += LANES) {
+        IntVector change =
+            change(
+                calls, from + BYTES_PER_CALL * (Byte.SIZE * at + column), REFERENCE | '\t' << 24);
+        changes = changes.or(change.blend(0, change.eq(MISSING ^ REFERENCE)));
+        noOne |= change.and(ALTS).eq(0).toLong() << column;
+        doubled |= change.compare(VectorOperators.GT, ALTS - 1).toLong() << column;
+      }
+      SHORTS.set(noOnes, at, (short) noOne);
+      SHORTS.set(doubles, at, (short) doubled);
+    }
+    return changes.and(~ALTS).eq(0).allTrue();
   }
 
   /** How each call differs from 0/0 or from 0|0, whichever is nearer. */

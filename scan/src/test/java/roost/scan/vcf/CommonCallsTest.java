@@ -26,7 +26,9 @@ class CommonCallsTest {
         byte[] text = (line + "x".repeat(CommonCalls.BYTES_PER_WORD)).getBytes(ISO_8859_1);
 
         boolean common = field.toString().matches("([01][/|][01]|\\.[/|]\\.)\t");
-        assertThat(CommonCalls.decodeAll(text, 0, genotypes)).as("%s", field).isEqualTo(common);
+        assertThat(new CommonCalls().decodeAll(text, 0, genotypes))
+            .as("%s", field)
+            .isEqualTo(common);
         if (common) {
           assertThat(genotypes.isMissing(column)).isEqualTo(field.charAt(0) == '.');
           assertThat(genotypes.copies(column))
