@@ -15,6 +15,20 @@ Figures are one thread's CPU time from files in memory to keys and values, in sp
 
 Reading HDS and GP from one `long` as well gave 0.17 and 0.48 on a busy machine, where the vectors then gave 0.58 and 1.12. I had expected the scalar form to be enough: it is some 35 operations, but a `GT:DS` field is only 7 bytes.
 
+### Half the operations
+These are other files, from `dosage_vcf.py`, so the first row repeats the code above. Each row adds one change. Six JVMs each, eight running at once on 32 cores.
+
+| GB/s | `HDS` | `GT:DS` | `GT:GP` |
+|---|---|---|---|
+| Before | 0.44 to 0.48 | 0.60 to 0.73 | 0.70 to 0.72, of three |
+| A vector finds the carriers, and only theirs are rounded | 0.49 to 0.50 | 0.67 to 0.78 | |
+| About 30 operations a vector of numbers, from 55 | 0.58 to 0.62 | 0.82 to 0.89, and once 0.52 | 0.90 to 0.95 |
+
+An exclusive or with `0.000000` checks the point and the digits in one step. A multiplier for each lane passes over the point, so no byte is moved. Ranges are checked once for a list.
+A noisier sitting, with the masks of equality below, gave 0.49, 0.56 and 0.58 for `HDS`, 0.79 to 0.84 for `GT:DS`, and 2.7 to 4.4 for plain calls.
+
+**The roofline.** An `HDS` field has 6 bytes and two numbers. With four lanes that is some 20 vector operations, and 25 scalar ones to find, fetch and pack it: about 4 ns, or 1.5 GB/s. It takes 10 ns.
+
 ## Calls
 | Times inflating, on `night` / `genomes` / `regions` | bgzip GT:DP:GQ | bgzip GT |
 |---|---|---|
@@ -27,8 +41,49 @@ The search for tabs takes eight fields a step, and 32 bytes hold three, so with 
 Transposing four vectors of calls into one for each of a call's bytes should, by my count of operations, have cut the decoder to a third. GT alone, where nothing else changed, was no faster, so I took it out. The code without it was not timed again.
 The second row gained nothing that can be told from noise either. Its packing stays because dosages share it.
 
-bgzip GT misses the aim in batches. Inflating it costs 1.2 ns a call, which leaves 0.6, and decoding with coding takes 0.7 on `genomes` and 1.2 on `night`. Listing the carriers and
-the uncalled samples and writing their gaps is about 35% of that on `genomes` and 55% on `night`. Bitmaps would be free to write, but every later night reads these bytes, so I kept the code.
+### bgzip GT
+Each row adds one change, and the coded bytes stay the same. Medians and ranges, of 6 JVMs in the first sitting and 12 in two later ones.
+
+| Times inflating | `night` | `genomes` |
+|---|---|---|
+| Before | 1.81 (1.79 to 1.89) | 1.63 (1.62 to 1.68) |
+| Both halves of Rice's code in one pass, with nothing cleared | 1.68 (1.67 to 1.74) | 1.59 (1.58 to 1.62) |
+| Two masks a vector and one test a word; the last call on the fast path; a table for the bases | 1.62 (1.59 to 1.66) | 1.56 (1.53 to 1.63) |
+| The same, in the later sittings | 1.61 (1.54 to 1.82) | 1.56 (1.48 to 1.64) |
+| One flat loop over the line, whose masks are stored as bytes | 1.62 (1.58 to 1.66) | 1.51 (1.44 to 1.61) |
+
+Plain `genomes` went from 3.5 to 3.8 GB/s to 4.5 to 4.7, and GT:DP:GQ on `night` from 1.38 to 1.41 times inflating to 1.31 to 1.34. Those, `regions` and the dosages were timed before the last row.
+
+| Tried and left out | Result |
+|---|---|
+| Four gaps a step, joined in registers | `night` 1.63 to 1.69 against 1.58 to 1.61, and one 1.46 |
+| Inflating one block at a time, so that its text stays in the core's cache | `genomes` 1.49 to 1.58 against 1.44 to 1.60 |
+| Masks of equality, in the loop for each word | A fifth less in a loop by itself, but `genomes` 1.49 to 1.75 |
+| Assuming one kind of phase for a line | 0.02 ns a call less in a loop by itself, and it needs a second path |
+| A stride to suit a set's density; no packing where nobody has two copies | No gain that a busy machine could show |
+
+**The roofline.** In nanoseconds a call:
+
+| | Inflating | The aim allows | Parsing | Coding |
+|---|---|---|---|---|
+| `night` | 1.5 | 0.75 | 0.30 to 0.35 | 0.55 |
+| `genomes` | 1.2 | 0.6 | 0.30 to 0.42 | 0.28 |
+
+A loop that takes one mask from each vector and does nothing else needs 0.09 of the parsing, and the real one 0.22. The rest is a line's first nine columns. Coding costs about 8 ns for each carrier or uncalled sample,
+much of it, I think, in branches that no predictor can learn, since a record has three short sets of any size. So `night` still misses the aim, and `genomes` is on its edge.
+Bitmaps would be free to write, but every later night reads these bytes, so I kept the code.
+
+## Against the specifications
+I read the code against VCF 4.2 and 4.5 (data lines, genotype fields, and END and SVLEN) and the BGZF header of SAMv1 section 4.1.
+
+| Finding | Done |
+|---|---|
+| In 4.5, END is the furthest end of all a record's ALTs. Taken for each, it made `<DEL>,<DEL>` one variant, and pooled a short deletion with another batch's long one | Among several ALTs, SVLEN comes first |
+| In 4.2, GP is phred-scaled, though imputation programs write probabilities under that version. One of a sample's phred values is always above 1, so it was refused, but as a bad number | The error names the scale |
+| 4.5 has LGP, for local alleles | Not read. With `--dosage DS` such calls fall back to GT, and are counted |
+
+Of 105 rewritings of VCF files as editors and spreadsheets save them, none gave wrong genotypes. A contig in full-width digits is a contig of its own, as any unknown name is. Lines that end with CR alone
+could be refused for a repeated sample, and the error now names the CR.
 
 ## Long lines
 A split owns the lines that start in it, so it reads on to its last line's end, and the next split then read those bytes again to find its own start. With lines of 2 MB in splits of 4 MiB that is, by arithmetic, a quarter more, and double for longer lines.
