@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class ShuffleFolder {
     long id = IDS.nextLong();
     Files.createDirectories(paths.get(disk));
     return new ShuffleFile(this, disk, id, DiskFile.create(pathOf(disk, id), disks.throttle()));
+  }
+
+  /** Replaces any file of that name. It waits for {@link #delete}, which would miss the new one. */
+  public synchronized void rename(ShuffleFile file, String name) throws IOException {
+    Files.move(file.path(), file.path().resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** A file that an earlier process wrote, if it is still there. */

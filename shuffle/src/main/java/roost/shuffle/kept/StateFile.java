@@ -3,7 +3,6 @@ package roost.shuffle.kept;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.StandardCopyOption;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.files.ShuffleFolder;
 import roost.wire.Checksums;
@@ -26,7 +25,7 @@ public final class StateFile {
       byte[] bytes = encode(state);
       next.append(bytes, 0, bytes.length, Traffic.FOREGROUND);
       next.sync(Traffic.FOREGROUND);
-      Files.move(next.path(), next.path().resolveSibling(NAME), StandardCopyOption.ATOMIC_MOVE);
+      folder.rename(next, NAME);
     } finally {
       next.delete();
     }
