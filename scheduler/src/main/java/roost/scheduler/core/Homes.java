@@ -63,6 +63,13 @@ final class Homes {
     return bytesByReduce.getOrDefault(home, Map.of()).getOrDefault(reduce, 0L);
   }
 
+  /** What all reduces will read at this home. */
+  long bytesAt(Worker home) {
+    return bytesByReduce.getOrDefault(home, Map.of()).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
   /** Replaces what the home last said. */
   void setReady(Worker home, PartitionsReady ready) {
     bytesByReduce.put(home, ready.getBytesByReduceMap());

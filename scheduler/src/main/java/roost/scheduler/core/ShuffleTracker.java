@@ -144,6 +144,11 @@ final class ShuffleTracker {
         : homesOf(task).mapToLong(home -> homes.bytesAt(home, task.index)).sum();
   }
 
+  /** What all reduces will read at the fullest of this one's homes. */
+  long bytesAtHomeOf(Task task) {
+    return homesOf(task).mapToLong(homes::bytesAt).max().orElse(0);
+  }
+
   private Stream<Worker> homesOf(Task task) {
     return readBy(task).stream().flatMap(each -> Stream.ofNullable(homes.of(each))).distinct();
   }

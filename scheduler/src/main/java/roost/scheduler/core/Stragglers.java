@@ -45,11 +45,12 @@ final class Stragglers {
         if (freeWorker(job, attempt.task, idle, 0) != null) {
           stage.kill(attempt);
         }
-      } else if (pace > 0
-          && attempt.elapsed(now) > YOUNGEST_NANOS
-          && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS) {
+      } else if (pace > 0 && isSlow(attempt, pace)) {
         slow.add(attempt);
       }
+    }
+    if (stage.equals(job.tasks.reduces) && !slow.isEmpty()) {
+      dropThoseAtFullerHomes(job, slow, pace);
     }
     if (job.tasks.isLogged(stage)) {
       dropThoseHeldUp(job, stage, slow, pace);
@@ -67,6 +68,30 @@ final class Stragglers {
         room--;
       }
     }
+  }
+
+  /**
+   * The first reduces to end are those of the emptiest homes, and a backup shares a home's disk.
+   */
+  private void dropThoseAtFullerHomes(Job job, List<Attempt> slow, double pace) {
+    double usual =
+        job.tasks.reduces.tasks.stream()
+            .filter(Task::done)
+            .mapToLong(job.shuffle::bytesAtHomeOf)
+            .filter(bytes -> bytes > 0)
+            .average()
+            .orElse(Double.MAX_VALUE);
+    slow.removeIf(
+        attempt ->
+            !roster.isQuiet(attempt.worker)
+                && !isSlow(
+                    attempt, pace * ((double) job.shuffle.bytesAtHomeOf(attempt.task) / usual)));
+  }
+
+  private boolean isSlow(Attempt attempt, double pace) {
+    long now = context.now();
+    return attempt.elapsed(now) > YOUNGEST_NANOS
+        && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS;
   }
 
   /**

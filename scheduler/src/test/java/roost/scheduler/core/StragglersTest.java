@@ -50,6 +50,22 @@ class StragglersTest {
   }
 
   @Test
+  void aReduceMayBeAsMuchSlowerAsItsHomeHasMoreToRead() {
+    script.submit(spec().setMaps(3).setReduces(5));
+    script.running(MAP).forEach(script::finish);
+    script.collectAt("a1", Map.of(0, 100 * MIB));
+    script.collectAt("b1", Map.of(2, 25 * MIB));
+    script.pass(Duration.ofSeconds(1));
+    script.finish(script.runs.getLast());
+
+    // By its size it would take 4 s, and its home has four times as much to read.
+    script.pass(Duration.ofSeconds(22));
+    assertThat(script.runs).hasSize(1);
+    script.pass(Duration.ofSeconds(3));
+    assertThat(script.runs).hasSize(2);
+  }
+
+  @Test
   void reducersGetNoBackupsWhileSeveralWorkersWaitForTheShuffle() {
     script.submit(spec().setMaps(3).setReduces(5));
     script.finishAll(MAP);
