@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.namespace.WalkMemory;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Upkeep;
 
 class WalkMemoryTest {
   private final List<JobRecord> jobs = new ArrayList<>();
@@ -39,6 +41,20 @@ class WalkMemoryTest {
     submitAndCheckAll(log);
     log.run(TestLog.remove("/in/b0", true));
     submitAndCheckAll(log);
+  }
+
+  @Test
+  void aRemovalBeforeTheTotalsAreCompleteIsAChangeToo() throws IOException {
+    TestLog log = TestLog.withBlock();
+    log.put("/in/only");
+    log.upkeep(Upkeep.newBuilder().setCount(1));
+    JobRecord earlier = log.submit(JobSpec.newBuilder().setInput("/in").setOutput("/earlier"));
+    log.run(TestLog.remove("/in/only", false));
+    log.countAll();
+
+    assertThat(log.input(earlier)).hasSize(1);
+    assertThat(log.input(log.submit(JobSpec.newBuilder().setInput("/in").setOutput("/later"))))
+        .isEmpty();
   }
 
   private void submitAndCheckAll(TestLog log) throws IOException {

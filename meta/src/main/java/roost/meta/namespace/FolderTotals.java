@@ -179,6 +179,9 @@ public final class FolderTotals {
     }
     if (Arrays.compareUnsigned(key, countedUntil) < 0) {
       change(Table.number(key), link, sign);
+    } else if (store.get(Table.FOLDERS.key(Table.number(key))) != null) {
+      // Only the time of change moves. A folder without a record gets one when the pass comes.
+      var _ = pendingAt(Table.number(key));
     }
   }
 
