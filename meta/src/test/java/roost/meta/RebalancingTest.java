@@ -139,6 +139,22 @@ class RebalancingTest {
   }
 
   @Test
+  void whileManyGroupsAreWrittenToRebalancingWaitsTenMinutes() throws IOException {
+    TestCluster cluster = loaded(4, 3);
+    Set<Long> open = cluster.workers.get("r1w1").open;
+    cluster.log.state.topology().groups().stream()
+        .filter(group -> group.getId() % 2 == 0)
+        .forEach(group -> open.addAll(group.getOpenList()));
+    add(cluster, 5, 1, 3);
+
+    cluster.run(590);
+    assertThat(cluster.steps).isEmpty();
+
+    cluster.run(20);
+    assertThat(cluster.steps).isNotEmpty();
+  }
+
+  @Test
   void sharesFollowCapacity() throws IOException {
     TestCluster cluster = loaded(4, 3);
     cluster.workers.get("r1w1").capacityBytes = 2 * DISK_BYTES;

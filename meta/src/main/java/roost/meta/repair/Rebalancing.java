@@ -1,5 +1,7 @@
 package roost.meta.repair;
 
+import roost.meta.stored.GroupRecord;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +16,8 @@ final class Rebalancing {
   private static final double FAR = 0.10;
   private static final double NEAR = 0.05;
   private static final int MOST_SEARCHES = 50;
+  private static final double OPEN_IN_A_LOAD = 0.25;
+  private static final long LONGEST_WAIT_FOR_A_LOAD_MILLIS = 600_000;
 
   /**
    * A large file lies in one group for 8 blocks at a time, so an even load of a small cluster
@@ -53,7 +57,7 @@ final class Rebalancing {
       stuck = false;
     }
     // A new leader learns from the moves themselves that the last one had begun.
-    underWay |= round.rebalancing > 0 || (due && now - dueSinceMillis >= round.delayMillis);
+    underWay |= round.rebalancing > 0 || (due && hasWaited(round, now - dueSinceMillis));
     if (underWay && round.repairing + round.draining == 0) {
       startMoves(round, shares);
       if (round.rebalancing == 0) {
@@ -63,6 +67,16 @@ final class Rebalancing {
       }
     }
     unevenBytes = underWay || (due && !stuck) ? shares.lackingBytes() : 0;
+  }
+
+  /** While a load runs, the groups that it writes to count with their sizes of minutes ago. */
+  private static boolean hasWaited(Round round, long millis) {
+    if (millis < round.delayMillis) {
+      return false;
+    }
+    Collection<GroupRecord> groups = round.topology.groups();
+    long open = groups.stream().filter(group -> group.getOpenCount() > 0).count();
+    return open <= OPEN_IN_A_LOAD * groups.size() || millis >= LONGEST_WAIT_FOR_A_LOAD_MILLIS;
   }
 
   private boolean isFar(Load load) {
