@@ -145,7 +145,7 @@ class RebalancingTest {
     cluster.log.state.topology().groups().stream()
         .filter(group -> group.getId() % 2 == 0)
         .forEach(group -> open.addAll(group.getOpenList()));
-    add(cluster, 5, 1, 3);
+    cluster.workers.get("r2w1").capacityBytes = DISK_BYTES * 7 / 10;
 
     cluster.run(590);
     assertThat(cluster.steps).isEmpty();

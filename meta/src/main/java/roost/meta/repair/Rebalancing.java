@@ -1,11 +1,11 @@
 package roost.meta.repair;
 
-import roost.meta.stored.GroupRecord;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import roost.meta.repair.Shares.Load;
+import roost.meta.stored.GroupRecord;
 
 /**
  * Decides when data is evened out. It begins once some worker has been far from its share for the
@@ -57,7 +57,7 @@ final class Rebalancing {
       stuck = false;
     }
     // A new leader learns from the moves themselves that the last one had begun.
-    underWay |= round.rebalancing > 0 || (due && hasWaited(round, now - dueSinceMillis));
+    underWay |= round.rebalancing > 0 || (due && hasWaited(round, shares, now - dueSinceMillis));
     if (underWay && round.repairing + round.draining == 0) {
       startMoves(round, shares);
       if (round.rebalancing == 0) {
@@ -69,14 +69,19 @@ final class Rebalancing {
     unevenBytes = underWay || (due && !stuck) ? shares.lackingBytes() : 0;
   }
 
-  /** While a load runs, the groups that it writes to count with their sizes of minutes ago. */
-  private static boolean hasWaited(Round round, long millis) {
+  /**
+   * While a load runs, its groups count with their sizes of up to two minutes ago. That can't
+   * explain a worker that is half its share off, such as a new one.
+   */
+  private static boolean hasWaited(Round round, Shares shares, long millis) {
     if (millis < round.delayMillis) {
       return false;
     }
     Collection<GroupRecord> groups = round.topology.groups();
     long open = groups.stream().filter(group -> group.getOpenCount() > 0).count();
-    return open <= OPEN_IN_A_LOAD * groups.size() || millis >= LONGEST_WAIT_FOR_A_LOAD_MILLIS;
+    return open <= OPEN_IN_A_LOAD * groups.size()
+        || shares.loads().stream().anyMatch(load -> load.offBytes() > load.shareBytes / 2)
+        || millis >= LONGEST_WAIT_FOR_A_LOAD_MILLIS;
   }
 
   private boolean isFar(Load load) {
