@@ -28,6 +28,10 @@ final class LoadFaults {
   private static final Duration FLOOD_LASTS = Duration.ofMinutes(4);
   private static final int FREE_MIB = 150;
   private static final int ROOM_FOR_OTHERS_MIB = 40;
+
+  /** Three leases and the delete delay. What was purged before would add to {@link #FREE_MIB}. */
+  private static final Duration TO_SETTLE = Duration.ofSeconds(35);
+
   private static final Duration TO_FAIL = Duration.ofSeconds(60);
   private static final Duration TO_GET_SLOTS = Duration.ofSeconds(40);
   private static final Pattern NAMES_SPACE = Pattern.compile("(?i)\\b(space|room|full)\\b");
@@ -90,8 +94,11 @@ final class LoadFaults {
   }
 
   /** A job's output, and then another's shuffle, is several times the free space. */
-  static void jobTooBig(Stage stage) throws InterruptedException {
+  static void jobTooBig(Stage stage) throws IOException, InterruptedException {
     List<Machine> workers = stage.cluster().workers();
+    long before = freeMib(workers);
+    Thread.sleep(TO_SETTLE);
+    stage.say((freeMib(workers) - before) + " MiB came back from earlier faults");
     each(workers, machine -> machine.disk.fillAllBut(FREE_MIB));
     for (int reduces : List.of(0, 6)) {
       String job = "a job with " + reduces + " reduces that is too big";
@@ -103,6 +110,14 @@ final class LoadFaults {
       stage.tolerate("after " + job, 2);
     }
     each(workers, machine -> machine.disk.unfill());
+  }
+
+  private static long freeMib(List<Machine> workers) throws IOException {
+    long sum = 0;
+    for (Machine worker : workers) {
+      sum += worker.disk.freeMib();
+    }
+    return sum;
   }
 
   private static Result failsForSpace(Stage stage, int reduces) {
