@@ -30,8 +30,13 @@ final class KeptFaults {
             Stage.HEALING,
             () -> reuses(stage, JobKind.SCAN));
     int files = spoilFilesOn(stage.cluster().workers(), stage.random());
-    stage.workload().startJob(JobKind.SCAN).join();
-    stage.tolerate(files + " kept files", Demand.DAMAGE);
+    stage.tolerate(
+        files + " kept files",
+        Demand.DAMAGE,
+        () -> {
+          stage.workload().startJob(JobKind.SCAN).join();
+          return Result.OK;
+        });
   }
 
   /** Returns how many there were. */

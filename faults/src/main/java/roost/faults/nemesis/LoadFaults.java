@@ -98,7 +98,7 @@ final class LoadFaults {
     List<Machine> workers = stage.cluster().workers();
     long before = freeMib(workers);
     Thread.sleep(TO_SETTLE);
-    stage.say((freeMib(workers) - before) + " MiB came back from earlier faults");
+    stage.say("free space changed by %+d MiB as it settled".formatted(freeMib(workers) - before));
     each(workers, machine -> machine.disk.fillAllBut(FREE_MIB));
     for (int reduces : List.of(0, 6)) {
       String job = "a job with " + reduces + " reduces that is too big";
