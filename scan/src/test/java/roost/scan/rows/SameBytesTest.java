@@ -77,6 +77,30 @@ class SameBytesTest {
     }
   }
 
+  /** These fill several tiles, and more than one word of a panel's common variants. */
+  @Test
+  void aloneOrInAPanelWithManySamplesAndCommonVariants() throws IOException {
+    Cohort cohort = new Cohort(26_000, 1);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    for (int j = 0; j < 10; j++) {
+      cohort.covariate("PC" + j, _ -> cohort.sometimesMissing(0.001, cohort.random.nextGaussian()));
+    }
+    for (int p = 0; p < 3; p++) {
+      cohort.phenotype(
+          "Y" + p, i -> cohort.sometimesMissing(0.1, age[i] + 4e-6 * cohort.random.nextGaussian()));
+    }
+    cohort.batches(9_000, 26_000);
+    for (int variant = 0; variant < 100; variant++) {
+      double frequency = cohort.logUniform(0.01, 0.9);
+      cohort.variant(_ -> cohort.sometimesMissing(0.02, cohort.call(frequency)));
+    }
+    Reduction all = new Reduction(cohort, folder).run();
+    assertThat(all.rows("Y2")).filteredOn(row -> row.error() > 0).hasSize(100);
+    Reduction alone = new Reduction(cohort, folder);
+    alone.phenotypes = List.of("Y2");
+    assertThat(alone.run().text("Y2")).isEqualTo(all.text("Y2"));
+  }
+
   /** The least memory leaves one phenotype in a panel, and most panels in files. */
   @ParameterizedTest
   @ValueSource(ints = {5, 12, 1000})
