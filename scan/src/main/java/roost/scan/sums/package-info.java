@@ -1,9 +1,10 @@
 /**
  * The sums over samples from which the tests are made, for many phenotypes at once.
  *
- * <p>A <em>slot</em> is the number of a genotyped sample that has every covariate. Each sum takes
- * its terms one by one in the order of their slots. Vectors run across phenotypes or covariates and
- * never across samples, so neither their length nor the width of a panel changes a bit.
+ * <p>A <em>slot</em> is the number of a genotyped sample that has every covariate. A sum is either
+ * exact, on the {@link roost.scan.sums.Grid}, or takes its terms one by one in the order of their
+ * slots. Vectors run across phenotypes or covariates and never across samples, so neither their
+ * length nor the width of a panel changes a bit.
  */
 @NullMarked
 package roost.scan.sums;
