@@ -3,8 +3,10 @@ package roost.scheduler.core;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
@@ -192,10 +194,22 @@ final class ShuffleTracker {
   private void reconsiderReaders(int partition) {
     double costPerByte = Math.max(1, record.getSpec().getReduceCost());
     for (Task task : readersOf(partition)) {
-      tasks
-          .of(task)
-          .reconsider(task, Math.max(TaskTable.SMALL_COST, (long) (costPerByte * bytesOf(task))));
+      long cost = (long) (costPerByte * bytesOf(task)) + bytesAcrossRacks(task);
+      tasks.of(task).reconsider(task, Math.max(TaskTable.SMALL_COST, cost));
     }
+  }
+
+  /**
+   * They are slow to come, so among even parts those that straddle two racks should start first.
+   */
+  private long bytesAcrossRacks(Task task) {
+    if (task.phase == Phase.GATHER) {
+      return 0;
+    }
+    Map<String, Long> byRack = new HashMap<>();
+    homesOf(task)
+        .forEach(home -> byRack.merge(home.rack(), homes.bytesAt(home, task.index), Long::sum));
+    return bytesOf(task) - byRack.values().stream().mapToLong(Long::longValue).max().orElse(0);
   }
 
   /** Takes a map's output as the one that reducers read. */

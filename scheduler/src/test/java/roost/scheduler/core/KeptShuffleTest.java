@@ -177,6 +177,21 @@ class KeptShuffleTest {
   }
 
   @Test
+  void ofEvenPartsOneThatStraddlesTwoRacksStartsFirst() {
+    KeptLayout layout = layout(1, "f");
+    source("a1", layout, GIB);
+    holding("a1", layout).putOutputsByPartition(0, 9);
+    holding("b1", layout).putOutputsByPartition(1, 9);
+    begin(4);
+    finishMaps();
+
+    script.collectAt("b1", Map.of(2, 30 * MIB, 3, 100 * MIB));
+    script.collectAt("a1", Map.of(0, 105 * MIB, 1, 105 * MIB, 2, 70 * MIB));
+
+    assertThat(script.running(REDUCE)).extracting(run -> run.id().getTask()).containsExactly(3, 2);
+  }
+
+  @Test
   void aReduceWaitsForEveryPartitionThatItOverlaps() {
     KeptLayout layout = layout(1, "b", "d", "f");
     source("a1", layout, GIB);
