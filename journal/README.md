@@ -73,4 +73,5 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [Jobs and full disks](full-disks.md)
 - [How many reduces](default-reduces.md)
 - [The sample weighs output, not input](weighted-sample.md)
+- [Parts that are cut after the maps, and a cheaper way from runs to reducers](parts-after-maps.md)
 - [An S3 endpoint, and exported tables](s3.md)

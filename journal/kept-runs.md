@@ -22,7 +22,7 @@ A cell's counters and notices are kept with its source and repeated by the map t
 
 Homes could reduce their own ranges, with a part joining their outputs. That needs a join in the commit, and a reducer that
 may be cut at any key. Instead a reduce is still a part, and reads its key range from the kept partitions that it overlaps, through a sparse index
-in each section. The overhang comes from a neighbouring home. The cost is that the sample still runs every night.
+in each section. The overhang comes from a neighbouring home. [parts-after-maps.md](parts-after-maps.md) says where the parts come from.
 
 ## Sample lists
 

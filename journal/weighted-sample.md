@@ -12,7 +12,7 @@ A window now weighs its map output for each stored byte, with 24 bytes added for
 ten for each reduce are worth about one and a half. Large inputs get 30, at two seeks each.
 
 Exact boundaries are possible for a kept pipeline: each cell could keep a few of its keys, and the parts be cut after the maps. That would also spare a later night
-its sample. It needs the boundaries logged in two steps, and was not built.
+its sample. [That was built later](parts-after-maps.md).
 
 ## Long lines
 
