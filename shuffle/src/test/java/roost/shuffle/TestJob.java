@@ -170,7 +170,10 @@ final class TestJob implements AutoCloseable {
             .stream()
             .filter(
                 each -> !barred.contains(each.getSource()) && !(mirrorsBarred && each.getMirror()))
-            .sorted(Comparator.comparing(FoundOutput::getMirror))
+            // As the runner's Adoption does: the homes are surer to have the newer.
+            .sorted(
+                Comparator.comparing(FoundOutput::getMirror)
+                    .thenComparing(FoundOutput::getMadeMillis, Comparator.reverseOrder()))
             .toList()) {
       BitSet claimed = new BitSet();
       for (KeptCell cell : KeptCells.parseFrom(found.getCells()).getCellsList()) {
