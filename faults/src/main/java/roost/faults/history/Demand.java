@@ -20,9 +20,6 @@ public record Demand(int stallSeconds, int rerunPercent) {
   /** Machines are slow or have hung disks, which takes longer to tell than a death. */
   public static final Demand SLOWNESS = new Demand(45, 100);
 
-  /** Every worker's kept files are damaged, and a job finds that out a piece at a time. */
-  public static final Demand DAMAGE = new Demand(20, 200);
-
   /** Nothing is broken, and calls only queue. */
   public static final Demand LOAD = new Demand(60, 0);
 

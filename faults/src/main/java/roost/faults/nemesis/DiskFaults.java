@@ -153,7 +153,7 @@ final class DiskFaults {
     stage.tolerate(
         "%s: %d blocks, %d chunks, %d references, %d kept files"
             .formatted(victims, blocks, chunks, references, kept),
-        Demand.DAMAGE);
+        Demand.LOSS);
     // Damage that nobody has met would count as a third failure in a later fault.
     for (Machine victim : victims) {
       for (int pass = 0; pass < 2; pass++) {

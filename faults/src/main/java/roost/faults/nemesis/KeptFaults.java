@@ -32,7 +32,7 @@ final class KeptFaults {
     int files = spoilFilesOn(stage.cluster().workers(), stage.random());
     stage.tolerate(
         files + " kept files",
-        Demand.DAMAGE,
+        Demand.LOSS,
         () -> {
           stage.workload().startJob(JobKind.SCAN).join();
           return Result.OK;
