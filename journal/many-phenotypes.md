@@ -5,6 +5,7 @@ each variant's samples by itself, and a reducer held a triangle of sums for each
 bytes on any processor and beside any other phenotypes.
 
 Unless marked, times are µs of one core for a row, from pieces in memory to printed text, on a quiet AMD EPYC with AVX2, after a warm-up. Two runs are given where they differ.
+The sections before [One phenotype](#one-phenotype) are of the first kernel, which that one then changed.
 
 ## The roofline
 A `night` variant has 27,500 carriers and 4,000 uncalled samples, and a row of x has 11 columns. The core did 25.7 × 10⁹ multiply-adds a second in C; one with AVX-512 did 51.
@@ -60,24 +61,75 @@ Both nights then turned out to wait for one phenotype's reduce. A profile on a r
 Numbering the samples in the files' order, so that pieces need no sorting, and turning round only the lacking samples, took 715 to 645 on a busy machine.
 A block's arrays are also used again, since the collector copied each variant's while all of a worker's tasks stood still. One thread shows no gain from that, and I have not timed many.
 
+That left 400 core-seconds of reduces on twelve machines, so the aim became a third of that. **It was missed**: the runners' CPU fell 1.7 times on `night`, and 1.2 times on `genomes`.
+
+| Roofline of a variant | Multiply-adds | AVX2, µs | Rows fetched from beyond the second cache |
+|---|---|---|---|
+| `night`: 27,500 carriers × 12, and 4,000 uncalled × 78 | 640,000 | 25 | 0.4 MB |
+| `genomes`: about 3,200 × 22, and 5,400 × 253 | 1,440,000 | 56 | 1 MB |
+
+The first profile was mostly waiting for memory. A variant took 10 bytes for each carrier, so a block held 100 variants, and fetched the whole table for them in each of several passes.
+
+### What each change gained
+µs a variant for the whole reducer, from values in memory, after its first 5,000 variants. *Quiet* is a Zen 3 that ran only these, up to twelve at a time.
+*Busy* is a Zen 5 held to AVX2, under a load of 60 to 190, where runs differ by a fifth. Changes in one row were not timed apart.
+
+| Linear, each row on top of the last | Quiet: `night` | `genomes` | Busy: `night` | `genomes` |
+|---|---|---|---|---|
+| Before | 531, 538 | 439, 450 | 770 to 920 | 690 to 850 |
+| Common variants as bits; blocks of 64 MiB; pieces decoded into place; two fused passes; uncalled rows packed, in tiles of 2 MiB | | | 365 to 520 | 365 to 600 |
+| x and r on a grid, so that calls need no multiplier and no pass for the lacking; rare carriers in the large tiles | 288, 344 | 292, 298 | 300 to 500 | 385 to 510 |
+| Tables of the sums of four slots' subsets, off the heap | 277 to 320 | 295 to 321 | 290 to 415 | 390 to 500 |
+
+The tables took the common variants' share from about 95 µs to 75 in the profiles, which the totals don't show beyond their noise.
+The grid makes a sum over calls exact, so a lone phenotype and a panel may reach it by different ways. It moves a value by up to 2 × 10⁻¹⁰ of its spread at 500,000 samples, which changes a last digit now and then.
+
+| Other cases, quiet, µs a row | Before | After |
+|---|---|---|
+| One case/control phenotype, by the plain sums' kernel and in tiles: `night`; `genomes` | 519, 535; 680, 702 | 407, 410; 327, 331 |
+| Of which the tiles, busy, `genomes` | 840 to 900 | 525 |
+| 32 case/control phenotypes | 107; 146 | 95; 124 |
+| 100 linear phenotypes | 31; 41 | 31; 36 |
+| Of which taking the lacking uncalled samples one phenotype after another | 35; 37 | 31; 36 |
+| On `night`, finding common variants' lacking carriers by turning 64 variants' bits round, and not from a mask for each carrier; with the row above | 38 | 31 |
+
+Now `night` spends a quarter on the tables' look-ups, a fifth on decoding and joining, and 30% on the uncalled. `genomes` spends two thirds on the uncalled: 105 µs multiplying and 85 fetching.
+
+### What gained nothing
+| Tried, on the quiet machine unless marked | `night`; `genomes`, against about 290 each |
+|---|---|
+| Large tiles of 512 KiB, or 8 MiB | 290; 330, and 330; 350. With small ones, a `genomes` variant's 3 KB of sums move more than its rows |
+| Uncalled samples in the small tiles | 320; 360 |
+| Small tiles of 512 KiB; blocks of 160 MiB; packing 128 rows; reading each tile ahead; huge pages | Within the noise |
+| Reading ahead for 16 variants; no vector bounds checks; sparse words bit by bit; compiling sooner. All busy | Within the noise |
+| Aligning the packed rows, in a loop by itself | 4.1 to 4.5 ns a row at every offset, and 1.35 ns for eight vector multiply-adds |
+
+My wrong guess was the cost of an instruction. I counted on four a cycle, and every loop ran at about two. A look-up of three vectors compiles to 22 instructions, and a gap of Rice's code to 26.
+
+| Not built | Why |
+|---|---|
+| Summing straight from each piece | Tiles of one batch are the small tiles above, and a wide file or a covariate's levels would need a second way |
+| Another coding | Decoding is about a seventh of `night`, and larger pieces cross the disks three times |
+| Less work for `genomes`' batches without a carrier | They still have 2% uncalled. All the work for each piece is about a seventh |
+| Floats, or a series, for the uncalled samples' triangle | Not exact. It is the only way that I see to a third on `genomes` |
+| Skipping that triangle for case/control, by a bound | Its trace is a strict bound, but by arithmetic leaves 0.016 on Z for a rare `genomes` variant, where the other shortcuts leave room for 0.006 |
+
 ## Whole scans
-Later nights, in seconds from the command's start to its end: three workers of two slots on six cores of that machine, with no caps. `night` had 35,700 variants and `genomes` 19,239.
-A few rows of one phenotype of each run were fitted again by `roost verify`. A star marks a run before the work on one phenotype, with a table of 210 columns.
+[The performance page](../docs/performance.md#many-phenotypes) has the final table. These are from its sittings, against the same commit with the kernel's changes taken back.
+They count all of the runners' CPU in a later night: also the table, the study and the compiler.
 
-| Phenotypes | Lacking | `night`, linear | `night`, case/control | `genomes`, linear | `genomes`, case/control |
-|---|---|---|---|---|---|
-| 1 | 3% | 9.3, 7.0, 6.2 | 9.7* | 6.2, 6.2 | 8.0 |
-| 10 | 3% | 17.7, 8.6, 8.5 | 19.3* | 12.1 | 17.8 |
-| 100 | 3% | 33.3, 27.8, 27.4 | 80.9 | 41.8 | 82.7 |
-| 1 | 30% | 11.6* | 9.7* | 7.6, 6.9 | 9.1 |
-| 10 | 30% | 21.2* | 19.3* | 20.8 | 16.5 |
-| 100 | 30% | 68.5* | 72.1 | 83.8 | 79.7 |
+| Core-seconds; seconds | Before | After |
+|---|---|---|
+| `night`, 1 linear | 31.0, 25.2, 27.1; 7.5 to 8.6 | 17.8, 14.9, 15.2; 4.0 to 5.1. In the next sitting 22.6, 20.0, 16.7 |
+| `genomes`, 1 linear | 20.2, 18.8, 19.3, 22.0; 6.3 to 8.0 | 29.0, 22.5, 16.3, 16.0; 5.2 to 10.0. The first two ran beside another cluster's load |
+| `night`, 100 linear | 165; 37.0 | 141; 30.3 |
+| `genomes`, 100 linear | 150; 36.2 | 119; 29.1 |
 
-100 linear phenotypes on `night` thus ran at 3.6 to 4.3 × 10⁹, **short of the aim**. Each added phenotype ran at 5.6 × 10⁹; the rest is one phenotype's 6 s, which a longer night would not shed in full.
-5,000 phenotypes of 50,000 samples and 3,476 variants took 141 s, and 191 s for case/control, with `--max-p` and `--memory 6g`. The disk had no room for 200,000 samples.
+On `genomes` about 10 of the 16 core-seconds are not the variants', by arithmetic. In a profile of a short `night`, reading the stream took 4% of a runner, and the home's merge didn't show.
+A new process spends about 2 s more on its first 5,000 variants while the kernels compile, **which was 1 s before**.
 
-Debian's PLINK 2.00a3.5, which predates its sparse path, ran with six threads on PGEN files of like frequencies and missing calls, and fewer variants. For each variant and linear phenotype it
-took about 5 ms on `night` and 20 on `genomes`, at 1 and at 10 phenotypes alike. By arithmetic that is 170 s and 350 s for one phenotype above. At 100 it didn't finish 600 `night` variants in 100 s.
+100 linear phenotypes on `night` ran at 3.9 × 10⁹, **short of the aim**; the runners' CPU alone gives 5.1. The earlier kernel had 3.2 in this sitting, and 3.6 to 4.3 in its own.
+5,000 case/control phenotypes took 460 s, where 191 were measured before large effects got a full fit. The kernel is not the cause: 64 of them cost 81 µs a row before it and 75 after, on the busy machine.
 
 ## Thousands of part files
 Each open file of a task took a page of direct memory and a block of its own, which is why 1,000 phenotypes needed 7 GB. Interleaving their frames in one block would give each file an extent for
@@ -89,6 +141,7 @@ every 64 KiB. So files after the fourth are spooled, in 32 MiB and then on the l
 - Compiling the kernels sooner, by `CompileThresholdScaling`. A new runner still spent about a second on its first block.
 
 ## Left
-- Case/control spends 38% on `night`, and 70% on `genomes`, on the uncalled samples' weighted triangle, which hardly matters to most rows. A bound on its effect could skip it.
+- Case/control spends 38% on `night`, and 70% on `genomes`, on the uncalled samples' weighted triangle, which hardly matters to most rows. Skipping it needs an estimate, since a strict bound is too loose.
 - Floats would halve the case/control sums, whose tolerance is wide. That needs a second copy of each kernel.
-- Sums off the heap could be aligned.
+- The triangle's patches do 96 vector products for a `genomes` sample, where 72 would cover it.
+- A panel still turns common variants' bits into lists, and a last panel of four phenotypes costs about half as much as a full one.
