@@ -122,6 +122,9 @@ They count all of the runners' CPU in a later night: also the table, the study a
 |---|---|---|
 | `night`, 1 linear | 31.0, 25.2, 27.1; 7.5 to 8.6 | 17.8, 14.9, 15.2; 4.0 to 5.1. In the next sitting 22.6, 20.0, 16.7 |
 | `genomes`, 1 linear | 20.2, 18.8, 19.3, 22.0; 6.3 to 8.0 | 29.0, 22.5, 16.3, 16.0; 5.2 to 10.0. The first two ran beside another cluster's load |
+| The same in the first sitting, beside more clusters | 40.9, 21.2, 19.7; 6.3 to 15.1 | 25.6, 19.7, 17.4; 7.2 to 10.7 |
+| `night`, 1 case/control | 34.1; 8.4 | 50.7; 12.3, as the disk was filling. In the next sitting 24.2, 19.3; 5.5, 4.5 |
+| `genomes`, 1 case/control | 25.8, 24.1, 22.1; 7.1 to 7.4 | 18.0, 21.7, 15.7; 5.5 to 6.7 |
 | `night`, 100 linear | 165; 37.0 | 141; 30.3 |
 | `genomes`, 100 linear | 150; 36.2 | 119; 29.1 |
 
