@@ -66,4 +66,4 @@ In part: the write pipeline, the pacing of loads, the planner's memory, and the 
 which had had no independent reading, no defect was found.
 
 Jars and a Java client that were built against the release ran unchanged: the examples, and the two programs of its docs. No flag, JSON field or metric of the release is gone.
-Eight separately started nodes of the release, all on loopback, were stopped and started on the new archive. Their files read back the same, and a new scan agreed with the old.
+Eight separately started nodes of the release, all on loopback, were stopped and started on the new archive. Their files read back the same, and a new scan passed `roost verify`.
