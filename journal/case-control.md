@@ -28,6 +28,9 @@ Let Δ be a sample's step in log odds, ρ its weighted root mean square, and W =
 | Pools: V ≥ 10, the covariates explain under a tenth of g, and \|U/V\| ≤ 0.75 | Carriers are then alike enough |
 | Carriers: the second-order terms, summed, under 70% of the tolerance | They are measured there, not guessed |
 | Offset Firth: \|U/V − β\| × R² under SE / 6; R² × the change in V under 6%; β²V under 0.3 W with Firth's V, and under 0.1 W with the score's; under W / 4 columns | Each is a way in which the covariates would have moved. R² is what they explain of g |
+| Far samples: what the step leaves out for them, under 30% of the tolerance | ρ is a mean, and hides a sample with a far covariate. Up to 64 are followed: those beyond 7.5 mean absolute values of a column, which is 6 SD of a normal one |
+| Far samples: none with a leverage over 0.3 loses half of its weight | It held a slope in place, and Newton's step then falls far short |
+| Far samples, from \|Z\| = 2: their terms differ from normal ones by under 0.1 + 0.005 Z² in ln P | The pools hide them. One at 1,000 SD gave log₁₀ P = −6.0 for −4.1 |
 | 500 samples or fewer: always in full | It is cheap, and the approximations are poor |
 
 They come from these expansions, and were then tried against full fits. They are not proofs.
@@ -40,6 +43,8 @@ They come from these expansions, and were then tried against full fits. They are
   Such carriers have little weight at the fit, yet take enough cases from the covariates to move them. The score's V now counts too. With the same limit of 0.3 a test of 200 such variants still found one SE 16% too small, so its limit is 0.1.
 - **Moving each carrier by its whole step.** That is right for a slope, and too much by Δ²/2 for a small level. Allowing for both sent 10 of 32,000 `genomes` rows
   to the full fit. Taking back half of that term is wrong by Δ²/4 either way, and with a limit of 70% for 50% it left 1.
+- **ρ alone, with a covariate that is log-normal or has one value 30 to 100,000 SD out.** Against a fit in numpy, 82 of 13,824 rows missed the tolerance on Z, such as 2.26 for 1.92. Most were of
+  variants that a batch lacks. With the limits for far samples none did. The first of them was not enough by itself. A log-normal covariate with σ = 4 still had 1 of 18 rows at twice the tolerance.
 - **Little weight as the sign of separation.** Four called samples of a disease of 1 in 10,000 have little weight too.
 - **The saddlepoint at the edge of U's range**, as with perfect separation, tends to 1. Chernoff's bound is exact there, so the lesser of the two is used.
 

@@ -17,7 +17,7 @@ import roost.scan.sums.SampleLists;
  */
 public final class CaseControlTest {
   /** From here on P is not the normal one. */
-  private static final double TAIL = 2;
+  static final double TAIL = 2;
 
   /** A model with less weight than this predicts every sample for certain. */
   private static final double SEPARATED = 1e-3;
@@ -28,6 +28,7 @@ public final class CaseControlTest {
   private final Design design;
   private final CarrierLister lister = new CarrierLister();
   private final Score score;
+  private final FarSamples far;
   private final Refits refits;
   private final Saddlepoint saddlepoint;
   private final OffsetFirth firth;
@@ -35,6 +36,7 @@ public final class CaseControlTest {
   public CaseControlTest(Design design, SampleLists lists, long cacheBytes) {
     this.design = design;
     score = new Score(design, lister);
+    far = new FarSamples(design, lists, lister, score.adjusted);
     refits = new Refits(design, lists, lister, cacheBytes);
     saddlepoint = new Saddlepoint(score.terms);
     firth = new OffsetFirth(score.terms);
@@ -63,13 +65,17 @@ public final class CaseControlTest {
     if (untestable() != Outcome.TESTED) {
       return untestable();
     }
+    near = near && far.allowOneStep(subject);
     if (near && approximate(subject, result)) {
       return Outcome.TESTED;
     }
     boolean lacksLists = samples + subject.calls().missing().size() < usable;
     if (!near && lacksLists) {
       Subject nearer = refits.onLists(phenotype, subject);
-      if (score.set(nearer) && untestable() == Outcome.TESTED && approximate(nearer, result)) {
+      if (score.set(nearer)
+          && untestable() == Outcome.TESTED
+          && far.allowOneStep(nearer)
+          && approximate(nearer, result)) {
         return Outcome.TESTED;
       }
     }

@@ -51,6 +51,7 @@ final class Refits {
         fits.pollFirstEntry();
       }
     }
+    setResiduals(fit, subject, design.farSlots());
     setResiduals(fit, subject, calls.missing());
     setResiduals(fit, subject, lister.of(calls.carriers()));
     double[] samples = Layout.allocate(design.layout().sampleSums());

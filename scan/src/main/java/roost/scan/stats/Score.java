@@ -18,7 +18,7 @@ final class Score {
   static final int FEW_SAMPLES = 500;
 
   /** The root mean square of the step in the log odds, beyond which a second step matters. */
-  private static final double MAX_STEP = 0.2;
+  static final double MAX_STEP = 0.2;
 
   /** With this much weight among the carriers, they differ too little to be told apart. */
   private static final double POOLED_WEIGHT = 10;

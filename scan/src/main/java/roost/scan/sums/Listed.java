@@ -24,6 +24,11 @@ public record Listed(int[] slots, char[] units, int from, int to) implements Car
     return (long) size() * (units.length == 0 ? Integer.BYTES : Integer.BYTES + Character.BYTES);
   }
 
+  /** Where a slot is in the array, or less than 0. */
+  public int placeOf(int slot) {
+    return Arrays.binarySearch(slots, from, to, slot);
+  }
+
   public int[] toArray() {
     return Arrays.copyOfRange(slots, from, to);
   }

@@ -127,6 +127,28 @@ class CaseControlRowsTest {
     assertRowsMatch();
   }
 
+  /** A short step in the slope is a long one for such a sample. */
+  @ParameterizedTest
+  @CsvSource({"30", "100", "1000"})
+  void aControlWhoseCovariateLiesFarOut(double value) throws IOException {
+    cohort = new Cohort(6000, SEED);
+    ancestry = cohort.draw(_ -> Math.clamp(cohort.random.nextGaussian(), -3, 3));
+    cohort.covariate("PC1", i -> i == 7 ? value : ancestry[i]);
+    risk = cohort.draw(i -> i == 7 ? -100 : 0.05 * ancestry[i]);
+    disease(_ -> -2);
+    cohort.batches(IntStream.rangeClosed(1, 12).map(batch -> 500 * batch).toArray());
+    for (int variant = 0; variant < 60; variant++) {
+      int listed = cohort.random.nextInt();
+      double enrichment = variant % 5 == 0 ? 1.3 : 1;
+      cohort.variant(
+          i ->
+              cohort.sometimesMissing(
+                  (listed >> (i / 500) & 1) + 0.02,
+                  cohort.call((0.3 + 0.08 * ancestry[i]) * (y[i] == 1 ? enrichment : 1))));
+    }
+    assertRowsMatch();
+  }
+
   @Test
   void callsThatAreMissingMoreOftenInCases() throws IOException {
     people(4000);
