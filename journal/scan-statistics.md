@@ -43,3 +43,12 @@ They mixed contig aliases, sample orders, 1 to 200 samples a batch, up to three 
 marks, GT and DS at any place in FORMAT, dropped keys, CRLF, all three compressions and joins of them, three table separators, five ways
 to write missing, 0 to 18 covariates, and phenotypes of one sex or of a narrow range of ages. No row differed. That was after the four
 known gaps were closed. Case/control with covariates was in those jobs, but has no oracle there.
+
+## Covariates with huge values
+A variant's sums are its batches' less the uncalled samples', so a covariate counts as redundant once the called samples have under 1e-11 of its squares.
+Among 2,000 samples, one value of 10⁷ standard deviations did that wherever its sample was uncalled, and in every case/control row, where it has no weight.
+T was off by up to 20. At 10⁶ all rows were within the tolerances.
+
+A basis for each such row would be right, but costs a pass over all samples. Refusing the table would also refuse scans that are right, such as those where the
+sample has no genotypes. So the job fails only once a row leaves a column out. The limit of 1e8 also covers a variant that a thousandth of the samples have.
+It asks for a gap in the values, so that a skewed covariate, such as a share of ancestry, passes.

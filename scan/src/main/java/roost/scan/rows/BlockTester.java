@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +49,14 @@ final class BlockTester {
   private final Result result = new Result();
   private final double[] samples;
   private final double[] carriers;
+  private final Outliers outliers;
+
+  /** The phenotypes that are known to have none. */
+  private final BitSet withoutOutliers = new BitSet();
 
   BlockTester(List<TraitGroup> groups, Study study) {
     this.groups = groups;
+    outliers = study.outliers();
     design = groups.getFirst().design();
     Layout layout = design.layout();
     linear = new LinearTest(design);
@@ -124,6 +130,12 @@ final class BlockTester {
           trait.linear()
               ? linear.test(samples, carriers, result)
               : caseControl.test(trait.index(), trait.usable(), subject, result);
+      if (outcome == Outcome.TESTED
+          && result.rank() < trait.rank()
+          && !withoutOutliers.get(trait.index())) {
+        outliers.refuse(trait);
+        withoutOutliers.set(trait.index());
+      }
       part.write(variant, alleles, outcome, result);
     }
   }

@@ -26,6 +26,7 @@ public final class Study {
 
   private final Budget budget;
   private final SampleLists lists;
+  private final Outliers outliers;
   private final List<TraitGroup> groups = new ArrayList<>();
   private final PanelStore store;
   private final AtomicLong listSumsRoom;
@@ -44,6 +45,7 @@ public final class Study {
   private Study(Table table, Slots slots, Budget budget, TaskContext context) throws IOException {
     this.budget = budget;
     lists = slots.lists();
+    outliers = new Outliers(table, slots.rows());
     long spare = budget.phenotypes() - table.phenotypes().size() * Limits.bytesPerPhenotype(table);
     store = new PanelStore(context, spare / 2);
     listSumsRoom = new AtomicLong(spare / 2);
@@ -129,6 +131,10 @@ public final class Study {
 
   SampleLists lists() {
     return lists;
+  }
+
+  Outliers outliers() {
+    return outliers;
   }
 
   List<TraitGroup> groups() {

@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static roost.scan.rows.Regression.dot;
 import static roost.scan.rows.Regression.residual;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.api.BadInputException;
 import roost.scan.rows.Reduction.Row;
 
 /** Compares each row with least squares on its called samples. */
@@ -120,6 +122,25 @@ class LinearRowsTest {
     cohort.batches(1500);
     variants(10, _ -> true);
     assertThat(assertRowsMatch().counts("A")).doesNotContainKey(REDUNDANT);
+  }
+
+  @Test
+  void anExtremeCovariateIsRefusedOnceARowWouldLeaveItOut() throws IOException {
+    double[] sex = cohort.covariate("SEX", _ -> cohort.random.nextInt(2));
+    cohort.covariate("PC1", i -> i == 7 ? 999_999 : 0.01 * cohort.random.nextGaussian());
+    cohort.phenotype("OTHERS", i -> i == 7 ? Double.NaN : cohort.random.nextGaussian());
+    cohort.batches(1500);
+    cohort.variant(i -> sex[i] == sex[7] ? cohort.call(0.3) : Double.NaN);
+    assertThat(assertRowsMatch().counts("OTHERS")).containsEntry(REDUNDANT, 1L);
+
+    cohort.variants.set(0, cohort.draw(_ -> cohort.call(0.3)));
+    cohort.phenotype("ALL", _ -> cohort.random.nextGaussian());
+    assertRowsMatch();
+
+    cohort.variant(i -> i == 7 ? Double.NaN : cohort.call(0.3));
+    assertThatThrownBy(new Reduction(cohort, folder)::run)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("PC1", "999999", "ALL");
   }
 
   private Reduction assertRowsMatch() throws IOException {
