@@ -78,7 +78,7 @@ of tables and statistics, and the changes to the test harnesses of the scan and 
 
 ## After the third check
 
-A model that wrote none of these read them. Its own three changes, which come last, were read by another.
+A model that wrote none of these read them. The rows from `TrashKeeperTest` on are its own changes, which another read, but for the bound on reruns.
 
 | Change | Verdict |
 |---|---|
@@ -93,3 +93,6 @@ A model that wrote none of these read them. Its own three changes, which come la
 | `TrashKeeperTest`: a removal from the future is no longer purged at once | The test demanded the bug. It still demands that later removals are not held back |
 | `two-disks` waits for its workers before no write may fail | Changed after it had failed. The test was wrong: it restarts all six at once. It now demands a whole cluster within the 60 s that it had for a first write |
 | `long-queues`, new and then changed: a queue must pass 300 ms, and need not overflow | Changed after it had failed at 897 ms. The delay is its subject, and is now measured. `full-uplinks` keeps its check |
+| `job-too-big` waits 35 s before it fills the disks | Changed after it had failed. Space that an earlier fault had purged came back meanwhile, so the job had twice the stated room. The job, the room and the 60 s are the same |
+| `job-too-big` gives the leader 5 s to hear of returned space | Changed after it had failed. No write could fail from the instant at which the disks had room, which no report is quick enough for. **Those seconds are no longer covered** |
+| `flip-blocks` and `spoil-kept` may rerun 100% of the maps again, and `spoil-kept` counts its own scan | Stricter |

@@ -155,3 +155,42 @@ The other five were not run.
 |---|---|
 | `two-attempts`, in a new form: all attempts have one digest | `JOB_OUTPUT`: 60,070 records for 60,000 |
 | `stale-cells`, new | `JOBS_SURVIVE` on the first later night, since the scan met records whose header no map had posted. `JOB_OUTPUT` of a routine scan. Its pattern was widened to the first after that run |
+
+## The fourth check
+
+A model that wrote none of the product read the code for ids, receipts, the trash and owners, and ran the faults all the while, as the last changes came in.
+
+**By reading,** no way to lose confirmed data or to give wrong bytes was found in ids, receipts or owners. The trash had one: a leader whose clock was a day or more
+behind took every removal for one from the future, and purged it at once. It now waits a day (`TrashKeeperTest`). A clock that leaps ahead still empties the trash, since that looks
+like a cluster that was off. The same reading passed the planner's memory of unchanged folders, in which another then found a fault during upgrades. A run of `OwnersModelTest`
+on 3,000 new seeds did not end in the time given, and has no result. [Pings](library-assumptions.md#after-0058348) had a bug too.
+
+**Margins, and not only verdicts.** A run that passes by half a second fails on another day, so each record's longest call and reruns were set against its fault's limits.
+
+| Seen | Cause | Change |
+|---|---|---|
+| `rack-without-racks` held a write for 5.6 to 9.5 s of 10, in eleven tries | A writer went back to a head that the leader had listed as cut off | It asks after one broken pipeline. The longest call then took 2.5 to 7.5 s, in nine |
+| 5 to 8.2 s for a dozen seconds more, on a later build | Heads had begun to open one block at a time. The leader held each request that blamed a needed worker for a second, and those added up | A request says how old its blame is, so reports since then count. With only the head's wait counted: 5.0 to 8.6 s in six. With the writer's too: about 5 s |
+| `flip-blocks` reran 130 and 150% of a scan's maps | A map gave up one damaged source at a time | It now adopts nothing when it runs again, and the bound is back at 100% from 200 |
+| `job-too-big` took 56 s of 60 with `bin/test`'s seed, and then failed. In other orders it took 27 s | It follows `map-without-holders`, whose purged file gave back 801 MiB after the disks had been filled | The fault [waits for that](changed-tests.md#after-the-third-check) |
+
+I first blamed the 56 s on the leader's waits. Three runs of 27 s after that fix seemed to agree, but they had another order.
+The loads differed between these runs, so the seconds only guide.
+
+The host had 32 cores, at a load of 50 to 190. Every run is listed.
+
+| Seed | Code | Faults | Minutes | Calls | Jobs that succeeded | Result |
+|---|---|---|---|---|---|---|
+| 1 | 4d32567 | `bin/test`'s, but for `job-too-big` | 10 | 46,071 | 128 | Passed |
+| 41001 | 4d32567 | The other eight that the third check left out | 13 | 62,914 | 189 | **Failed** in `two-disks`: writes were refused while all six workers restarted. The test was wrong |
+| 41002 | 29a5541 | `long-queues` twice, `later-nights` | 12 | 69,717 | 238 | **Failed** only `long-queues`' first check of itself: a queue of 897 ms did not overflow |
+| 41005 | 29a5541 | 18 partial cuts | 8 | 44,216 | 134 | Passed |
+| 41002 | 9070d6a | `long-queues` twice, `full-uplinks`, `two-disks` | 6 | 14,748 | 50 | **Failed** only `full-uplinks`' check that queues overflow. `long-queues` had left the workers on CUBIC, and now doesn't |
+| 41003 | 9070d6a | `bin/test`'s 18 | 10 | 62,943 | 149 | Passed |
+| 41005 | 1d910ac | 12 partial cuts | 5 | 36,098 | 109 | Passed |
+| 1 | c3ecbd4 | `bin/test`'s 18 | 12 | 69,130 | 139 | Passed |
+| 41005 | 54c9132 | `rack-without-racks` six times, `job-too-big` three | 7 | 39,843 | 106 | Passed |
+| 41006 | 856b2ed | `later-nights`, and six more on shuffles, kept files and the leader | 14 | 89,659 | 303 | Passed |
+| 1 | 0951622 | The first seven of `bin/test`'s | 8 | 41,211 | 78 | **Failed**: `job-too-big`'s job had not ended after 60 s. Stopped then, without its audit |
+| 41007 | f66f49e before a rebase | Cuts, `flap`, `map-without-holders`, `job-too-big`, twice | 9 | 62,994 | 122 | Passed |
+| 1 | The same | `bin/test`'s 18 | 11 | 74,948 | 180 | **Failed** in `job-too-big`: two writes were refused within a second of the space's return, before any worker could report it. The test was wrong |
