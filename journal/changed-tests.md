@@ -78,7 +78,7 @@ of tables and statistics, and the changes to the test harnesses of the scan and 
 
 ## After the third check
 
-A model that wrote none of these read them. The rows from `TrashKeeperTest` on are its own changes, which another read, but for the bound on reruns.
+A model that wrote none of these read them. The changes to `TrashKeeperTest` and to faults are its own. Another model accepted those up to the wait of 35 s.
 
 | Change | Verdict |
 |---|---|
@@ -96,3 +96,4 @@ A model that wrote none of these read them. The rows from `TrashKeeperTest` on a
 | `job-too-big` waits 35 s before it fills the disks | Changed after it had failed. Space that an earlier fault had purged came back meanwhile, so the job had twice the stated room. The job, the room and the 60 s are the same |
 | `job-too-big` gives the leader 5 s to hear of returned space | Changed after it had failed. No write could fail from the instant at which the disks had room, which no report is quick enough for. **Those seconds are no longer covered** |
 | `flip-blocks` and `spoil-kept` may rerun 100% of the maps again, and `spoil-kept` counts its own scan | Stricter |
+| The shuffle's `TestJob` adopts the newest output, after `KeptShuffleTest` had failed about one case in 15 | As strict. The stand-in was wrong: `Adoption` prefers the newest, and it took any. No assertion changed |

@@ -194,3 +194,29 @@ The host had 32 cores, at a load of 50 to 190. Every run is listed.
 | 1 | 0951622 | The first seven of `bin/test`'s | 8 | 41,211 | 78 | **Failed**: `job-too-big`'s job had not ended after 60 s. Stopped then, without its audit |
 | 41007 | f66f49e before a rebase | Cuts, `flap`, `map-without-holders`, `job-too-big`, twice | 9 | 62,994 | 122 | Passed |
 | 1 | The same | `bin/test`'s 18 | 11 | 74,948 | 180 | **Failed** in `job-too-big`: two writes were refused within a second of the space's return, before any worker could report it. The test was wrong |
+
+Two of those failures would have failed `bin/test`. Both were in `job-too-big`, and both were met by changing the fault, not the product.
+A whole `bin/test` by another had the first as well, at a load of 260.
+
+### On the frozen code
+
+These have the product code of 2c65526. Only the scan's handling of outliers changed afterwards. Four ran at a time, at a load of 90 to 280. The first three share out all 52 faults.
+
+| Seed | Runner | Faults | Minutes | Calls | Jobs that succeeded | Imports | Result |
+|---|---|---|---|---|---|---|---|
+| 42001 | 2c65526 | 11, with `later-nights` | 21 | 117,670 | 387 | 125 | Passed |
+| 42002 | 2c65526 | 19 | 17 | 62,731 | 192 | 68 | Passed |
+| 42003 | f198d54 | 22 | 16 | 63,679 | 159 | 74 | Passed |
+| 1 | f198d54 | `bin/test`'s 18 | 13 | 62,561 | 138 | 59 | Passed |
+| 42004 | df9c31e | `flip-blocks` nine times, `spoil-kept` three | 4 | 31,003 | 118 | 39 | Passed |
+
+Only the last had the bound of 100% on reruns after damage, but no job in any of them reran over 95%. With `bin/test`'s seed that figure has been 95 or 100, so one more rerun for any other cause would fail it.
+The longest call under a partial cut took 6.9 s of 10. `long-queues` reached 528 ms here, and 576 ms before.
+
+| Planted defect | Code | Result |
+|---|---|---|
+| `stale-read` | 7d51a27 | Caught by `ONE_ORDER` |
+| `two-attempts` | fbd3a3c | Caught by `JOB_OUTPUT`: 60,040 records for 60,000 |
+| `no-block-sync` | 3fa86f0 | Caught by `RECOVERY`: 18 reads failed |
+| `no-log-sync` | 2c65526 | Caught by `ONE_ORDER`. At first its patch kept runners from starting, so no fault ran; that is mended |
+| `no-repair-sync` | 2c65526 | **Not caught.** Repair now writes its bytes back before it syncs, and the likely reason is that ext4 then saves them with the folder's sync. So no power cut here shows whether repair syncs the file itself |
