@@ -89,7 +89,7 @@ the source followed from the target's rack. In a model of one death among twelve
 | And groups that must cross racks first | 1.51; 1.79 | 1.58; 1.80 |
 
 With 24 equal groups and 11 disks, 1.38 is the least possible. At 600 workers most disks have one group or none: with the first rule some disk had more in 52% of deaths, and with the second in 13%.
-The second rule ran once on twelve capped machines, with groups of 0.2 to 1.1 GB: 15 GB took 43 s, or 1.65 times an even spread, and one source read 2.5 GB of it.
+The second rule ran once on twelve capped machines, with groups of 0.2 to 1.1 GB: 15 GB took 48 s, or 1.85 times an even spread, which is just what one source needed for its 2.5 GB.
 Going lower would need a group's blocks to go to several targets, which groups are there to prevent.
 
 ## Several disks
