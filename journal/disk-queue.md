@@ -90,6 +90,7 @@ the source followed from the target's rack. In a model of one death among twelve
 
 With 24 equal groups and 11 disks, 1.38 is the least possible. At 600 workers most disks have one group or none: with the first rule some disk had more in 52% of deaths, and with the second in 13%.
 The second rule ran once on twelve capped machines, with groups of 0.2 to 1.1 GB: 15 GB took 48 s, or 1.85 times an even spread, which is just what one source needed for its 2.5 GB.
+The chosen rule took 42, 42 and 45 s for 16 GB, or 1.51 to 1.61 times an even spread; its busiest disk needed 39 to 43.
 Going lower would need a group's blocks to go to several targets, which groups are there to prevent.
 
 ## Several disks
@@ -120,7 +121,9 @@ Each group now goes round the disks by itself. On three separate machines, with 
 | Four, by group | 66.4, 69.5 | 75 | 56 |
 
 Most of that gain is a quicker reduce, which came at the same time. **Wrong guess:** that the queues were still what kept the gain at 3.0×. The disks are at their cap for 46 s,
-and the other 20 are the night's fixed costs, which four disks don't shorten. So the [final runs](../docs/performance.md#several-disks) are three times as long.
+and the other 20 are the night's fixed costs, which four disks don't shorten. So the [final runs](../docs/performance.md#several-disks) are two and a half times as long.
+
+**They gained no more: 2.9 to 3.0×.** The fixed costs were not all, then. Four disks stay near their cap for 125 s, but read an eighth more than one does, which I didn't trace, and the last maps and the reduces take 35 s.
 
 ## What it costs where nothing is slow
 

@@ -1,7 +1,7 @@
 # Nights on real machines, and the step to 400 TB
 
 **Problem.** The scan had been timed only while its shuffle fitted in memory, on a cohort whose largest file was a sixth of it. The figures are in
-[docs/performance.md](../docs/performance.md), and every run that ended is in [bench/results](../bench/results).
+[docs/performance.md](../docs/performance.md), and their runs are in [bench/results](../bench/results). Earlier versions' runs are in that folder at `4d32567`.
 
 ## The benchmark
 | Question | Choice | Why |
@@ -11,6 +11,7 @@
 | Driving many machines | The same command on all, kept in step by one socket | The earlier timetable by the clock wasted its slack, and voided late runs |
 | Keeping runs out of the cache | Drop only what was just written | Dropping everything would also drop a reader's read-ahead, and count it twice. A memory cgroup would have hidden the nodes from the machines' fault tools |
 | A silent death | Drop the packets of Roost's ports, then kill | A stopped process's kernel still answers |
+| Runs that can be compared | Put every node's folder back before each, with blocks as hard links | After a death, repair left one worker nearly empty and later runs had rebalancing beside them: 15 GB of it after a rack's outage. It also lets the release take turns with a version that upgrades its folders |
 | The release's buffer | A heap of 127 MiB, so 51 for the shuffle | At 65 MiB its workers ran out of heap. Those two runs are marked void, and a node that exits now voids a run |
 
 Bytes sent are counted before the link's queue, so they include what is dropped and sent again: 39 GB across racks in the first sort, where Roost counted 33.
@@ -26,27 +27,46 @@ First night; later night, in seconds. One read is 91 s on `night` and 94 to 99 o
 | `2ba3907` | 56, 64 MiB | 130, 130; 30 | 154; 48 | [A weighted sample](weighted-sample.md), merging on its own thread, and shorter records, together. The reduces cost 470 core-seconds |
 | `1475a75` | The same | 124 to 126; 28 to 33 | 147 to 152; 39 to 46 | Reduces placed by their sizes, and a kernel that allocates less |
 | `fb0e0ad` | 56 MiB | 121; 25 | | A later night's maps ask for fewer cells. It is one run, so the gain is not certain |
+| `2c65526` | 60, 62 MiB | 115 to 117; 20 to 21 | 127 to 134; 30 to 36 | [Parts cut after the maps](parts-after-maps.md), a cheaper reduce and merge, the check beside the table, and no scrubbing in a job's gaps, together. The reduces cost 240 core-seconds |
 
 The second row's buffer was my mistake: a twentieth of the shuffle, without working out that the requests would fall far below 1 MiB. It found the stall, though.
 
-The `repair` run in the results is no measure of idle repair: it killed a worker that an earlier death had left with a quarter of its data.
+**`regions`** first took 144 and 41 s, on `4d32567`. On both nights its sample took up to 21 s and read 4 GB, since each window of 64 KiB cost a header of 5 MB and two lines of megabytes.
+With one such window for each file, and an eighth of the sample on later nights, it takes 122 to 126 and 25 to 30 s.
+
+**A slow worker** first cost 192 s where a clean night took 144: it ran its four reduces alone for 37 s while 22 slots idled. A home now has room for more merges than slots, so that others can take its reduces, and with the other changes it takes 153 to 159 s against 122 to 126.
+
+The release could not load `genomes` or `regions` for the last series: its puts gave up while the five metadata nodes shared two cores with the table's generator. The new version loaded them, and so the release has no runs there.
+
+## Where the extra crossings were
+The devices had shown 3.4 to 4.2 crossings of the shuffle, for a design of three. **Wrong guess:** that the shuffle itself read something twice. By the timelines of `1475a75`, `fb0e0ad` and `4d32567`:
+
+| Beyond three crossings, in a first night | GB | Now |
+|---|---|---|
+| Rebalancing of a cluster that had just been loaded | About 0.9, read and written | It doesn't start for so little |
+| Scrubbing, whenever the disks paused | 0.15 a second, in a core-bound tail | It keeps out of a job's gaps |
+| The mirror of the slices whose source is their home | A twelfth of the shuffle, read and written | Stays. It is a six-hundredth at the real size |
+| The table, copied to every worker | 1 on `genomes` and `regions` | Stays, and doesn't grow with the input |
+| Headers and the ends of lines, read by more than one map | 3 on `regions`, with the sample | Stays |
+
+`night` now shows 3.1.
 
 ## The roofline
 On `night`, for twelve machines together:
 
 | | Amount | Least, s | Measured, s |
 |---|---|---|---|
-| Read the input | 57 GB at 629 MB/s | 91 | 101, with the start and the sample |
-| Write the shuffle twice | 9.3 GB | Beside the reads here; 15 more on one spindle | |
-| Send three quarters of it across racks | 3.5 GB at 126 MB/s | 28, beside the reads | |
-| The maps' cores | 1,000 core-seconds on 24 | 42, beside the reads | |
+| Read the input | 57 GB at 629 MB/s | 90 | 97 to 100, with the start and the sample |
+| Write the shuffle twice | 9.0 GB | Beside the reads here; 14 more on one spindle | |
+| Send three quarters of it across racks | 3.7 GB at 126 MB/s | 29, beside the reads | |
+| The maps' cores | 870 core-seconds on 24 | 36, beside the reads | |
 | Read the runs | 4.6 GB | 7, beside the reduces | |
-| The reduces' cores | 400 core-seconds on 24 | 17 | 24, with a wait of 4 s and a tail |
-| A first night | | 108 | 124 to 126 |
-| A later night | 1.1 GB new, then the same reduces | 19 | 28 to 33 |
+| The reduces' cores | 240 core-seconds on 24 | 10 | 17, with a wait of 3 s and a tail of 6 |
+| A first night | | 100 | 115 to 117 |
+| A later night | 1.1 GB new, then reduces of 160 core-seconds | 9 | 20 to 21 |
 
-So the first night's target of 114 s is within reach of a shorter start and tail, but the later night's 20 s needs a cheaper reduce. I had expected the disks to bind both.
-The reduce takes 1.7 ms a variant on these VMs, of which the kernel alone, [on a quiet core](many-phenotypes.md#one-phenotype), is 0.7.
+The targets are 113 and 18 s. What is left of both is mostly fixed: 4 s before the first map, 3 between the last map and busy reducers, and a tail in which the slowest machines end their reduces.
+On `genomes` 1.10× allows 9 s beyond the read, and its reduces alone use the cores for 14. I had expected the disks to bind both nights.
 
 ## What broke at each size
 | Size | What happened | What was done |
@@ -64,19 +84,21 @@ The changed loader, which is not in the product, differed in five ways at once, 
 waited up to 2 s between tries and 120 s in all, spaced its commits by 3 s, ran at a lower priority, and started over 75 s. My first suspect is the list: a client fetches all 600 entries again whenever a head is slow.
 
 ## 400 TB
-A worker has 667 GB like `night`, 8 cores, and one disk of 200 MB/s that reads and writes share. The measured shuffle is 8.1% of the input, or 54 GB, and crosses the disk three times.
+A worker has 667 GB like `night`, 8 cores, and one disk of 200 MB/s that reads and writes share. The measured shuffle is 8.0% of the input, or 54 GB.
+The devices wrote 1.97 times that, and read 1.14 times it beyond the input.
 
 | For each worker | Amount | Minutes |
 |---|---|---|
 | Read the input | 667 GB | 56 |
-| Write the logs and the runs | 2 × 54 GB | 9 |
-| Beside that, the maps' cores | 17.5 core-seconds a GB | 24 |
+| Write the logs and the runs | 106 GB | 9 |
+| Beside that, the maps' cores | 15.3 core-seconds a GB | 21 |
 | Beside that, the rack's uplink | 95% of 1.6 TB at 1.2 GB/s | 21 |
-| The reduces' cores | 7 core-seconds a GB | 10, or 15 with the measured tail |
-| Beside that, reading the runs | 54 GB | 4.5 |
-| **A first night** | | **75 to 80** |
+| The reduces' cores | 4.2 core-seconds a GB | 6, or 10 if the measured wait and tail grow with the input |
+| Beside that, reading the runs | 61 GB | 5 |
+| **A first night** | | **70 to 75** |
 | Read 2% of new files | 13 GB | 1 |
-| **A later night**, with the same reduces | | **11 to 16** |
+| A later night's reduces | 2.8 core-seconds a GB, and the same reads | 5, or 9 with the wait and tail |
+| **A later night** | | **6 to 10** |
 
-Against the targets' roofline of 59 to 71 and 2 to 6 minutes, the difference is the reduces' cores. Seeks are left out: with the default buffer, requests are 8 MiB, which adds a fifth to the shuffle's 13 minutes.
-The release's 90 minutes was arithmetic too, from 8.7 crossings. On these machines it crossed only about five times, and its writes were free, which is why its first night on `night` is no slower here.
+The targets' roofline is 59 to 71 and 2 to 6 minutes. Seeks are left out: with the default buffer, requests are 8 MiB, which adds a fifth to the shuffle's 14 minutes.
+The release's 90 minutes was arithmetic too, from 8.7 crossings. On these machines it crossed 5.5 times, with any rebalancing, and its writes were free, which is why its first night on `night` is only an eighth slower here.
