@@ -220,3 +220,8 @@ The longest call under a partial cut took 6.9 s of 10. `long-queues` reached 528
 | `no-block-sync` | 3fa86f0 | Caught by `RECOVERY`: 18 reads failed |
 | `no-log-sync` | 2c65526 | Caught by `ONE_ORDER`. At first its patch kept runners from starting, so no fault ran; that is mended |
 | `no-repair-sync` | 2c65526 | **Not caught.** Repair now writes its bytes back before it syncs, and the likely reason is that ext4 then saves them with the folder's sync. So no power cut here shows whether repair syncs the file itself |
+| `no-repair-sync`, which now skips the write-back too | df9c31e | `RECOVERY`: `fsck` stayed unhealthy |
+| `two-copies` | df9c31e | `RECOVERY`: 8 blocks were missing, and 3 reads failed |
+| `stale-cells` | df9c31e | Caught by `JOB_OUTPUT` of a night. Others failed outright |
+
+The new `no-repair-sync` and `two-copies` were stopped while they waited out their last limits. `bin/faults check` found the expected violation in each record, but `faults/plant` gave no verdict.

@@ -98,3 +98,31 @@ while the same output shows a leader. By the manual that command then changes no
 - Stopping the nodes first lets a sync that has begun end. Only the cuts of one or two machines struck running processes.
 - The workload has no imports here, and no log was trimmed, so no snapshot met a fault.
 - The faults were ordered by a timetable that is not in the repository, since it depends on how these VMs are controlled.
+
+## With later nights
+
+The check was repeated on 2c65526, with the pulled shuffle and kept runs, by a model that had written none of the product but a few small fixes.
+Six VMs of 2 cores in three racks each had a worker, and five a metadata node. A seventh ran `bin/faults workload --nights`. The nodes ran as root, with TLS, 8 MiB blocks,
+3 slots, delays of 10 s, and 1 or 4 MiB for shuffles. One cluster served all three runs, and held 12 files of 100 MiB besides. Every run is listed.
+
+| Seed | Seconds | Calls | Files saved | Jobs that succeeded | Of those, scans of a changing cohort | Longest call | Checker |
+|---|---|---|---|---|---|---|---|
+| 43001 | 480 | 53,080 | 4,468 | 232 | 36 | 14.2 s | Passed |
+| 43002 | 480 | 51,232 | 4,308 | 228 | 30 | 14.8 s | Passed |
+| 43003 | 400 | 54,629 | 4,423 | 245 | 36 | 6.2 s | Passed |
+
+No call was refused, failed or left its outcome unknown, and no node logged an error. After each run `status` and `fsck` exited 0, and the large files had their digests.
+Of the 22 such scans that the job list still showed after the first two runs, 20 had reused input.
+
+| Seed | Faults | Longest time without a saved file |
+|---|---|---|
+| 43001 | The leader's machine, and then a rack, parted for 20 s. Two one-way cuts of a rack. A pause of 15 s. A power cut of one machine | Under 2.5 s |
+| | All three racks parted for 12 s | 13.5 s |
+| | A rack parted, and its power cut meanwhile | 3.2 s |
+| | Two power cuts of all | 10.0, 8.2 s |
+| 43002 | Five power cuts of all. Two of them lost two machines' folders, and two came within 35 s of the return of emptied machines | 8.0 to 11.2 s |
+| | Two machines in two racks cut, back empty after 30 s. A rack parted for 18 s | Under 2.5 s |
+| 43003 | Drawn at random: seven partitions, five of them one-way; four machines with 15% loss and 200 ms of delay; three pauses; two power cuts of one machine | 4.2 s |
+
+In the second run every machine lost its folders once. The cuts struck running processes, one machine after another, and were not timed to commits. The scan that each night is compared with
+reuses nothing, but it ran under the faults too. There were no imports, clock jumps or full disks.
