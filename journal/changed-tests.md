@@ -97,3 +97,10 @@ A model that wrote none of these read them. The changes to `TrashKeeperTest` and
 | `job-too-big` gives the leader 5 s to hear of returned space | Changed after it had failed. No write could fail from the instant at which the disks had room, which no report is quick enough for. **Those seconds are no longer covered** |
 | `flip-blocks` and `spoil-kept` may rerun 100% of the maps again, and `spoil-kept` counts its own scan | Stricter |
 | The shuffle's `TestJob` adopts the newest output, after `KeptShuffleTest` had failed about one case in 15 | As strict. The stand-in was wrong: `Adoption` prefers the newest, and it took any. No assertion changed |
+
+## An unsteady test of kept runs
+| Test | Why it failed | Change |
+|---|---|---|
+| `KeptShuffleTest.soAreThoseOfNightsThatEachAddAThirdOfARun` failed a whole `bin/test` | Its eight nights came so fast that the merge between jobs seldom ran. The limit of eight runs for a reducer did the merging, and left seven runs, or eight in 4 of 40 tries. It demanded under eight | Four nights, which stay below that limit, and under six runs. Only the merge between jobs can meet that |
+
+It also showed a weakness that is left: the merge between jobs looks only at the runs after the last large one, so small runs before that stay until a reducer's limit or a purge merges them.

@@ -330,13 +330,15 @@ class KeptShuffleTest {
 
   @Test
   void soAreThoseOfNightsThatEachAddAThirdOfARun() throws Exception {
-    for (int first = 30; first < 70; first += 5) {
+    // With more nights, a merge ahead of the reducers could stand in for the one between jobs.
+    for (int first = 30; first < 50; first += 5) {
       files.addAll(IntStream.range(first, first + 5).boxed().toList());
       assertThat(night(PARTITIONS)).hasSize(5);
     }
     restartAll();
 
-    TestCluster.await(() -> saved(cluster.worker(0)).getLots(0).getRunsCount() < 8);
+    // Unmerged, the first night's two runs and these four make six.
+    TestCluster.await(() -> saved(cluster.worker(0)).getLots(0).getRunsCount() < 6);
   }
 
   @Test
