@@ -101,4 +101,4 @@ The devices wrote 1.97 times that, and read 1.14 times it beyond the input.
 | **A later night** | | **6 to 10** |
 
 The targets' roofline is 59 to 71 and 2 to 6 minutes. Seeks are left out: with the default buffer, requests are 8 MiB, which adds a fifth to the shuffle's 14 minutes.
-The release's 90 minutes was arithmetic too, from 8.7 crossings. On these machines it crossed 5.5 times, with any rebalancing, and its writes were free, which is why its first night on `night` is only an eighth slower here.
+The release's 90 minutes was arithmetic too, from 8.7 crossings. On these machines it crossed 5.2 to 5.6 times, with any rebalancing, and its writes were free, which is why its first night on `night` is only a tenth slower here.
