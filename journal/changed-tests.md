@@ -104,3 +104,5 @@ A model that wrote none of these read them. The changes to `TrashKeeperTest` and
 | `KeptShuffleTest.soAreThoseOfNightsThatEachAddAThirdOfARun` failed a whole `bin/test` | Its eight nights came so fast that the merge between jobs seldom ran. The limit of eight runs for a reducer did the merging, and left seven runs, or eight in 4 of 40 tries. It demanded under eight | Four nights, which stay below that limit, and under six runs. Only the merge between jobs can meet that |
 
 It also showed a weakness that is left: the merge between jobs looks only at the runs after the last large one, so small runs before that stay until a reducer's limit or a purge merges them.
+
+In 60 tries of the new form, one failed after its assertion had passed: a stopped worker's sweeper was still writing while JUnit removed the folder. That class no longer fails on a leftover folder.
