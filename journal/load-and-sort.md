@@ -70,3 +70,8 @@ and three `dd`s took as long there. `cat` into a pipe is bound by the pipe. A `p
 Twenty commands were timed on 3 workers and 10 reserved cores: jobs on 1 KB, on 20,000 files of 1 KB, on 500 MB of words and on 20 million short lines,
 with up to 500 reducers. The worst gap was `cat` of 2,000 small files: 7.0 s, against 1.7 s for a `get` of all 20,000. It made each file's
 round trips in turn, and now opens 16 ahead, which takes 1.7 s. Next is the word count, at about 0.5 µs of CPU a word, which was left.
+
+## Tiny files have become slower
+`put` of 300,000 tiny files takes 4.0 to 4.6 s, where release `0058348` takes 2.8 to 3.0. To place the loss, `4d32567`, which has owners, totals and receipts but not the loaders' pacing, took turns with the
+present code on an idle machine: 4.5, 3.7 and 3.4 s against 4.1, 4.3 and 3.8. So most of it came before the pacing. Owners and totals had slowed the saving of names by up to half, which would fit, but there is no profile.
+In one of those runs `4d32567` had not finished the `closes` scenario some 45 s after it began, where the other five took 25. The run was stopped, and its logs were not kept.
