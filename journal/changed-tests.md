@@ -106,3 +106,4 @@ A model that wrote none of these read them. The changes to `TrashKeeperTest` and
 It also showed a weakness that is left: the merge between jobs looks only at the runs after the last large one, so small runs before that stay until a reducer's limit or a purge merges them.
 
 In 60 tries of the new form, one failed after its assertion had passed: a stopped worker's sweeper was still writing while JUnit removed the folder. That class no longer fails on a leftover folder.
+A model that had not written the change found it stricter: it fails with that merge switched off or on its earlier rule, and the old form passed on the earlier rule.
