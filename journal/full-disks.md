@@ -28,6 +28,6 @@ would in time have failed a small job that should wait.
 Below it, the 30 s began only at a task's third refusal, and each refusal could follow a long wait inside the client for purged files' space. Runs that passed took 39 to 42 s, and I had not asked why so long.
 
 Now the wait is 30 s × a hundredth ÷ the share, and 5 s at least, from the task's first refusal. A task that writes files needs two refusals, since one already speaks for every worker.
-The fault is unchanged. On a host at a load of 127, the job failed 9 s after the disks were full, which itself took 31 s. The job with reduces took 15 to 20 s in all, where it had taken 39.
+The fault was unchanged at this point. I took the cliff for the whole cause, and was wrong: [the fault also left twice the room that it meant to](fault-runner.md), and was changed later. On a host at a load of 127, the job failed 9 s after the disks were full, which itself took 31 s. The job with reduces took 15 to 20 s in all, where it had taken 39.
 
 One run of four rounds of the three space faults failed on stalled writes. Each was a `roost` command that had begun to rebuild, because I had updated the checkout under the run.

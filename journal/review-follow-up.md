@@ -14,7 +14,7 @@ The last section says how much it read.
 | `wire` held disk code | **Done.** `KeptFile` and `Prefetch` are deleted. `Syncs`, `Trees` and `WorkerFolder` are the module `folders` |
 | Names with several meanings, or that need translating | **In part.** Ward and heir went with the old shuffle. `Workshop`, `Office`, `Reign` and `Steward` are `ReconcileContext`, `Leadership`, `LeaderProof` and `AdmissionDriver`. A `Site` is now only a VCF's, and a `Chunk` only the cache's. There are still two of `Piece`. Of the surveys, a restore's is `Relocate`, an import's is `Deal`, and only `KeptSurvey` keeps the word. Some 50 simple names, such as `Roster` and `Batch`, still occur in two packages. Ids are still plain numbers: typing them would touch most files, and protobuf hands them over untyped |
 | `bin/roost` and `Jvm` built different command lines | **Done.** `Jvm` starts `bin/roost`, and each role has one file of options |
-| A clock that ignores its own pauses was written five times, and five commands each built a `MetaClient` | **Done.** Both are written once |
+| A clock that ignores its own pauses was written five times, and five commands each built a `MetaClient` | **Done,** but `meta recover` still builds its own client, with a shorter patience |
 | `consensus/raft` replaces four parts of Ratis | **All four stay.** With Ratis's behaviour put back, [a test fails for each](ratis-integration.md#which-of-these-are-needed). Stock Ratis itself can't run these tests, as they go over our transport |
 
 ## Tests
