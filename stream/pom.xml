@@ -20,5 +20,11 @@
       <artifactId>roost-formats</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>roost</groupId>
+      <artifactId>roost-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -71,6 +71,9 @@ public interface TaskContext {
   /** Shows in the job's status, and counts as progress. Any thread may call it. */
   void status(String text);
 
+  /** Says that the task is getting on, against its timeout. Any thread may call it. */
+  default void progress() {}
+
   /** The heap that this task may use, in bytes. Its results must not depend on it. */
   long memory();
 

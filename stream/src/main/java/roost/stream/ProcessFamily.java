@@ -1,6 +1,7 @@
 package roost.stream;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.FileInputStream;
@@ -15,7 +16,8 @@ import java.util.Set;
 
 /**
  * A command's process and all that it started, orphans included: those in its session, and those
- * that left it but still hold the marker file that {@code supervise.sh} opened.
+ * that left it but still have the marker file that {@code supervise.sh} gave them, open or in their
+ * environment.
  */
 final class ProcessFamily {
   private static final int SESSION_FIELD = 3;
@@ -65,10 +67,16 @@ final class ProcessFamily {
       String stat = new String(in.readNBytes(512), ISO_8859_1);
       String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
       return (fields.length > SESSION_FIELD && fields[SESSION_FIELD].equals("" + leader.pid()))
+          || inheritedTheMarker(pid)
           || Files.isSameFile(Path.of("/proc", pid, "fd", "200"), marker);
     } catch (IOException e) {
       return false; // It has ended, is another user's, or has no such descriptor.
     }
+  }
+
+  private boolean inheritedTheMarker(String pid) throws IOException {
+    String environment = new String(Files.readAllBytes(Path.of("/proc", pid, "environ")), UTF_8);
+    return environment.contains("ROOST_COMMAND_MARKER=" + marker + "\0");
   }
 
   static Set<String> processIds() {

@@ -48,7 +48,7 @@ final class RunningCommand implements AutoCloseable {
     stderr = new StderrReader(context);
     threads =
         List.of(
-            thread("stdin", stdin::pump),
+            thread("stdin", () -> stdin.pump(context::progress)),
             thread("stdout", () -> read(process.getInputStream(), stdout)),
             thread("stderr", () -> read(process.getErrorStream(), stderr::read)));
     threads.forEach(Thread::start);

@@ -18,7 +18,8 @@ import roost.api.TaskContext;
 
 /** Where one of a task's commands runs: its working folder and environment. */
 final class Shell {
-  private static final String SUPERVISOR = supervisor();
+  private static final String SUPERVISOR = script("supervise.sh");
+  private static final String WATCH = script("watch.sh");
 
   private final StreamSpec spec;
   private final TaskContext context;
@@ -53,7 +54,7 @@ final class Shell {
   ProcessBuilder prepare(String command, List<String> args, @Nullable String inputPath) {
     List<String> line =
         new ArrayList<>(List.of("setsid", "setpriv", "--pdeathsig", "TERM", "bash", "-c"));
-    line.addAll(List.of(SUPERVISOR, role, command, marker.toString()));
+    line.addAll(List.of(SUPERVISOR, role, command, marker.toString(), WATCH));
     line.addAll(args);
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());
     boolean isMap = !role.equals("reducer");
@@ -85,8 +86,8 @@ final class Shell {
     return new RunningCommand(family, description, stdout, context);
   }
 
-  private static String supervisor() {
-    try (InputStream script = Shell.class.getResourceAsStream("supervise.sh")) {
+  private static String script(String name) {
+    try (InputStream script = Shell.class.getResourceAsStream(name)) {
       return new String(Objects.requireNonNull(script).readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

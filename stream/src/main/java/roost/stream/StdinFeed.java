@@ -84,11 +84,12 @@ final class StdinFeed extends OutputStream {
     }
   }
 
-  void pump() throws InterruptedException {
+  void pump(Runnable onTaken) throws InterruptedException {
     try (OutputStream pipe = process.getOutputStream()) {
       byte[] next = full.take();
       for (; next.length == Lines.PIPE_BYTES; next = full.take()) {
         pipe.write(next);
+        onTaken.run();
         empty.add(next);
       }
       pipe.write(next);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.FileId;
@@ -29,6 +30,7 @@ final class FakeTask implements TaskContext, Emitter<Bytes, Bytes> {
   final List<String> pairs = new ArrayList<>();
   final List<String> log = Collections.synchronizedList(new ArrayList<>());
   final CountDownLatch statusSet = new CountDownLatch(1);
+  final AtomicLong progress = new AtomicLong();
   volatile String status = "";
   private final ByteArrayOutputStream part = new ByteArrayOutputStream();
   private final Path folder;
@@ -153,6 +155,11 @@ final class FakeTask implements TaskContext, Emitter<Bytes, Bytes> {
   public void status(String text) {
     status = text;
     statusSet.countDown();
+  }
+
+  @Override
+  public void progress() {
+    progress.incrementAndGet();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package roost.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.stream.StreamSpec.Feed;
+import roost.testing.KnownBug;
 
 @Timeout(60)
 class StreamJobTest {
@@ -129,6 +131,65 @@ class StreamJobTest {
     assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("with status 3.");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "set -e; seq 999999 | head -1; echo next",
+        "if seq 999999 | grep -q 1; then echo found; else echo none; fi",
+        "seq 999999 | head -1 && echo then; echo $? ${PIPESTATUS[@]}",
+        "trap 'echo bye' EXIT; seq 999999 | head -1",
+        "set -eu; x=$(seq 999999 | head -1); echo $x",
+        "seq 3 | grep x || echo none; x=$(seq 3 | grep x) || echo none",
+        "seq 3 | while read n; do [ $n = 3 ] && echo $n; done; ! seq 3 | grep -q x",
+        "seq 999999 | head -1; echo ${PIPESTATUS[@]}; seq 2 | cat; : last; echo $_",
+        "{ seq 999999 | cat; echo more; } | head -1; true | false && :; [[ a == b ]]; echo on",
+        "cat <<END\nan open here-document",
+        "trap 'echo bye' EXIT; (trap 'echo inner' EXIT; echo a); echo $(echo b) $#",
+        "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
+      })
+  void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
+    Process bash = new ProcessBuilder("bash", "-c", mapper).start();
+    String wanted = new String(bash.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(bash.waitFor()).isZero();
+    assertThat(task.map(mapOnly(mapper))).isEqualTo(wanted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "echo $(false | wc -l)",
+        "echo $(seq 3 | false)",
+        "echo `echo $(false | cat; echo more)`",
+        "if false | grep -q x; then echo found; fi",
+        "false | cat && echo then; true",
+        "while read n; do :; done < <(false | cat)",
+        "f() { local n=$(false | cat); }; f",
+        "(false | cat); true",
+        "{ false | cat; } | cat",
+        "{ false | cat; } & wait",
+        "trap 'exit 0' EXIT; false | cat",
+        "trap - EXIT; false | cat",
+        "set -eo pipefail; seq 999999 | head -1; echo next"
+      })
+  void aFailedStageFailsTheAttemptWhereverItStands(String mapper) {
+    assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("with status 1");
+  }
+
+  @Test
+  @KnownBug("bash keeps no status of a background pipeline's early stages")
+  void aFailedStageOfABackgroundPipelineFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("false | cat & wait")))
+        .hasMessageContaining("status");
+  }
+
+  @Test
+  void takingInputIsProgress() throws IOException {
+    task.map(mapOnly("cat >/dev/null"));
+
+    assertThat(task.progress.get()).isGreaterThan(MANY_LINES.length() / Lines.PIPE_BYTES / 2);
+  }
+
   @Test
   void aFailureShowsTheCommandTheInputAndTheEndOfAFloodOfStderr() {
     String mapper =
@@ -153,7 +214,13 @@ class StreamJobTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sleep 1000 <&0", "timeout 1000 sleep 1000", "setsid sleep 1000 <&0"})
+  @ValueSource(
+      strings = {
+        "sleep 1000 <&0",
+        "timeout 1000 sleep 1000",
+        "setsid sleep 1000 <&0",
+        "setsid sleep 1000 200<&-"
+      })
   void backgroundChildrenAreKilled(String child) throws Exception {
     awaitGone(task.map(mapOnly(child + " & echo $!")).strip());
   }

@@ -236,6 +236,11 @@ final class AttemptContext implements TaskContext {
   }
 
   @Override
+  public void progress() {
+    attempt.progress().advance();
+  }
+
+  @Override
   public void status(String text) {
     attempt.progress().status(text);
   }

@@ -1,0 +1,39 @@
+# Runs in the command's own shell, before it. pipefail would change the command's course after
+# `... | head`, so these traps only watch, until a stage of a pipeline has failed.
+roost_fail() {
+  echo "roost: a stage of a pipeline exited with status $1" >&2
+  # Not by exiting, since a subshell's status may be ignored.
+  echo "$1" >>"$ROOST_COMMAND_MARKER"
+  kill -KILL 0
+}
+
+# Both checks take a pipeline's statuses, then the value that $_ must keep. 141 means that a later
+# stage stopped reading.
+roost_check_early_stages() {
+  # An exit trap puts a command, and so this check, after a shell's last pipeline.
+  if [[ $roost_shell == unsure$BASHPID ]]; then
+    [[ $(trap -p EXIT) ]] || trap : EXIT
+  elif [[ $roost_shell != "$BASHPID" ]]; then
+    trap : EXIT
+  fi
+  roost_shell=$BASHPID
+  [[ $BASH_COMMAND != trap\ * ]] || roost_shell=unsure$BASHPID
+  while (($# > 2)); do
+    (($1 == 0 || $1 == 141)) || roost_fail "$1"
+    shift
+  done
+}
+
+# Bash calls it only for a status that the command doesn't test itself.
+roost_check_last_stage() {
+  # These two leave PIPESTATUS as an earlier pipeline set it.
+  [[ $# -gt 2 && $BASH_COMMAND != '[['* && $BASH_COMMAND != '(('* ]] || return 0
+  set -- "${@: -2:1}"
+  (($1 == 0 || $1 == 141)) || roost_fail "$1"
+}
+
+roost_shell=
+set -o errtrace -o functrace
+trap 'roost_check_last_stage "${PIPESTATUS[@]}" "$_"' ERR
+trap 'case ${PIPESTATUS[1]-}$BASHPID:$BASH_COMMAND in "$roost_shell":[!t]*) ;;
+  *) roost_check_early_stages "${PIPESTATUS[@]}" "$_" ;; esac' DEBUG
