@@ -44,6 +44,12 @@ final class TestCluster {
     final Set<String> lost = new TreeSet<>();
     boolean up = true;
     boolean hung;
+
+    /** Each try to fetch what it lacks fails. */
+    boolean failing;
+
+    long failures;
+    long gainedBytes;
     long freeBytes = 1L << 40;
 
     /** Without one it has no share, so nothing is rebalanced. */
@@ -176,13 +182,24 @@ final class TestCluster {
         (id, epoch) ->
             beat.addComplete(
                 GroupCopy.newBuilder().setGroup(id).setEpoch(epoch).setBytes(bytes(group(id)))));
+    worker.failures += worker.failing || worker.freeBytes == 0 ? 1 : 0;
+    for (GroupRecord group : groupsOf(worker.name)) {
+      if (worker.failures > 0
+          && !(worker.copies.containsKey(group.getId()) && worker.damaged.isEmpty())) {
+        beat.addMendingBuilder()
+            .setGroup(group.getId())
+            .setFailures(worker.failures)
+            .setGainedBytes(worker.gainedBytes);
+      }
+    }
     HeartbeatReply reply = leader.heartbeat(beat.build());
     worker.lost.addAll(reply.getToCheckList());
     List<Assignment> assignments = reply.getAssignmentsList();
     worker.copies.keySet().retainAll(assignments.stream().map(Assignment::getGroup).toList());
     for (Assignment assignment : assignments) {
       int id = assignment.getGroup();
-      if (worker.copies.containsKey(id) || (copying && worker.freeBytes > 0 && hasSource(id))) {
+      if (worker.copies.containsKey(id)
+          || (copying && !worker.failing && worker.freeBytes > 0 && hasSource(id))) {
         worker.copies.put(id, assignment.getEpoch());
       }
     }

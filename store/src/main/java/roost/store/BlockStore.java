@@ -3,7 +3,6 @@ package roost.store;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,7 +46,7 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private final LocalWorker localWorker;
-  private final List<String> lostDisks;
+  private final DiskSet disks;
   private final long incarnation;
   private final IdMemory ids;
   private final Heartbeats heartbeats;
@@ -65,10 +64,10 @@ public final class BlockStore implements AutoCloseable {
   private volatile long capacityBytes;
 
   private BlockStore(
-      LocalWorker localWorker, List<String> lostDisks, Registration registration, MetaClient meta)
+      LocalWorker localWorker, DiskSet disks, Registration registration, MetaClient meta)
       throws IOException {
     this.localWorker = localWorker;
-    this.lostDisks = lostDisks;
+    this.disks = disks;
     incarnation = registration.getIncarnation();
     ids = new IdMemory(localWorker.folder().disks(), localWorker.disk());
     ids.learn(Horizon.getDefaultInstance(), registration.getErasList());
@@ -94,7 +93,7 @@ public final class BlockStore implements AutoCloseable {
     Registration registration =
         register(disks.registration().setWorker(localWorker.self()).build(), meta);
     disks.join(registration.getClusterId());
-    BlockStore store = new BlockStore(localWorker, disks.lost(), registration, meta);
+    BlockStore store = new BlockStore(localWorker, disks, registration, meta);
     store.serveOn(server);
     return store;
   }
@@ -155,6 +154,10 @@ public final class BlockStore implements AutoCloseable {
     fetches.serveOn(server);
     reconciler.serveOn(server);
     measureFreeSpace();
+  }
+
+  /** Call it once the server runs: from the first report on, this worker's copies count. */
+  public void startReporting() throws IOException {
     heartbeats.beat();
     reconciler.adoptFolders();
     heartbeatThread.start();
@@ -172,7 +175,8 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private Heartbeat report() {
-    boolean hung = localWorker.disk().isHung(System.nanoTime());
+    long now = System.nanoTime();
+    boolean hung = localWorker.disk().isHung(now) || disks.isHung(now);
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setWorker(localWorker.self().getName())
@@ -181,7 +185,7 @@ public final class BlockStore implements AutoCloseable {
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)
             .setCapacityBytes(capacityBytes)
-            .addAllLostDisks(lostDisks)
+            .addAllLostDisks(disks.lost())
             .addAllOpenBlocks(writes.openBlocks());
     reconciler.report(heartbeat);
     ids.report(heartbeat);

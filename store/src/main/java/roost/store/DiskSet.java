@@ -73,6 +73,11 @@ public final class DiskSet implements Closeable {
             });
   }
 
+  /** Whether a probe is stuck. On an idle worker nothing else reaches the device. */
+  boolean isHung(long now) {
+    return watch.isHung(now);
+  }
+
   /** Each lost folder and its cause, in words. */
   List<String> lost() {
     return lost.entrySet().stream().map(disk -> disk.getKey() + ": " + disk.getValue()).toList();

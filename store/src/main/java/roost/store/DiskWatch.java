@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import roost.store.disk.Disk;
 
 /**
  * Probes each disk from a thread of its own, until one fails. Failed reads and writes of blocks
@@ -22,6 +25,7 @@ final class DiskWatch {
   record Failure(Path folder, String cause) {}
 
   private final CompletableFuture<Failure> failure = new CompletableFuture<>();
+  private final Map<Path, Long> probingSince = new ConcurrentHashMap<>();
   private volatile boolean stopped;
 
   CompletableFuture<Failure> failure() {
@@ -34,6 +38,10 @@ final class DiskWatch {
       int own = i;
       Thread.ofPlatform().daemon().name("disk-watch").start(() -> watch(disks, own, looks));
     }
+  }
+
+  boolean isHung(long now) {
+    return probingSince.values().stream().anyMatch(start -> now - start > Disk.HUNG_NANOS);
   }
 
   void stop() {
@@ -58,6 +66,7 @@ final class DiskWatch {
 
   /** A second try tells a broken disk from, say, a process that was briefly out of descriptors. */
   private void look(Path disk, boolean write) {
+    probingSince.put(disk, System.nanoTime());
     try {
       DiskProbe.check(disk, write);
     } catch (IOException first) {
@@ -68,6 +77,8 @@ final class DiskWatch {
       } catch (IOException second) {
         fail(disk, DiskSet.cause(second));
       }
+    } finally {
+      probingSince.remove(disk);
     }
   }
 

@@ -1,13 +1,17 @@
 package roost.store;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +57,20 @@ class HungDiskTest {
       } finally {
         FileChannel.open(pipe, READ, WRITE).close();
       }
+    }
+  }
+
+  @Test
+  void aStuckProbeShowsThatAnIdleDiskHangs(@TempDir Path root) throws Exception {
+    Path pipe = root.resolve("pipe");
+    long later = System.nanoTime() + Duration.ofHours(1).toNanos();
+    try (DiskSet disks = DiskSet.acquire(List.of(root), "w1", Map.of())) {
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      Path probe = Files.move(pipe, root.resolve(DiskProbe.FILE), ATOMIC_MOVE);
+
+      TestCluster.await("the disk is hung", () -> disks.isHung(later));
+      assertThat(disks.isHung(later - Duration.ofHours(1).toNanos())).isFalse();
+      FileChannel.open(probe, READ, WRITE).close();
     }
   }
 

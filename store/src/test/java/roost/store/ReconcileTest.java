@@ -21,6 +21,7 @@ import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Extent;
 import roost.wire.proto.Inventory;
+import roost.wire.proto.Mending;
 
 class ReconcileTest {
   private static final List<String> HOLDERS = List.of("a1", "a2", "b1");
@@ -241,6 +242,41 @@ class ReconcileTest {
   }
 
   @Test
+  void aCopyWhoseFolderCannotBeListedStopsCounting() throws Exception {
+    Path folder = cluster.folder("a2").block(block).getParent();
+    Files.move(folder, root.resolve("away"));
+    Files.createSymbolicLink(folder, folder);
+    reportDamage("a2", 0);
+
+    await("it fails", () -> failures("a2") > 0);
+    assertThat(cluster.meta.isWhole("a2")).isFalse();
+
+    Files.delete(folder);
+    awaitWhole("a2");
+    assertThat(failures("a2")).isZero();
+  }
+
+  @Test
+  void aFileThatCannotBeOpenedCountsAsDamagedAndItsFailuresAreReported() throws Exception {
+    cluster.stop("a2");
+    Path file = cluster.folder("a2").block(block);
+    Files.delete(file);
+    Files.createSymbolicLink(file, file);
+    cluster.start("a2");
+
+    await("it fails twice", () -> failures("a2") > 1);
+    assertThat(cluster.meta.lastBeat("a2").getDamagedBlocksList()).containsExactly(block);
+  }
+
+  @Test
+  void aFileThatCannotBeDeletedKeepsNoOther() throws Exception {
+    Files.createDirectories(cluster.folder("a1").block(block - 1).resolve("in the way"));
+    cluster.meta.keepOnly(block);
+
+    await("the file is gone", () -> !Files.exists(cluster.folder("a1").block(block)));
+  }
+
+  @Test
   void restartsDeleteAndCopyNothing() throws Exception {
     for (int round = 0; round < 9; round++) {
       String holder = HOLDERS.get(round % 3);
@@ -274,6 +310,12 @@ class ReconcileTest {
     DamageReport report = DamageReport.newBuilder().setBlock(block).setOffset(offset).build();
     cluster.rpc.call(
         cluster.address(worker), StoreMethods.REPORT_DAMAGE, report, TestCluster.TIMEOUT);
+  }
+
+  private long failures(String worker) {
+    return cluster.meta.lastBeat(worker).getMendingList().stream()
+        .mapToLong(Mending::getFailures)
+        .sum();
   }
 
   private void awaitWhole(String worker) throws Exception {

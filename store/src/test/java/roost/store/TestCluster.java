@@ -85,6 +85,7 @@ final class TestCluster implements AutoCloseable {
     BlockStore store =
         BlockStore.start(localWorker, claim, server, new MetaClient(rpc, List.of(meta.address())));
     server.start();
+    store.startReporting();
     nodes.put(name, new Node(localWorker, claim, server, store, disk));
     return node(name);
   }

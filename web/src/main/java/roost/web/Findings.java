@@ -40,6 +40,11 @@ final class Findings {
         overview,
         "Workers that are cut off from others",
         workers(overview, state -> state.getWorker().getCutOff()));
+    warnOf(overview, "Workers with a disk that hangs", workers(overview, WorkerState::getHung));
+    warnOf(
+        overview,
+        "Workers that keep coming and going",
+        workers(overview, WorkerState::getUnsteady));
     warnOf(
         overview,
         "Workers that have lost a disk",

@@ -75,10 +75,11 @@ function memberRow({ name: node, address, url, status, silence }) {
 }
 
 /** @param {Worker} each @returns {State} */
-function stateOf({ worker, caughtUp, drain, lostDisks }) {
+function stateOf({ worker, caughtUp, drain, lostDisks, hung }) {
   if (drain?.done) return ["drained", "quiet"];
   if (worker.silent) return ["silent", "bad"];
   if (drain) return ["draining", "busy"];
+  if (hung) return ["hung", "bad"];
   if (lostDisks.length > 0) return ["disk lost", "warn"];
   return caughtUp ? ["ready", "good"] : ["catching up", "warn"];
 }

@@ -18,6 +18,7 @@ export type Worker = {
   usedBytes: Int64;
   freeBytes: Int64;
   lostDisks: string[];
+  hung: boolean;
   drain?: { bytesLeft: Int64; blocker: string; done: boolean };
 };
 

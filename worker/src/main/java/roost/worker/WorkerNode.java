@@ -136,6 +136,7 @@ public final class WorkerNode implements AutoCloseable {
     parts.push(agent::close);
 
     server.start();
+    store.startReporting();
     parts.push(new SchedulerLink(rpc, config.metaAddresses(), agent)::close);
     eachSecond("supervise tasks", agent::tick);
     eachSecond("remove ended jobs' folders", agent::removeFolders);

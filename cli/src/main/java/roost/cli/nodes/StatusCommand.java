@@ -40,6 +40,7 @@ public final class StatusCommand implements Callable<Integer> {
   private static final String DRAINING = "draining";
   private static final String DRAINED = "drained";
   private static final String SILENT = "silent";
+  private static final String HUNG = "hung";
 
   @Mixin ConfOption conf = new ConfOption();
 
@@ -116,8 +117,13 @@ public final class StatusCommand implements Callable<Integer> {
       String remark = "if it is gone for good: roost drain " + info.getName();
       return new Row(info.getName(), info.getRack(), info.getAddress(), SILENT, remark);
     }
+    if (worker.getHung()) {
+      return new Row(
+          info.getName(), info.getRack(), info.getAddress(), HUNG, "a disk does not answer");
+    }
     String space =
         "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
+            + (worker.getUnsteady() ? "; keeps coming and going" : "")
             + (info.getCutOff() ? "; cut off from other workers" : "")
             + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());
     String state = worker.getCaughtUp() ? READY : CATCHING_UP;

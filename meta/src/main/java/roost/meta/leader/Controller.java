@@ -68,7 +68,9 @@ public final class Controller {
     this.settings = settings;
     this.monotonicMillis = monotonicMillis;
     this.random = random;
-    roster = new Roster(topology, 2 * settings.blockSize, monotonicMillis.getAsLong());
+    roster =
+        new Roster(
+            topology, 2 * settings.blockSize, settings.repairDelay, monotonicMillis.getAsLong());
     copies = new Copies(topology, roster);
     leases = new Leases(topology, settings.deleteDelay);
     placement = new Placement(topology, roster, random);
@@ -81,7 +83,8 @@ public final class Controller {
     keep(beat.getOpenBlocksList());
     List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
     roster.hear(beat, groups);
-    HeartbeatReply.Builder reply = HeartbeatReply.newBuilder();
+    HeartbeatReply.Builder reply =
+        HeartbeatReply.newBuilder().setRepairReserveBytes(roster.repairReserveBytes());
     for (GroupRecord group : groups) {
       reply.addAssignments(
           Assignment.newBuilder()
@@ -216,6 +219,8 @@ public final class Controller {
           WorkerState.newBuilder()
               .setWorker(withHint(worker))
               .setCaughtUp(roster.seemsWell(name))
+              .setHung(roster.isLive(name) && roster.isHung(name))
+              .setUnsteady(roster.isUnsteady(name))
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
               .setFreeBytes(roster.freeBytes(name));

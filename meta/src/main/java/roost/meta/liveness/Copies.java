@@ -32,6 +32,11 @@ public final class Copies {
     return true;
   }
 
+  /** Whether one of these only comes and goes, so that its copies can't be relied on. */
+  public boolean hasUnsteady(List<String> holders) {
+    return holders.stream().anyMatch(roster::isUnsteady);
+  }
+
   /** Whether some block of the group has one good copy at most. */
   public boolean isUrgent(GroupRecord group) {
     if (group.getLiveBlocks() == 0) {
@@ -50,17 +55,18 @@ public final class Copies {
     for (GroupRecord group : topology.groups()) {
       List<String> holders = serving(group);
       long others = group.getLiveBlocks();
+      long most = hasUnsteady(holders) ? Groups.COPIES - 1 : Groups.COPIES;
       for (long block : damaged(holders, group)) {
         if (others > 0 && hasLiveBytes.test(block)) {
           long copies = of(block, holders, group);
-          count(health, 1, copies);
+          count(health, 1, Math.min(most, copies));
           if (copies == 0) {
             health.addDamagedEverywhere(block);
           }
           others--;
         }
       }
-      count(health, others, machines(holders));
+      count(health, others, Math.min(most, machines(holders)));
       if (others > 0 && holders.isEmpty()) {
         health.addUnheldGroups(group.getId());
       }

@@ -53,13 +53,19 @@ public final class Roster {
 
   private static final class Contact {
     final long incarnation;
-    final Set<Integer> everComplete = new HashSet<>();
+
+    /** These two outlast the incarnation. */
+    final Absence absence;
+
+    final Stalls stalls;
+    final Set<Integer> everReported = new HashSet<>();
     boolean reported;
     boolean wasCaughtUp;
 
     /** This leader knew an earlier process of the worker. */
     boolean restarted;
 
+    long awaitedUntilMillis;
     long lastMillis;
     long lastAnswerMillis;
     long backSinceMillis = -SETTLING_MILLIS;
@@ -72,14 +78,18 @@ public final class Roster {
     Map<Integer, GroupCopy> complete = Map.of();
     Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
 
-    Contact(long incarnation, long nowMillis) {
+    Contact(long incarnation, Absence absence, Stalls stalls, long nowMillis) {
       this.incarnation = incarnation;
+      this.absence = absence;
+      this.stalls = stalls;
+      this.awaitedUntilMillis = nowMillis + FIRST_CONTACT_MILLIS;
       this.lastMillis = nowMillis;
     }
   }
 
   private final Topology topology;
   private final long reserveBytes;
+  private final long delayMillis;
   private final int lastInheritedGroup;
   private final Map<String, Contact> contacts = new HashMap<>();
   private final AwakeClock clock;
@@ -88,7 +98,8 @@ public final class Roster {
   private long returns;
 
   /** A worker with less than {@code reserveBytes} free is given no more data. */
-  public Roster(Topology topology, long reserveBytes, long monotonicMillis) {
+  public Roster(Topology topology, long reserveBytes, Duration repairDelay, long monotonicMillis) {
+    delayMillis = repairDelay.toMillis();
     this.topology = topology;
     this.reserveBytes = reserveBytes;
     this.lastInheritedGroup = topology.lastGroupId();
@@ -115,6 +126,12 @@ public final class Roster {
       returns++;
       contact.backSinceMillis = nowMillis;
     }
+    if (beat.getHung() || (contact.reported && status(contact) == Status.SILENT)) {
+      contact.absence.interrupt();
+    }
+    if (!beat.getHung()) {
+      contact.absence.serve(nowMillis);
+    }
     contact.reported = true;
     contact.lastMillis = nowMillis;
     contact.outOfReach = beat.getOutOfReachList();
@@ -126,11 +143,26 @@ public final class Roster {
     Map<Integer, GroupCopy> complete = HashMap.newHashMap(beat.getCompleteCount());
     beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
     contact.complete = complete;
-    contact.everComplete.addAll(complete.keySet());
+    contact.everReported.addAll(complete.keySet());
+    beat.getMendingList().forEach(mending -> contact.everReported.add(mending.getGroup()));
     contact.damagedByGroup =
         beat.getDamagedBlocksList().stream()
             .collect(Collectors.groupingBy(Frames::group, Collectors.toCollection(TreeSet::new)));
     contact.wasCaughtUp = isCaughtUp(beat.getWorker(), groups);
+    contact.stalls.hear(
+        beat.getMendingList(), groups, group -> couldGain(contact, group), nowMillis);
+  }
+
+  /** Bytes that no other holder serves would be just as far out of a new worker's reach. */
+  private boolean couldGain(Contact member, GroupRecord group) {
+    Set<Long> lacking = damagedBlocks(member, group);
+    return group.getHoldersList().stream()
+        .map(this::contact)
+        .filter(other -> !other.equals(member) && serves(other, group))
+        .anyMatch(
+            source ->
+                !member.complete.containsKey(group.getId())
+                    || !damagedBlocks(source, group).containsAll(lacking));
   }
 
   /** {@code silence} takes an address and how long it has not reported, and must not block. */
@@ -186,11 +218,41 @@ public final class Roster {
       boolean live = unheard < SILENT_AFTER_MILLIS && quiet < LONGEST_OVERDUE_MILLIS;
       return live ? Status.LIVE : Status.SILENT;
     }
-    return quiet < FIRST_CONTACT_MILLIS ? Status.AWAITED : Status.SILENT;
+    return nowMillis < contact.awaitedUntilMillis ? Status.AWAITED : Status.SILENT;
   }
 
   public boolean isLive(String worker) {
     return status(worker) == Status.LIVE;
+  }
+
+  /** Whether a worker is live, and its disks answer. */
+  public boolean isWorking(String worker) {
+    return isWorking(contact(worker));
+  }
+
+  private boolean isWorking(Contact contact) {
+    return status(contact) == Status.LIVE && !contact.hung;
+  }
+
+  /** The time since the worker last worked steadily, whatever it has done since. */
+  public long absentMillis(String worker) {
+    return contact(worker).absence.millis(nowMillis);
+  }
+
+  /** Whether it has come and gone for the repair delay. It may be working at this moment. */
+  public boolean isUnsteady(String worker) {
+    return contact(worker).absence.isLoop(nowMillis);
+  }
+
+  /** Whether a member's last try to get bytes of the group failed, though another serves them. */
+  public boolean isFailing(String member, GroupRecord group) {
+    return contact(member).stalls.isFailing(group.getId());
+  }
+
+  /** Whether it has failed so for the repair delay, or has failed and is short of room. */
+  public boolean isStuck(String member, GroupRecord group) {
+    return contact(member).stalls.hasStalled(group.getId())
+        || (isFailing(member, group) && isWorking(member) && !hasRoom(member));
   }
 
   /** The time since the worker's last report, or since this leader began to expect one. */
@@ -206,7 +268,7 @@ public final class Roster {
   }
 
   public boolean takesData(String worker) {
-    return isLive(worker) && hasRoom(worker) && !topology.draining().contains(worker);
+    return isWorking(worker) && hasRoom(worker) && !topology.draining().contains(worker);
   }
 
   public boolean hasRoom(String worker) {
@@ -219,6 +281,11 @@ public final class Roster {
 
   public long reserveBytes() {
     return reserveBytes;
+  }
+
+  /** What repair leaves free. It is less than writes leave, so that repair outlasts them. */
+  public long repairReserveBytes() {
+    return reserveBytes / 2;
   }
 
   public long usedBytes(String worker) {
@@ -253,7 +320,7 @@ public final class Roster {
     return bytes;
   }
 
-  /** Whether a holder is live and has all the group's bytes, outside its damaged blocks. */
+  /** Whether all the group's bytes can be read from a holder now, outside its damaged blocks. */
   public boolean serves(String holder, GroupRecord group) {
     return serves(contact(holder), group);
   }
@@ -280,6 +347,9 @@ public final class Roster {
 
   private boolean isCaughtUp(String worker, List<GroupRecord> groups) {
     Contact contact = contact(worker);
+    if (contact.hung || isUnsteady(worker)) {
+      return false;
+    }
     for (GroupRecord group : groups) {
       if (group.getLiveBlocks() > 0
           && !isWhole(contact, group)
@@ -296,7 +366,7 @@ public final class Roster {
   }
 
   private boolean serves(Contact contact, GroupRecord group) {
-    if (status(contact) != Status.LIVE) {
+    if (!isWorking(contact)) {
       return false;
     }
     if (contact.complete.containsKey(group.getId())) {
@@ -306,7 +376,7 @@ public final class Roster {
     return group.getId() > lastInheritedGroup
         && group.getEpoch() == 1
         && contact.incarnation < group.getFormed()
-        && !contact.everComplete.contains(group.getId());
+        && !contact.everReported.contains(group.getId());
   }
 
   /** Whether the joiner is live, and has verified every live byte since the group's last step. */
@@ -318,7 +388,11 @@ public final class Roster {
   }
 
   public Set<Long> damagedBlocks(String worker, GroupRecord group) {
-    Set<Long> blocks = contact(worker).damagedByGroup.get(group.getId());
+    return damagedBlocks(contact(worker), group);
+  }
+
+  private static Set<Long> damagedBlocks(Contact contact, GroupRecord group) {
+    Set<Long> blocks = contact.damagedByGroup.get(group.getId());
     return blocks == null ? Set.of() : blocks;
   }
 
@@ -331,11 +405,28 @@ public final class Roster {
     long incarnation = topology.worker(worker).getIncarnation();
     Contact contact = contacts.get(worker);
     if (contact == null || contact.incarnation != incarnation) {
-      boolean known = contact != null;
-      contact = new Contact(incarnation, nowMillis);
-      contact.restarted = known;
+      contact =
+          contact == null
+              ? new Contact(
+                  incarnation,
+                  new Absence(delayMillis, nowMillis),
+                  new Stalls(delayMillis),
+                  nowMillis)
+              : successor(contact, incarnation);
       contacts.put(worker, contact);
     }
+    return contact;
+  }
+
+  /** Others wait only for a worker that was there until now, so a restart loop holds nothing up. */
+  private Contact successor(Contact earlier, long incarnation) {
+    Contact contact = new Contact(incarnation, earlier.absence, earlier.stalls, nowMillis);
+    contact.restarted = true;
+    if (status(earlier) != Status.LIVE || earlier.absence.isLoop(nowMillis)) {
+      contact.awaitedUntilMillis = earlier.reported ? nowMillis : earlier.awaitedUntilMillis;
+    }
+    contact.absence.interrupt();
+    contact.stalls.restart();
     return contact;
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import roost.wire.proto.WorkerInfo;
 
@@ -18,6 +19,12 @@ public record Candidates(List<WorkerInfo> workers) {
   public Candidates prefer(Predicate<WorkerInfo> test) {
     Candidates preferred = require(test);
     return preferred.workers.isEmpty() ? this : preferred;
+  }
+
+  /** Those with the highest score. */
+  public Candidates greatest(ToLongFunction<WorkerInfo> score) {
+    long best = workers.stream().mapToLong(score).max().orElse(0);
+    return require(worker -> score.applyAsLong(worker) == best);
   }
 
   public Candidates onOtherMachinesThan(Collection<WorkerInfo> others) {

@@ -113,6 +113,7 @@ public final class Placement {
     long racks =
         topology.workers().stream()
             .filter(worker -> roster.status(worker.getName()) != Roster.Status.SILENT)
+            .filter(worker -> !roster.isHung(worker.getName()))
             .filter(worker -> !worker.getDraining())
             .map(WorkerInfo::getRack)
             .distinct()
@@ -281,7 +282,7 @@ public final class Placement {
         topology.workers().stream()
             .filter(worker -> !worker.getDraining())
             .map(WorkerInfo::getName)
-            .filter(roster::isLive)
+            .filter(roster::isWorking)
             .toList();
     List<String> full = live.stream().filter(worker -> !roster.hasRoom(worker)).toList();
     return switch (need) {
@@ -295,6 +296,9 @@ public final class Placement {
     String subject = "its first worker, " + head + ", ";
     if (!roster.isLive(head)) {
       return subject + "is not reporting";
+    }
+    if (roster.isHung(head)) {
+      return subject + "has a disk that hangs";
     }
     if (topology.draining().contains(head)) {
       return subject + "is draining";

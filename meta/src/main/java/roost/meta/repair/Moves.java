@@ -28,6 +28,7 @@ public final class Moves {
   private final RandomGenerator random;
   private final Comeback comeback;
   private final Rebalancing rebalancing;
+  private final FailedTargets failedTargets;
   private Round last;
   private Map<String, String> drainBlockers = Map.of();
   private long rounds;
@@ -42,13 +43,14 @@ public final class Moves {
     delayMillis = delay.toMillis();
     comeback = new Comeback(topology, roster, delayMillis);
     rebalancing = new Rebalancing(blockSize);
-    last = new Round(topology, roster, delayMillis, random);
+    failedTargets = new FailedTargets(delayMillis);
+    last = new Round(topology, roster, delayMillis, failedTargets, random);
   }
 
   /** The steps to take now. */
   public List<GroupStep> plan() {
     comeback.look();
-    Round round = new Round(topology, roster, delayMillis, random);
+    Round round = new Round(topology, roster, delayMillis, failedTargets, random);
     for (GroupRecord group : new Repair(round).plan(!comeback.isUnderWay(), rounds++)) {
       Relief.underWayIn(group).follow(round);
     }

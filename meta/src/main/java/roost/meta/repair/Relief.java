@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
+import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
 
 /**
@@ -49,10 +50,12 @@ record Relief(GroupRecord group, String leaver, String joiner) {
 
   /** A joiner that restarts keeps what it has copied, so it gets the time that a holder would. */
   private boolean hasLostJoiner(Round round) {
-    return switch (round.roster.status(joiner)) {
-      case LIVE -> !round.roster.hasRoom(joiner);
-      case SILENT -> round.roster.quietMillis(joiner) >= round.delayMillis;
-      case AWAITED -> false;
-    };
+    if (round.givesUpJoiner(group)) {
+      return true;
+    }
+    return round.roster.isWorking(joiner)
+        ? !round.roster.hasRoom(joiner)
+        : round.roster.absentMillis(joiner) >= round.delayMillis
+            && round.roster.status(joiner) != Roster.Status.AWAITED;
   }
 }

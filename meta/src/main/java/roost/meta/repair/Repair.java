@@ -22,9 +22,8 @@ import roost.meta.stored.GroupRecord;
 import roost.wire.proto.WorkerInfo;
 
 /**
- * Moves the groups that have lost a holder or their spread. It keeps nothing between rounds, so a
- * new leader goes on from the log alone. A live holder that lacks bytes mends itself, and needs no
- * move.
+ * Moves the groups that have lost a holder or their spread. A new leader goes on from the log
+ * alone. A holder that lacks bytes mends itself, and needs no move while it makes progress.
  *
  * <p>A holder leaves only in a swap with a joiner that has a verified copy of every live byte. So
  * no step drops the only good copy of anything, whatever silent holders may have.
@@ -63,6 +62,7 @@ public final class Repair {
     load = new RepairLoad(topology, roster);
     targets =
         new Candidates(roster.workersTakingData())
+            .require(worker -> !roster.isUnsteady(worker.getName()))
             .prefer(worker -> !roster.cutOff().contains(worker.getName()));
     hasSecondRack = targets.workers().stream().map(WorkerInfo::getRack).distinct().count() > 1;
     vanishedRacks =
@@ -115,22 +115,30 @@ public final class Repair {
     if (group.getLiveBlocks() == 0) {
       return false;
     }
-    if (copies.areWhole(holders, group)) {
+    if (areSound(holders, group)) {
       return isBunched(holders);
     }
     boolean urgent =
         copies.isUrgent(group)
             && roster.nowMillis() >= Math.min(round.delayMillis, LONGEST_START_MILLIS);
-    return holders.stream().anyMatch(roster::isLive)
+    return holders.stream().anyMatch(roster::isWorking)
         && holders.stream().anyMatch(holder -> isLost(holder, group, urgent));
   }
 
+  private boolean areSound(List<String> holders, GroupRecord group) {
+    return copies.areWhole(holders, group) && !copies.hasUnsteady(holders);
+  }
+
+  private boolean isHopeless(String holder, GroupRecord group) {
+    return roster.isUnsteady(holder) || roster.isStuck(holder, group);
+  }
+
   private boolean isLost(String holder, GroupRecord group, boolean urgent) {
-    if (roster.isLive(holder)) {
-      return !roster.hasRoom(holder) && !roster.isWhole(holder, group);
+    if (roster.isWorking(holder)) {
+      return isHopeless(holder, group);
     }
     int delays = vanishedRacks.contains(topology.info(holder).getRack()) ? RACK_OUTAGE_DELAYS : 1;
-    return urgent || roster.quietMillis(holder) >= delays * round.delayMillis;
+    return urgent || roster.absentMillis(holder) >= delays * round.delayMillis;
   }
 
   private boolean isBunched(List<String> holders) {
@@ -148,10 +156,10 @@ public final class Repair {
   private boolean follow(GroupRecord group) {
     String joiner = group.getJoining();
     List<String> holders = group.getHoldersList();
-    if (group.getLiveBlocks() == 0 || (copies.areWhole(holders, group) && !isBunched(holders))) {
+    if (group.getLiveBlocks() == 0 || (areSound(holders, group) && !isBunched(holders))) {
       round.cancel(group);
     } else if (!round.swapIfJoined(group, () -> leaver(group, List.of(joiner)))) {
-      if (!roster.takesData(joiner)) {
+      if (!roster.isWorking(joiner) || round.givesUpJoiner(group)) {
         return false;
       }
       countMove(group, joiner);
@@ -179,11 +187,13 @@ public final class Repair {
     return Collections.max(
         group.getHoldersList().reversed(),
         comparingLong((String holder) -> copies.machines(staying.getOrDefault(holder, joiners)))
-            .thenComparing(holder -> !roster.isLive(holder))
+            .thenComparing(holder -> !roster.isWorking(holder))
+            .thenComparing(holder -> isHopeless(holder, group))
             .thenComparing(holder -> !roster.isWhole(holder, group))
             .thenComparing(holder -> copies.racks(staying.getOrDefault(holder, joiners)) > 1)
             .thenComparing(holder -> !roster.takesData(holder))
-            .thenComparingLong(holder -> roster.isLive(holder) ? 0 : roster.quietMillis(holder)));
+            .thenComparingLong(
+                holder -> roster.isWorking(holder) ? 0 : roster.absentMillis(holder)));
   }
 
   private void start(GroupRecord group, boolean urgent) {
@@ -199,34 +209,48 @@ public final class Repair {
       round.countRepair(group, target.get().getName());
       load.add(group, target.get().getName());
       round.start(group, target.get().getName(), "");
-    } else if (!group.getJoining().isEmpty()) {
+    } else if (!group.getJoining().isEmpty() && !roster.takesData(group.getJoining())) {
+      // One that only stalls stays until there is a better, and may yet get through.
       round.cancel(group);
     }
   }
 
-  /** Keeps two racks, then copies inside a rack. Only a last copy won't wait for such a target. */
-  private Candidates targetsFor(GroupRecord group, boolean urgent, Predicate<WorkerInfo> hasRoom) {
+  /**
+   * Of the workers that the group fits on, and that have not failed lately: keeps two racks, then
+   * copies inside a rack. Only a last copy won't wait for such a target.
+   */
+  private Candidates targetsFor(GroupRecord group, boolean urgent, Predicate<WorkerInfo> hasSlot) {
     List<String> holders = group.getHoldersList();
+    List<String> members = Topology.members(group);
     String leaving = leaver(group, List.of());
     List<WorkerInfo> staying =
         holders.stream().filter(name -> !name.equals(leaving)).map(topology::info).toList();
     List<WorkerInfo> sources =
-        staying.stream().filter(worker -> roster.isLive(worker.getName())).toList();
-    Candidates choice =
-        targets.onOtherMachinesThan(staying).require(worker -> !holders.contains(worker.getName()));
+        staying.stream().filter(worker -> roster.isWorking(worker.getName())).toList();
+    long needed = roster.bytes(group) + (urgent ? 0 : roster.repairReserveBytes());
+    Candidates roomy =
+        targets.require(
+            worker ->
+                !members.contains(worker.getName())
+                    && roster.freeBytes(worker.getName()) - load.writesOf(worker) >= needed);
+    Candidates choice = roomy.onOtherMachinesThan(staying);
+    if (choice.workers().isEmpty()) {
+      // The machine of a holder that is down is better than none. That holder then leaves.
+      choice = roomy.onOtherMachinesThan(sources);
+    }
     if (urgent) {
-      choice = choice.require(hasRoom);
+      choice = choice.require(hasSlot);
     }
-    Predicate<WorkerInfo> near = inRackOf(sources);
-    if (sources.size() < 2 || !sources.getFirst().getRack().equals(sources.getLast().getRack())) {
-      choice = choice.prefer(near);
-    } else if (roster.isWhole(leaving, group) && copies.machines(holders) == Groups.COPIES) {
+    boolean inOneRack =
+        sources.size() == 2 && sources.getFirst().getRack().equals(sources.getLast().getRack());
+    Predicate<WorkerInfo> wellPlaced = inOneRack ? inRackOf(sources).negate() : inRackOf(sources);
+    if (inOneRack
+        && areSound(List.of(leaving), group)
+        && copies.machines(holders) == Groups.COPIES) {
       // The move is only for the sake of a second rack.
-      choice = choice.require(near.negate());
-    } else {
-      choice = choice.prefer(near.negate());
+      choice = choice.require(wellPlaced);
     }
-    return choice.require(hasRoom);
+    return choice.greatest(round::millisSinceFailure).prefer(wellPlaced).require(hasSlot);
   }
 
   private int groups(WorkerInfo target) {

@@ -44,7 +44,8 @@ final class RepairLoad {
         .thenComparingLong(this::writesOf);
   }
 
-  private long writesOf(WorkerInfo target) {
+  /** The bytes of the groups that are on their way to a worker. */
+  long writesOf(WorkerInfo target) {
     return writes.getOrDefault(target.getName(), 0L);
   }
 
@@ -57,7 +58,7 @@ final class RepairLoad {
 
   /** A joiner in this rack shares the group's blocks out among the nearest live holders. */
   private List<String> sources(GroupRecord group, String rack) {
-    List<String> live = group.getHoldersList().stream().filter(roster::isLive).toList();
+    List<String> live = group.getHoldersList().stream().filter(roster::isWorking).toList();
     List<String> near =
         live.stream().filter(holder -> topology.info(holder).getRack().equals(rack)).toList();
     return near.isEmpty() ? live : near;

@@ -31,12 +31,19 @@ final class Round {
   int draining;
   int rebalancing;
 
+  private final FailedTargets failedTargets;
   private final Map<String, Integer> movesByTarget = new HashMap<>();
   private final Set<String> busyWithRepair = new HashSet<>();
   private final Set<Integer> stepped = new HashSet<>();
   private final Set<Integer> doubtful = new HashSet<>();
 
-  Round(Topology topology, Roster roster, long delayMillis, RandomGenerator random) {
+  Round(
+      Topology topology,
+      Roster roster,
+      long delayMillis,
+      FailedTargets failedTargets,
+      RandomGenerator random) {
+    this.failedTargets = failedTargets;
     this.topology = topology;
     this.roster = roster;
     this.copies = new Copies(topology, roster);
@@ -106,7 +113,29 @@ final class Round {
 
   /** Whether a move that is no repair may start to this worker. */
   boolean hasSlot(WorkerInfo target) {
-    return movesTo(target) < Repair.MOVES_PER_TARGET && !busyWithRepair.contains(target.getName());
+    String name = target.getName();
+    return movesTo(target) < Repair.MOVES_PER_TARGET
+        && !busyWithRepair.contains(name)
+        && !roster.isUnsteady(name)
+        && !failedTargets.isResting(name, roster.nowMillis());
+  }
+
+  /** Whether the group's joiner gets nowhere. If so, later moves avoid it for a while. */
+  boolean givesUpJoiner(GroupRecord group) {
+    String joiner = group.getJoining();
+    boolean hopeless =
+        roster.isStuck(joiner, group)
+            || roster.isUnsteady(joiner)
+            || (roster.isFailing(joiner, group) && roster.cutOff().contains(joiner));
+    if (hopeless) {
+      failedTargets.add(joiner, roster.nowMillis());
+    }
+    return hopeless;
+  }
+
+  /** The greatest value if the worker has not failed as a joiner lately. */
+  long millisSinceFailure(WorkerInfo target) {
+    return failedTargets.millisSince(target.getName(), roster.nowMillis());
   }
 
   boolean repairNeedsAny(List<String> workers) {

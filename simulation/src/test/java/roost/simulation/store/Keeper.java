@@ -115,7 +115,8 @@ final class Keeper {
         finish();
       } else if (state.isOutdated(manifest)) {
         world.reach(RarePath.ROUND_OUTDATED);
-        breakOff();
+        state.abandon(world.now());
+        rest();
       } else {
         List<WorkerInfo> sources = world.shuffled(manifest.getLocation().getHoldersList());
         sources.removeIf(holder -> holder.getName().equals(store.node.name));
@@ -139,6 +140,7 @@ final class Keeper {
           frames -> {
             frames.keySet().removeIf(place -> disk.read(place) != null);
             frames.forEach(disk::write);
+            state.gained(frames.size());
             fetch(mend, sources);
           });
     }
@@ -154,7 +156,7 @@ final class Keeper {
         state.mended(mend.block());
         world.reach(RarePath.BLOCK_MENDED);
       } else {
-        state.markDamaged(mend.block());
+        state.mendFailed(mend.block());
         world.reach(RarePath.MEND_FAILED);
       }
       mendNext();

@@ -25,7 +25,7 @@ import roost.throttle.FileWork;
  */
 public class Disk {
   private static final int THREADS = 32;
-  private static final long HUNG_NANOS = 20_000_000_000L;
+  public static final long HUNG_NANOS = 20_000_000_000L;
   private static final long JAMMED_NANOS = 2_000_000_000L;
 
   /** A blocking file operation with a result. */

@@ -167,11 +167,18 @@ public final class GroupFolder {
       if (parts.matches()) {
         long block = Frames.blockId(group, Integer.parseInt(parts.group(1)));
         String own = Frames.blockName(block);
-        long length = names.contains(own) ? Files.size(WorkerFolder.block(disk, block)) : 0;
+        long length = names.contains(own) ? length(WorkerFolder.block(disk, block)) : 0;
         copies.put(block, new Copy(length, names.contains(own + UNFINISHED)));
       }
     }
     return copies;
+  }
+
+  /**
+   * A file that the disk can't even measure holds nothing, and casts no doubt on its neighbours.
+   */
+  private static long length(Path file) {
+    return file.toFile().isFile() ? file.toFile().length() : 0;
   }
 
   private List<Path> files(long block) {

@@ -1,6 +1,7 @@
 package roost.store.reconcile;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.store.reconcile.Plan.Mend;
 import roost.store.reconcile.Plan.Punch;
+import roost.throttle.FileWork;
 import roost.wire.Frames;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.Heartbeat;
@@ -76,19 +78,19 @@ final class GroupKeeper {
   private boolean reconcile() throws IOException, InterruptedException {
     long askedAt = System.nanoTime();
     Manifest manifest = context.manifest(group);
-    SortedMap<Long, Copy> copies = folder.list();
+    SortedMap<Long, Copy> copies = list();
     Plan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
     returnSpace(plan);
     for (Mend mend : plan.mends()) {
       if (state.isOutdated(manifest)) {
-        state.fail(System.nanoTime());
+        state.abandon(System.nanoTime());
         return true;
       }
       mend(mend, manifest);
     }
     SortedMap<Long, Copy> left =
-        plan.mends().isEmpty() && plan.deletes().isEmpty() ? copies : folder.list();
+        plan.mends().isEmpty() && plan.deletes().isEmpty() ? copies : list();
     state.finish(manifest, plan, left, System.nanoTime());
     boolean needed = plan.member() || !left.isEmpty();
     if (!needed) {
@@ -97,17 +99,35 @@ final class GroupKeeper {
     return needed;
   }
 
-  private void returnSpace(Plan plan) {
+  private SortedMap<Long, Copy> list() throws IOException {
     try {
-      for (long block : plan.deletes()) {
-        folder.delete(block);
-      }
-      for (Punch punch : plan.punches()) {
-        folder.punch(punch);
-        state.punched(punch);
-      }
+      return folder.list();
+    } catch (IOException | UncheckedIOException e) {
+      state.unreadable();
+      throw e;
+    }
+  }
+
+  private void returnSpace(Plan plan) {
+    for (long block : plan.deletes()) {
+      returnSpace(block, () -> folder.delete(block));
+    }
+    for (Punch punch : plan.punches()) {
+      returnSpace(
+          punch.block(),
+          () -> {
+            folder.punch(punch);
+            state.punched(punch);
+          });
+    }
+  }
+
+  /** One file that resists holds up no other. */
+  private void returnSpace(long block, FileWork work) {
+    try {
+      work.run();
     } catch (IOException e) {
-      LOG.warn("Cannot return space in group {}: {}", group, e.toString());
+      LOG.warn("Cannot return the space of block {}: {}", Frames.blockName(block), e.toString());
       state.spaceNotReturned(System.nanoTime());
     }
   }
@@ -116,11 +136,19 @@ final class GroupKeeper {
     context.slots().acquire(group, state::isUrgent);
     try {
       Traffic traffic = state.isUrgent() ? Traffic.URGENT_REPAIR : Traffic.REPAIR;
-      context.mender().mend(mend, manifest.getLocation(), traffic, () -> markDamaged(mend.block()));
+      context
+          .mender()
+          .mend(
+              mend,
+              manifest.getLocation(),
+              traffic,
+              () -> markDamaged(mend.block()),
+              state::gained);
       state.mended(mend.block());
     } catch (IOException e) {
       LOG.warn("Cannot repair block {} yet: {}", Frames.blockName(mend.block()), e.getMessage());
-      markDamaged(mend.block());
+      state.mendFailed(mend.block());
+      tellNews();
     } finally {
       context.slots().release();
     }

@@ -27,6 +27,9 @@ public final class GroupPlanner {
   /** Changes arrive through heartbeats, so this is only a safety net. */
   static final Duration QUIET_PERIOD = Duration.ofMinutes(30);
 
+  /** In place of an offset: every range of the block is suspect. */
+  static final long ANYWHERE = -1;
+
   private static final List<Range> WHOLE_FILE = List.of(new Range(0, Long.MAX_VALUE));
 
   /**
@@ -172,6 +175,7 @@ public final class GroupPlanner {
                       unproven
                           || copy.unfinished()
                           || range.end() > copy.length()
+                          || offsets.contains(ANYWHERE)
                           || offsets.stream().anyMatch(range::contains))
               .toList();
       if (!doubtful.isEmpty()) {

@@ -39,6 +39,8 @@ public final class GroupState {
   private @Nullable GroupCopy complete;
   private long usedBytes;
   private long liveBytes;
+  private long gainedBytes;
+  private long failures;
   private Map<Long, Set<Long>> suspects = new HashMap<>();
 
   /** The suspects that this round took on, and has not dealt with yet. */
@@ -83,6 +85,13 @@ public final class GroupState {
   public synchronized void report(Heartbeat.Builder heartbeat) {
     if (complete != null) {
       heartbeat.addComplete(complete.toBuilder().setBytes(liveBytes)).addAllDamagedBlocks(damaged);
+    }
+    if (gainedBytes + failures > 0) {
+      heartbeat
+          .addMendingBuilder()
+          .setGroup(group)
+          .setGainedBytes(gainedBytes)
+          .setFailures(failures);
     }
     heartbeat.setUsedBytes(heartbeat.getUsedBytes() + usedBytes);
   }
@@ -141,13 +150,29 @@ public final class GroupState {
     lookAgainAt = Math.min(lookAgainAt, now + LONGEST_RETRY_NANOS);
   }
 
-  /** Whether the group's machines have changed during this round, which then {@link #fail}s. */
+  /** Whether the group's machines have changed during this round. */
   public synchronized boolean isOutdated(Manifest manifest) {
     return changed && (assignment == null || assignment.getEpoch() > manifest.getEpoch());
   }
 
   public synchronized void markDamaged(long block) {
     news |= damaged.add(block) && complete != null;
+  }
+
+  /** Bytes that the copy lacked are good and durable. */
+  public synchronized void gained(long bytes) {
+    gainedBytes += bytes;
+  }
+
+  public synchronized void mendFailed(long block) {
+    markDamaged(block);
+    failures++;
+  }
+
+  /** The folder can't be listed, so nothing is known of the copy. The round then {@link #fail}s. */
+  public synchronized void unreadable() {
+    news |= complete != null;
+    complete = null;
   }
 
   /** Every range of the block's {@link Mend} is good and durable. */
@@ -169,6 +194,13 @@ public final class GroupState {
     }
     // If the worker leaves the group before any heartbeat's answer names it, no answer will change.
     boolean unannounced = plan.member() && assignment == null;
+    if (damaged.isEmpty()) {
+      gainedBytes = 0;
+      failures = 0;
+    }
+    // Reports of a block that counted as damaged asked for no round, and a mend may have missed
+    // them.
+    changed |= !damaged.containsAll(suspects.keySet());
     if (damaged.isEmpty() && !unannounced) {
       retryNanos = FIRST_RETRY_NANOS;
     } else {
@@ -177,8 +209,14 @@ public final class GroupState {
     keepUnsettled();
   }
 
-  /** Ends a round that was broken off. */
+  /** Ends a round that an error broke off. */
   public synchronized void fail(long now) {
+    failures++;
+    abandon(now);
+  }
+
+  /** Ends a round that {@link #isOutdated}. */
+  public synchronized void abandon(long now) {
     lookAgainAt = Long.MAX_VALUE;
     retryLater(now);
     keepUnsettled();
@@ -200,7 +238,7 @@ public final class GroupState {
       return false;
     }
     Set<Long> offsets = suspects.computeIfAbsent(block, _ -> new HashSet<>());
-    return offsets.size() < MOST_SUSPECTS_PER_BLOCK && offsets.add(offset);
+    return offsets.add(offsets.size() < MOST_SUSPECTS_PER_BLOCK ? offset : GroupPlanner.ANYWHERE);
   }
 
   private void retryLater(long now) {

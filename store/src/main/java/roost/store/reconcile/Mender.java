@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,11 +59,13 @@ final class Mender {
    * Returns once every range is good and durable.
    *
    * @param onDamage runs when a frame turns out to be bad or missing
+   * @param onGain takes the number of bytes that became good and durable, even if the mend fails
    */
-  void mend(Mend mend, GroupLocation location, Traffic traffic, Runnable onDamage)
+  void mend(
+      Mend mend, GroupLocation location, Traffic traffic, Runnable onDamage, LongConsumer onGain)
       throws IOException, InterruptedException {
     try (Repair repair = new Repair(mend, localWorker.withoutSelf(location), traffic, onDamage)) {
-      repair.run();
+      repair.run(onGain);
     }
   }
 
@@ -98,13 +101,16 @@ final class Mender {
       trustsOwnFrames = !folder.hasFailedSync(block);
     }
 
-    void run() throws IOException, InterruptedException {
+    void run(LongConsumer onGain) throws IOException, InterruptedException {
       for (Range range : mend.ranges()) {
         mendRange(range);
       }
       // An earlier run may have written frames and died before it synced them.
       if (file != null || folder.isUnfinished(block)) {
         sync(file());
+      }
+      if (trustsOwnFrames && !zeroedNeighbours) {
+        onGain.accept(fetchedBytes);
       }
       if (unavailable != null) {
         throw unavailable;

@@ -18,6 +18,9 @@ import roost.wire.proto.WorkerInfo;
 class GroupStateTest {
   private static final long MINUTE = Duration.ofMinutes(1).toNanos();
 
+  private static final TreeMap<Long, Copy> ONE_BLOCK =
+      new TreeMap<>(Map.of(7L, new Copy(5000, false)));
+
   private final GroupState state = new GroupState(1, "me", "ours");
 
   @Test
@@ -53,6 +56,39 @@ class GroupStateTest {
     state.report(beat);
 
     assertThat(beat.getComplete(0).getBytes()).isEqualTo(100);
+  }
+
+  @Test
+  void damageThatIsMetDuringAMendOfTheSameBlockBringsAnotherRound() throws RoostException {
+    state.assign(Assignment.newBuilder().setGroup(1).setEpoch(1).build());
+    Manifest manifest = smallFiles(2);
+    state.suspect(7, 0);
+    state.begin();
+    Plan plan = state.plan(manifest, ONE_BLOCK, 0, 0);
+    state.markDamaged(7);
+    state.suspect(7, 20);
+    state.mended(7);
+    state.finish(manifest, plan, ONE_BLOCK, 0);
+
+    assertThat(state.isDue(0)).isTrue();
+  }
+
+  @Test
+  void noReportOfDamageIsDroppedHoweverManyABlockHas() throws RoostException {
+    for (int file = 0; file < 40; file++) {
+      state.suspect(7, 20L * file);
+    }
+    state.begin();
+
+    assertThat(state.plan(smallFiles(40), ONE_BLOCK, 0, 0).mends().getFirst().ranges()).hasSize(40);
+  }
+
+  private static Manifest smallFiles(int count) {
+    BlockState.Builder block = BlockState.newBuilder().setBlock(7);
+    for (int file = 0; file < count; file++) {
+      block.addLive(20L * file).addLive(20L * file + 10);
+    }
+    return manifest().addBlocks(block).build();
   }
 
   private void reconcileAsHolder(long now) throws RoostException {
