@@ -138,6 +138,8 @@ class PlacementTest {
       cluster.writeEverywhere(8);
       cluster.start("r2w2");
       cluster.writeEverywhere(8);
+      // With no time in service it would be in a restart loop, and be replaced.
+      cluster.run(6);
       counts.add(cluster.groups().size());
     }
 

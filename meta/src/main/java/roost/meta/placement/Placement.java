@@ -90,16 +90,21 @@ public final class Placement {
     }
     List<String> avoid =
         request.getAvoidList().stream().filter(name -> !name.equals(request.getHead())).toList();
-    List<String> cutOff =
-        roster.cutOff().stream().filter(name -> !name.equals(request.getHead())).toList();
-    List<String> doubted = Stream.concat(cutOff.stream(), avoid.stream()).toList();
+    List<String> unreliable =
+        pool.names().stream()
+            .filter(name -> roster.cutOff().contains(name) || roster.isUnsteady(name))
+            .filter(name -> !name.equals(request.getHead()))
+            .toList();
+    List<String> doubted = Stream.concat(unreliable.stream(), avoid.stream()).toList();
     Trio trio =
         preferred(request, doubted, pool)
             .or(() -> takeTurn(request.getHead(), doubted, pool))
             // A writer whose earlier head was cut off blames the healthy workers.
             .or(
                 () ->
-                    cutOff.isEmpty() ? Optional.empty() : takeTurn(request.getHead(), cutOff, pool))
+                    unreliable.isEmpty()
+                        ? Optional.empty()
+                        : takeTurn(request.getHead(), unreliable, pool))
             // A worker that failed one writer but still reports is better than no write.
             .or(() -> takeTurn(request.getHead(), List.of(), pool))
             .orElseThrow(() -> refusal(request.getHead(), pool));

@@ -89,6 +89,7 @@ final class Evacuation {
     Candidates spread =
         roomy
             .require(target -> racks.applyAsLong(target) >= Math.min(2, racksInService))
+            .greatest(round::millisSinceFailure)
             .prefer(target -> racks.applyAsLong(target) == 2);
     if (spread.workers().isEmpty()) {
       String where = roomy.workers().isEmpty() ? "on a third machine" : "in a second rack";
