@@ -140,6 +140,14 @@ public final class JobShuffle implements AutoCloseable {
     }
   }
 
+  /** Takes the scheduler's word on which of this worker's outputs later jobs may adopt. */
+  public void keep(List<Long> outputs) {
+    Parts known = parts;
+    if (known != null) {
+      outputs.forEach(known.source::accepted);
+    }
+  }
+
   /** Tells a new scheduler which partitions are ready. */
   public void reportAgain() {
     Parts known = parts;

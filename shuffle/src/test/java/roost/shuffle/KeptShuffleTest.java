@@ -139,6 +139,18 @@ class KeptShuffleTest {
   }
 
   @Test
+  void anAttemptThatWasNotAcceptedLeavesNothingToAdopt() throws Exception {
+    files.add(40);
+    try (TestJob job = cluster.keptJob(PARTITIONS, PARTITIONS)) {
+      job.acceptsMaps = false;
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(job.mapKept(0, cluster.worker(0), files, _ -> List.of())).containsExactly(40);
+      }
+    }
+    assertThat(night(PARTITIONS)).containsExactly(40);
+  }
+
+  @Test
   void partsNeedNotBeThePartitions() throws Exception {
     assertThat(night(List.of())).isEmpty();
     assertThat(night(List.of("000", "15", "3", "301", "301", "6", "999", "a"))).isEmpty();

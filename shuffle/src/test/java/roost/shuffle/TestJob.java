@@ -60,6 +60,7 @@ final class TestJob implements AutoCloseable {
   final List<OutputsMissing> missing = new CopyOnWriteArrayList<>();
   final Set<String> barred = new HashSet<>();
   boolean mirrorsBarred;
+  boolean acceptsMaps = true;
   final Layout layout;
   private final TestCluster cluster;
   private final JobRecord record;
@@ -140,11 +141,10 @@ final class TestJob implements AutoCloseable {
   void map(int map, Worker worker, List<Pair> pairs) throws IOException {
     try (MapOutput output = begin(worker)) {
       emit(output, Origin.ofMap(output.id(), map), pairs);
-      output.flush();
+      long digest = output.takeDigest();
       output.finish(
-          OutputEnd.newBuilder().setMap(map).setDigest(output.digest()),
-          KeptCells.getDefaultInstance());
-      made.put(map, new Made(worker, output.id(), output.digest()));
+          OutputEnd.newBuilder().setMap(map).setDigest(digest), KeptCells.getDefaultInstance());
+      made.put(map, new Made(worker, output.id(), digest));
     }
   }
 
@@ -204,6 +204,9 @@ final class TestJob implements AutoCloseable {
       }
       output.finish(end, cells.build());
       made.put(map, new Made(worker, output.id(), 1));
+      if (acceptsMaps) {
+        shuffles.get(worker).keep(List.of(output.id()));
+      }
     }
     return fresh;
   }

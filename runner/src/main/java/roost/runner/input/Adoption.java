@@ -61,6 +61,10 @@ public final class Adoption {
                     .thenComparingLong(FoundOutput::getOutput))
             .toList()) {
       KeptCells kept = KeptCells.parseFrom(output.getCells());
+      // The form names only the submitter's build, and workers are upgraded one by one.
+      if (!kept.getBuild().equals(Build.id())) {
+        continue;
+      }
       for (KeptCell cell : kept.getCellsList()) {
         found.put(
             new Address(cell.getBlock(), cell.getOffset(), cell.getCheck(), cell.getBytes()),

@@ -15,7 +15,7 @@ import roost.wire.proto.KeptCells;
  * without reading it. Thread-safe.
  */
 public final class CellLedger {
-  private final KeptCells.Builder cells = KeptCells.newBuilder();
+  private final KeptCells.Builder cells = KeptCells.newBuilder().setBuild(Build.id());
   private final Map<String, Integer> counterIndexes = new HashMap<>();
   private final Map<Integer, Long> counts = new LinkedHashMap<>();
   private final Set<ByteString> notices = new LinkedHashSet<>();
@@ -32,8 +32,9 @@ public final class CellLedger {
     counts.merge(index, amount, Long::sum);
   }
 
-  public synchronized void post(ByteString notice) {
-    notices.add(notice);
+  /** Returns whether it is new to the cell. */
+  public synchronized boolean post(ByteString notice) {
+    return notices.add(notice);
   }
 
   /** Ends a cell. An empty file has no address, and is mapped in every job. */
@@ -56,7 +57,10 @@ public final class CellLedger {
     notices.clear();
   }
 
-  public synchronized KeptCells cells() {
+  public synchronized KeptCells cells(Map<Integer, Long> digestsByNumber) {
+    for (KeptCell.Builder cell : cells.getCellsBuilderList()) {
+      cell.setDigest(digestsByNumber.getOrDefault(cell.getNumber(), 0L));
+    }
     return cells.build();
   }
 }

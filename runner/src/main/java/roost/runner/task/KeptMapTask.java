@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Emitter;
+import roost.api.FileId;
 import roost.api.Mapper;
 import roost.api.Pipeline;
 import roost.runner.attempt.Attempt;
@@ -16,6 +18,7 @@ import roost.runner.input.Adoption;
 import roost.runner.input.Cell;
 import roost.runner.input.CellLedger;
 import roost.shuffle.records.Origin;
+import roost.shuffle.task.Digest;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptCell;
 
@@ -31,6 +34,10 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   private final CellLedger ledger = new CellLedger();
 
   private KeySample sample = new KeySample(0);
+
+  /** A sum over the cells' records and notices, so the same whichever of them are adopted. */
+  private long digest;
+
   private boolean inCell;
   private boolean finishing;
 
@@ -67,18 +74,21 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
       }
     }
     map(fresh);
-    shuffle.finishKept(adoption.claims(), ledger.cells());
+    Map<Integer, Long> digests = shuffle.takeCellDigests();
+    digest += digests.values().stream().mapToLong(Long::longValue).sum();
+    shuffle.finishKept(digest, adoption.claims(), ledger.cells(digests));
   }
 
   /** Counts and posts what mapping the cell did. */
   private void repeat(Cell cell, Adoption.Earlier earlier) throws IOException {
     KeptCell kept = earlier.cell();
     report(cell, CellKeys.of(kept));
+    digest += kept.getDigest();
     for (int i = 0; i < kept.getCountersCount(); i++) {
       attempt.context().count(earlier.counters().get(kept.getCounters(i)), kept.getCounts(i));
     }
     for (ByteString notice : kept.getNoticesList()) {
-      shuffle.post(notice, StoredSplit.fileOf(cell.split()));
+      send(notice, StoredSplit.fileOf(cell.split()));
     }
     attempt.usage().setReusedInput(attempt.usage().getReusedInput() + cell.bytes());
   }
@@ -139,10 +149,14 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
       throw refusal("post after its last split");
     }
     ByteString copy = ByteString.copyFrom(notice.array(), notice.offset(), notice.length());
-    shuffle.post(copy, attempt.context().source());
-    if (inCell) {
-      ledger.post(copy);
+    if (!inCell || ledger.post(copy)) {
+      send(copy, attempt.context().source());
     }
+  }
+
+  private void send(ByteString notice, FileId file) throws IOException {
+    shuffle.post(notice, file);
+    digest += new Digest().add(notice.asReadOnlyByteBuffer()).boundTo(file.block(), file.offset());
   }
 
   @Override

@@ -2,6 +2,7 @@ package roost.runner.task;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,16 +105,32 @@ final class ShuffleWriter implements AutoCloseable {
   void finish() throws IOException {
     sendNotices();
     flush();
-    end(OutputEnd.newBuilder().setDigest(output.digest()), KeptCells.getDefaultInstance());
+    long digest = attempt.faults().call(output::takeDigest);
+    end(OutputEnd.newBuilder().setDigest(digest), KeptCells.getDefaultInstance());
   }
 
-  /** Any attempt of a kept pipeline's map stands for the same records, adopted or not. */
-  void finishKept(List<Claim> claims, KeptCells cells) throws IOException {
+  /** The digests of the records since the last call, by their cells' numbers. */
+  Map<Integer, Long> takeCellDigests() throws IOException {
+    Map<Integer, Long> byCell = new HashMap<>();
+    attempt
+        .faults()
+        .call(output::takeDigests)
+        .forEach(
+            (from, digest) -> {
+              // Those are the notices, whose order depends on what is adopted.
+              if (!from.equals(ofMap)) {
+                byCell.merge(from.cell(), digest, Long::sum);
+              }
+            });
+    return byCell;
+  }
+
+  /** The digest covers what the attempt adopted, too. */
+  void finishKept(long digest, List<Claim> claims, KeptCells cells) throws IOException {
     sendNotices();
     flush();
-
     end(
-        OutputEnd.newBuilder().setDigest(attempt.id().getPlan()).addAllClaims(claims),
+        OutputEnd.newBuilder().setDigest(digest).addAllClaims(claims),
         layout.isKept() ? cells : KeptCells.getDefaultInstance());
   }
 

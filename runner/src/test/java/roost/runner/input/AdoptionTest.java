@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.FoundOutput;
 import roost.wire.proto.InputSplit;
+import roost.wire.proto.KeptCells;
 
 class AdoptionTest {
   private final List<Cell> cells = IntStream.range(0, 64).mapToObj(AdoptionTest::file).toList();
@@ -32,7 +34,7 @@ class AdoptionTest {
     return FoundOutput.newBuilder()
         .setOutput(id)
         .setMadeMillis(id)
-        .setCells(ledger.cells().toByteString());
+        .setCells(ledger.cells(Map.of()).toByteString());
   }
 
   private List<Cell> mapped(Adoption adoption) {
@@ -53,6 +55,15 @@ class AdoptionTest {
     assertThat(adoption.claims())
         .map(claim -> claim.getOutput() + " " + claim.getCellsList())
         .containsExactlyInAnyOrder("1 [0, 10, 20, 60]", "2 [0, 10]");
+  }
+
+  @Test
+  void whatAnotherBuildMappedIsMappedAgain() throws IOException {
+    FoundOutput.Builder other = output(1, cells);
+    KeptCells.Builder kept = KeptCells.parseFrom(other.getCells()).toBuilder().setBuild("other");
+    other.setCells(kept.build().toByteString());
+
+    assertThat(mapped(new Adoption(List.of(other.build()), cells))).isEqualTo(cells);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import java.util.List;
 import java.util.OptionalLong;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.ErrorCode;
@@ -60,6 +61,7 @@ final class Outcomes {
     } else if (task.phase == Phase.MAP) {
       job.space.mapFinished(task.wasDone ? 0 : usage.getShuffleBytes());
       job.shuffle.acceptMap(task, attempt.worker, result);
+      job.shuffle.keepOutputs(attempt.worker, List.of(result));
     } else {
       stage.accept(task, result);
     }

@@ -102,6 +102,7 @@ final class Reconciler {
         take(job, task, worker, held);
       }
     }
+    job.shuffle.keepOutputs(worker, heldMaps);
   }
 
   private static void take(Job job, Task task, Worker worker, TaskResult held) {

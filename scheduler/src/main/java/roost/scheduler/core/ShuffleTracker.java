@@ -15,10 +15,12 @@ import java.util.stream.Stream;
 import roost.scheduler.plan.Planner;
 import roost.wire.Layout;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.KeepOutputs;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.Phase;
+import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
 
 /**
@@ -217,6 +219,20 @@ final class ShuffleTracker {
     tasks.maps.accept(task, result);
     sources.set(task.index, result, holder);
     addMapper(holder);
+  }
+
+  /** Lets later jobs adopt those of a worker's outputs that count for these maps. */
+  void keepOutputs(Worker holder, List<TaskResult> maps) {
+    KeepOutputs.Builder order = KeepOutputs.newBuilder().setJob(record.getId());
+    for (TaskResult map : maps) {
+      if (map.getAttempt().getJob() == record.getId()
+          && holder.equals(sources.sourceOf(map.getAttempt().getTask(), map.getOutput()))) {
+        order.addOutputs(map.getOutput());
+      }
+    }
+    if (order.getOutputsCount() > 0 && record.getBoundaries().getKept().getId() != 0) {
+      context.send(holder, SchedulerOrder.newBuilder().setKeep(order));
+    }
   }
 
   /** Whether a map could do with this output, which a worker says that it holds. */

@@ -12,7 +12,6 @@ import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
@@ -80,7 +79,9 @@ public final class Planner {
     if (spec.getInput().isEmpty()) {
       PlannedTask task = PlannedTask.withoutInput(UNKNOWN_COST);
       List<PlannedTask> maps = Collections.nCopies(Math.max(1, spec.getMaps()), task);
-      return new Plan(maps, spec.hasReduces() ? spec.getReduces() : 1, Sample.NONE, 1, tasks);
+      int reduces = spec.hasReduces() ? spec.getReduces() : 1;
+      Sample sample = needsBoundaries(job, reduces) ? Sample.of(job, List.of()) : Sample.NONE;
+      return new Plan(maps, reduces, sample, 1, tasks);
     }
     try (Spool pieces = new Spool(scratch, 0)) {
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
@@ -130,9 +131,8 @@ public final class Planner {
     List<PlannedTask> maps = cuts.stream().flatMap(cut -> cut.maps.stream()).toList();
     checkRange("maps", maps.size(), 0, MOST_MAPS);
     spool.flush();
-    Sample check = sampler == null ? Sample.NONE : Sample.ofCheck(job);
     Sample sample =
-        Sample.join(Stream.concat(Stream.of(check), cuts.stream().map(Cut::sample)).toList());
+        sampler == null ? Sample.NONE : Sample.of(job, cuts.stream().map(Cut::sample).toList());
     long files = (cost - bytes) / Piece.FILE_COST;
     return new Plan(
         maps, reduces, sample, WeightedKeys.shareOfCellKeys(files, bytes, reduces), spool);

@@ -22,11 +22,19 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
   /** More than a task's windows cost, so that the check starts before them. */
   private static final long CHECK_COST = 4 << 20;
 
+  /** Joins the parts of a job's sample. Its check needs a task, even with nothing to sample. */
+  static Sample of(JobRecord job, List<Sample> parts) {
+    Sample all = join(Stream.concat(Stream.of(ofCheck(job)), parts.stream()).toList());
+    return all.tasks.isEmpty()
+        ? new Sample(List.of(PlannedTask.withoutInput(CHECK_COST)), List.of())
+        : all;
+  }
+
   /**
    * The first task runs the job's check, and all maps wait for it. So it gets no window, and runs
    * where the largest of the job's files is stored. See journal/table-reading.md.
    */
-  static Sample ofCheck(JobRecord job) {
+  private static Sample ofCheck(JobRecord job) {
     if (job.getSpec().getReferencesCount() == 0) {
       return NONE;
     }
@@ -43,7 +51,7 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
         .orElse(NONE);
   }
 
-  static Sample join(List<Sample> parts) {
+  private static Sample join(List<Sample> parts) {
     return new Sample(
         parts.stream().flatMap(part -> part.tasks.stream()).toList(),
         parts.stream().flatMap(part -> part.hits.stream()).toList());

@@ -31,6 +31,7 @@ import roost.wire.proto.KeptLayout;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
+import roost.wire.proto.TaskResult;
 import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
@@ -51,6 +52,27 @@ class KeptShuffleTest {
     assertThat(logged.getKept().getId()).isNotZero();
     assertThat(logged.getKept().getKeysList()).isEqualTo(keys("c", "e", "g"));
     assertThat(script.running(MAP)).hasSize(3).allMatch(run -> sourcesOf(run).isEmpty());
+  }
+
+  @Test
+  void onlyAnAcceptedAttemptsOutputIsKeptAndANewSessionHearsOfItAgain() {
+    begin(4);
+    Run failed = script.running(MAP).getFirst();
+    Run accepted = script.running(MAP).getLast();
+    script.fail(failed, AttemptFailure.Blame.TASK, "It failed in close()");
+    script.finish(accepted);
+    TaskResult.Builder held = Script.resultOf(accepted);
+    assertThat(keptOutputs()).containsExactly(held.getOutput());
+
+    script.attach(Script.hello(accepted.worker()).addJobs(JOB).addHeldMaps(held));
+    assertThat(keptOutputs()).containsExactly(held.getOutput(), held.getOutput());
+  }
+
+  private List<Long> keptOutputs() {
+    return WORKERS.stream()
+        .flatMap(worker -> script.ordersTo(worker).stream())
+        .flatMap(order -> order.getKeep().getOutputsList().stream())
+        .toList();
   }
 
   @Test

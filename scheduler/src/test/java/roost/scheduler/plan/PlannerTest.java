@@ -172,8 +172,19 @@ class PlannerTest {
     Plan plan = plan(spec().setRangePartitioned(true).setReduces(3), List.of());
 
     assertThat(plan.maps()).isEmpty();
-    assertThat(plan.sample().tasks()).isEmpty();
     assertThat(plan.reduces()).isEqualTo(3);
+  }
+
+  @Test
+  void theCheckGetsATaskEvenWithNothingToSample() throws IOException {
+    JobSpec.Builder ranged = spec().setRangePartitioned(true).setReduces(3);
+    for (Plan plan :
+        List.of(
+            plan(ranged, List.of()),
+            plan(ranged, List.of(file("/in/empty"))),
+            plan(ranged.clone().clearInput(), List.of()))) {
+      assertThat(splitsOf(plan.sample().tasks())).containsExactly(List.of());
+    }
   }
 
   @Test

@@ -52,8 +52,11 @@ final class FakeAttempt {
               .setSummary(read.isEmpty() ? "" : "" + read.hashCode());
       case FINISH ->
           result.setSummary(finisherSummary(launch.getCountersList(), launch.getNotesList()));
-      default ->
+      default -> {
+        if (input.group() != PlannedTask.NO_GROUP) {
           result.addKeysPerSplit(1).addSampledKeys(ByteString.copyFromUtf8("k" + id.getTask()));
+        }
+      }
     }
     if (launch.hasGathered()) {
       result.addFiles(NamedFile.newBuilder().setPath("gathered").setData(launch.getGathered()));

@@ -254,8 +254,7 @@ final class Simulation {
   }
 
   long digestOf(AttemptId map) {
-    boolean kept = log.jobs.get(map.getJob()).getBoundaries().hasKept();
-    return !kept && random.nextDouble() < fickleChance ? -1 - random.nextInt(3) : map.getTask();
+    return random.nextDouble() < fickleChance ? -1 - random.nextInt(3) : map.getTask();
   }
 
   FakeWorker worker(WorkerInfo info) {

@@ -1,7 +1,9 @@
 package roost.shuffle.source;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
@@ -20,7 +22,7 @@ public final class JobSource implements AutoCloseable {
   /** A full batch and the largest record fit well within this. */
   private static final int MOST_BATCH_BYTES = 2 * Slice.MOST_RECORD_BYTES;
 
-  /** Is offered each finished output. */
+  /** Is offered the output of each attempt that the scheduler has accepted. */
   public interface Keeper {
     /** Returns whether the output is now the keeper's to drop. */
     boolean keep(Output output, KeptCells cells);
@@ -31,6 +33,7 @@ public final class JobSource implements AutoCloseable {
   private final Keeper keeper;
   private final JobLog log;
   private final Set<Output> own = new HashSet<>();
+  private final Map<Long, KeptCells> cellsByOutput = new HashMap<>();
   private boolean closed;
 
   public JobSource(Outputs outputs, ShuffleFolder folder, int partitions, Keeper keeper) {
@@ -109,7 +112,14 @@ public final class JobSource implements AutoCloseable {
     check(output);
     output.finish(end);
     log.add(output, JobLog.END);
-    if (keeper.keep(output, cells)) {
+    cellsByOutput.put(output.id(), cells);
+  }
+
+  /** An attempt may yet fail or lose after it has handed everything over, so this comes later. */
+  public synchronized void accepted(long id) {
+    KeptCells cells = cellsByOutput.remove(id);
+    Output output = outputs.get(id);
+    if (!closed && cells != null && output != null && keeper.keep(output, cells)) {
       own.remove(output);
     }
   }

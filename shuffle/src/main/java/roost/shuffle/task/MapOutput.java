@@ -5,9 +5,8 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Bytes;
@@ -15,7 +14,6 @@ import roost.shuffle.records.Batch;
 import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
 import roost.shuffle.records.SortedRecords;
-import roost.shuffle.records.Stretch;
 import roost.shuffle.streams.Payloads;
 import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
@@ -28,21 +26,17 @@ import roost.wire.rpc.Exchange;
 /** Cuts what a map emits into slices, and hands them to its worker in batches. For one thread. */
 public final class MapOutput implements AutoCloseable {
   private static final SecureRandom IDS = new SecureRandom();
-  private static final long MULTIPLIER = 0xBF58476D1CE4E5B9L;
 
   private final long id;
   private final Exchange worker;
   private final int batchBytes;
   private final @Nullable Slice[] slices;
-  private final @Nullable Digest[] digests;
+  private final OriginDigests digests = new OriginDigests();
   private final BitSet filled = new BitSet();
   private int bytes;
   private int records;
   private int batches;
   private long sent;
-
-  /** Two CRCs with different polynomials make 64 bits, at the speed of the processor's own. */
-  private record Digest(CRC32C first, CRC32 second) {}
 
   /** Takes over an exchange that was opened with the same id. */
   public MapOutput(long id, Exchange worker, int partitions, int batchBytes) {
@@ -50,7 +44,6 @@ public final class MapOutput implements AutoCloseable {
     this.worker = worker;
     this.batchBytes = batchBytes;
     slices = new Slice[partitions];
-    digests = new Digest[partitions];
   }
 
   public static long newId() {
@@ -90,7 +83,7 @@ public final class MapOutput implements AutoCloseable {
       Slice slice = Objects.requireNonNull(slices[partition]);
       Batch.describe(index, id, batches, partition, slice.records(), slice.bytes());
       contents.add(slice.bytes());
-      addToDigest(partition, slice);
+      slice.stretches(id).forEach(stretch -> digests.add(partition, stretch));
     }
     put(PutPart.newBuilder().setBatch(index).setBytes(bytes), contents);
     for (Slice slice : slices) {
@@ -105,29 +98,15 @@ public final class MapOutput implements AutoCloseable {
     batches++;
   }
 
-  /** Leaves the stretches' headers out, since where batches end depends on the worker. */
-  private void addToDigest(int partition, Slice slice) {
-    Digest digest = digests[partition];
-    if (digest == null) {
-      digest = new Digest(new CRC32C(), new CRC32());
-      digests[partition] = digest;
-    }
-    for (Stretch stretch : slice.stretches(id)) {
-      digest.first.update(stretch.bytes().duplicate());
-      digest.second.update(stretch.bytes());
-    }
+  /** Flushes, and hashes the records of each origin. No more of those origins' may follow. */
+  public Map<Origin, Long> takeDigests() throws RoostException {
+    flush();
+    return digests.take();
   }
 
-  /** A hash of the records that have been flushed, in each partition's order. */
-  public long digest() {
-    long hash = 1;
-    for (Digest digest : digests) {
-      hash ^=
-          digest == null ? 0 : digest.first.getValue() << Integer.SIZE | digest.second.getValue();
-      hash *= MULTIPLIER;
-      hash ^= hash >>> 31;
-    }
-    return hash;
+  /** The same, as one hash. */
+  public long takeDigest() throws RoostException {
+    return takeDigests().values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns once the worker holds the whole output. */

@@ -125,7 +125,7 @@ final class User {
 
   private JobSpec.Builder anyJob() {
     boolean fickle = world.chance(0.5);
-    boolean kept = !fickle && world.chance(0.6);
+    boolean kept = world.chance(0.5);
     return JobSpec.newBuilder()
         .setInput(world.pick(FOLDERS))
         .setOutput("/out/" + world.random.nextInt(12))
@@ -133,7 +133,7 @@ final class User {
         .setReduces(world.pick(List.of(0, 1, 2, 5, 12)))
         .setSplittable(world.chance(0.7))
         .setRangePartitioned(kept || world.chance(0.3))
-        .setKeptForm(kept ? "sums" : "")
+        .setKeptForm(kept ? "sums " + fickle : "")
         .setHasGatherer(world.chance(0.4))
         .setHasFinisher(world.chance(0.5))
         .addArgs(world.chance(0.04) ? Sums.DOOMED : fickle ? Sums.FICKLE : "");

@@ -86,9 +86,12 @@ final class Agent implements SchedulerLink.Party {
       case MAP_OUTPUTS -> known(order.getMapOutputs().getJob()).home.name(order.getMapOutputs());
       case KEPT -> {
         KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(order.getKept().getJob());
-        kept.values().forEach(shuffle -> answer.addShuffles(shuffle.holding()));
+        kept.values().stream()
+            .filter(shuffle -> shuffle.form.equals(order.getKept().getForm()))
+            .forEach(shuffle -> answer.addShuffles(shuffle.holding()));
         link.send(WorkerEvent.newBuilder().setKept(answer));
       }
+      case KEEP -> known(order.getKeep().getJob()).keep(order.getKeep().getOutputsList());
       case FORGET_JOB -> {
         jobs.remove(order.getForgetJob());
         supervisor.forget(order.getForgetJob());

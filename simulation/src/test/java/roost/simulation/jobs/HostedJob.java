@@ -47,7 +47,8 @@ final class HostedJob {
     KeptLayout layout = setup.getJob().getBoundaries().getKept();
     return layout.getId() == 0
         ? null
-        : agent.kept.computeIfAbsent(layout.getId(), _ -> new Kept(layout));
+        : agent.kept.computeIfAbsent(
+            layout.getId(), _ -> new Kept(setup.getJob().getSpec().getKeptForm(), layout));
   }
 
   boolean has(String argument) {
@@ -56,9 +57,14 @@ final class HostedJob {
 
   void hold(Output output) {
     log.add(output);
-    if (kept() != null) {
-      kept().outputs.put(output.id(), output);
-      kept().jobByOutput.put(output.id(), id());
+  }
+
+  void keep(List<Long> accepted) {
+    for (Output output : log) {
+      if (accepted.contains(output.id())) {
+        kept().outputs.put(output.id(), output);
+        kept().jobByOutput.put(output.id(), id());
+      }
     }
   }
 

@@ -16,12 +16,14 @@ import roost.wire.proto.KeptLayout;
 
 /** What a worker has of one kept shuffle. It lasts as long as the worker's process. */
 final class Kept {
+  final String form;
   final KeptLayout layout;
   final Map<Long, Output> outputs = new LinkedHashMap<>();
   final Map<Long, Long> jobByOutput = new HashMap<>();
   final List<Lot> lots = new ArrayList<>();
 
-  Kept(KeptLayout layout) {
+  Kept(String form, KeptLayout layout) {
+    this.form = form;
     this.layout = layout;
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
 import roost.simulation.store.Frame;
 import roost.simulation.store.Place;
@@ -23,6 +24,7 @@ final class Mapping {
   private final int records;
   private final Set<Place> toRead;
   private final List<Claim> claims = new ArrayList<>();
+  private long adoptedDigest;
 
   /** Sources answer at once, or not at all. */
   Mapping(Agent agent, HostedJob job, Launch launch, List<Place> input) {
@@ -34,9 +36,25 @@ final class Mapping {
     for (WorkerInfo source : launch.getKeptSourcesList()) {
       Kept kept = agent.agents.get(source.getName()).kept.get(job.kept().layout.getId());
       if (kept != null && agent.node.world.chance(0.9)) {
-        claims.addAll(kept.claim(source.getName(), job.id(), toRead));
+        for (Claim claim : kept.claim(source.getName(), job.id(), toRead)) {
+          Output earlier = kept.outputs.get(claim.getOutput());
+          claims.add(claim);
+          adoptedDigest +=
+              digest(
+                  BitSets.ofRanges(claim.getCellsList()).stream()
+                      .mapToObj(earlier.cells()::get)
+                      .toList(),
+                  earlier.salt());
+        }
       }
     }
+  }
+
+  /** As in a runner, a sum over the cells. */
+  private static long digest(List<Place> cells, long salt) {
+    return cells.stream()
+        .mapToLong(cell -> Sums.hash(List.of((long) cell.hashCode(), salt, 0L)))
+        .sum();
   }
 
   int records() {
@@ -62,8 +80,8 @@ final class Mapping {
       agent.node.world.reach(RarePath.KEPT_OUTPUT_ADOPTED);
     }
     OutputEnd.Builder end =
-        OutputEnd.newBuilder().setMap(map).setDigest(Sums.hash(List.of((long) map, salt)));
+        OutputEnd.newBuilder().setMap(map).setDigest(adoptedDigest + digest(toRead(), salt));
     end.setBatches(1).addAllClaims(claims);
-    return new Output(agent.node.world.random.nextLong(), end.build(), entries, toRead());
+    return new Output(agent.node.world.random.nextLong(), end.build(), entries, toRead(), salt);
   }
 }

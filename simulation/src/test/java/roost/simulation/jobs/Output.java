@@ -10,7 +10,7 @@ import roost.wire.proto.OutputEnd;
  *
  * @param cells the frames that it read itself, which a later map may adopt if the job is kept
  */
-record Output(long id, OutputEnd end, List<Output.Entry> entries, List<Place> cells) {
+record Output(long id, OutputEnd end, List<Output.Entry> entries, List<Place> cells, long salt) {
   /** A record, or a notice, which has no cell. */
   record Entry(int partition, ByteString key, long value, int cell) {}
 }

@@ -96,6 +96,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       case KILL -> supervisor.kill(order.getKill());
       case MAP_OUTPUTS ->
           job(order.getMapOutputs().getJob()).shuffle.sources(order.getMapOutputs());
+      case KEEP -> job(order.getKeep().getJob()).shuffle.keep(order.getKeep().getOutputsList());
       case FORGET_JOB -> forget(order.getForgetJob());
       case KEPT -> Thread.startVirtualThread(() -> answer(order.getKept()));
       case HOMES_CHANGED, SOURCES_CHANGED, KIND_NOT_SET -> {}
