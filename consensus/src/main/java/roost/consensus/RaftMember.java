@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.consensus.raft.Divergence;
 import roost.consensus.raft.Limits;
 import roost.consensus.raft.Member;
 import roost.wire.RoostException;
@@ -38,11 +39,15 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
 
   /** Shutdown hooks are skipped, since they would wait for the thread that has failed. */
   private static void halt(MemberConfig config, Throwable cause) {
-    LOG.error(
-        "The metadata node {} stops. If {} is damaged, empty it and start the node again.",
-        config.name(),
-        config.folder(),
-        cause);
+    if (cause instanceof Divergence) {
+      LOG.error("The metadata node {} stops. {}", config.name(), cause.getMessage());
+    } else {
+      LOG.error(
+          "The metadata node {} stops. If {} is damaged, empty it and start the node again.",
+          config.name(),
+          config.folder(),
+          cause);
+    }
     Runtime.getRuntime().halt(1);
   }
 

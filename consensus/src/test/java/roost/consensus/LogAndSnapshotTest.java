@@ -1,5 +1,6 @@
 package roost.consensus;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.consensus.raft.Limits;
 import roost.folders.Trees;
 
@@ -87,6 +90,33 @@ class LogAndSnapshotTest {
       assertThatThrownBy(group::startAll)
           .hasMessageContaining("Cannot open the log")
           .hasMessageContaining("Empty the node's folder");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a flipped bit", "zeros", "a shorter file"})
+  void damageToTheLastAcknowledgedEntryIsNoTornWrite(String damage) throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      group.write(10);
+      group.assertAllHoldAcknowledged();
+      group.stopAll();
+      for (String name : group.names) {
+        // As after a crash, the state lacks the last entries.
+        Trees.delete(group.folder(name).resolve("replica-1/state"));
+        Path segment = segments(group.folder(name)).getLast();
+        byte[] bytes = Files.readAllBytes(segment);
+        int at = new String(bytes, ISO_8859_1).indexOf("write 9");
+        switch (damage) {
+          case "a flipped bit" -> bytes[at] ^= 1;
+          case "zeros" -> Arrays.fill(bytes, at, bytes.length, (byte) 0);
+          default -> bytes = Arrays.copyOf(bytes, at);
+        }
+        Files.write(segment, bytes);
+
+        assertThatThrownBy(() -> group.start(List.of(name)))
+            .hasMessageContaining("is missing or damaged");
+        assertThat(segment).hasBinaryContent(bytes);
+      }
     }
   }
 

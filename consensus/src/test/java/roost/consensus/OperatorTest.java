@@ -1,9 +1,12 @@
 package roost.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.consensus.raft.Divergence;
 import roost.wire.Census;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
@@ -69,6 +73,44 @@ class OperatorTest {
       group.write(writes);
       group.startAll().assertAllHoldAcknowledged();
     }
+  }
+
+  @Test
+  void aMemberThatIsContradictedWithoutARecoveryStopsAndKeepsItsHistory() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      List<String> ahead = List.of("c");
+      group.write(10);
+      group.assertAllHoldAcknowledged();
+      group.stopAll();
+      group.backUp(group.names);
+      group.startAll().write(50);
+      group.assertAllHoldAcknowledged();
+      long lostTerm = lastTerm(group);
+      group.stopAll();
+      Path newer = Files.move(group.folder("c"), root.resolve("newer"));
+      group.restore(group.names);
+      while (lastTerm(group.startAll()) <= lostTerm) {
+        group.stopAll();
+      }
+      group.write(100);
+      group.stop(ahead);
+      group.wipe(ahead);
+      Files.move(newer, group.folder("c"));
+
+      group.start(ahead);
+
+      assertThat(group.node("c").failure)
+          .succeedsWithin(Duration.ofSeconds(60), THROWABLE)
+          .isInstanceOf(Divergence.class)
+          .hasMessageContaining("its folder keeps them");
+      try (View.Snapshot kept = group.node("c").member.readLocal()) {
+        assertThat(TestNode.commands(kept)).isEqualTo(group.acknowledged.subList(0, 60));
+      }
+    }
+  }
+
+  private static long lastTerm(TestGroup group) {
+    return group.leader().status().getLastEntry().getTerm();
   }
 
   @Test

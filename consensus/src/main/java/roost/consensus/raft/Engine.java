@@ -101,6 +101,9 @@ final class Engine implements AutoCloseable {
       if (position.compareTo(replica.applied()) <= 0 || old.log().contains(position)) {
         return;
       }
+      if (Divergence.contradicts(position, replica.applied())) {
+        requireRecovery(position.getTerm());
+      }
       try {
         restartFrom(old, staged);
       } catch (IOException | RuntimeException e) {
@@ -111,6 +114,22 @@ final class Engine implements AutoCloseable {
     } finally {
       restarting.writeLock().unlock();
     }
+  }
+
+  /**
+   * A leader contradicts the applied state. Stops the member, unless a recovery has led to that.
+   */
+  void requireRecovery(long leaderTerm) throws Divergence {
+    TermIndex applied = replica.applied();
+    if (Divergence.recoveredSince(applied, leaderTerm)) {
+      LOG.warn("{} gives up its history up to {}, after a recovery", peers.self(), applied);
+      return;
+    }
+    // Or the next start would take these entries for uncommitted ones, and let them be replaced.
+    replica.store().flush();
+    Divergence divergence = new Divergence(applied, leaderTerm);
+    listener.failed(divergence);
+    throw divergence;
   }
 
   private void restartFrom(Ratis old, MemberFolder.ReplicaFolder staged) throws IOException {

@@ -5,7 +5,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import roost.consensus.admission.Standing;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -56,7 +55,9 @@ final class Gate {
       return answer.setBody(Transport.wrap(engine.with(ratis -> ratis.append(request)))).build();
     }
     synchronized (appending) {
-      if (request.getLeaderTerm() >= engine.role().term() && diverges(request, replica.applied())) {
+      if (request.getLeaderTerm() >= engine.role().term()
+          && Divergence.contradicts(request, replica.applied())) {
+        engine.requireRecovery(request.getLeaderTerm());
         return answer.setDiverged(true).build();
       }
       AppendEntriesReplyProto reply = engine.with(ratis -> ratis.append(request));
@@ -73,19 +74,5 @@ final class Gate {
     return RaftAnswer.newBuilder()
         .setIncarnation(standing.incarnation())
         .setVoter(standing.voter());
-  }
-
-  /** Whether the leader's log contradicts what was applied here, as only a recovery can cause. */
-  private static boolean diverges(AppendEntriesRequestProto request, TermIndex applied) {
-    return (request.hasPreviousLog()
-            && contradicts(TermIndex.valueOf(request.getPreviousLog()), applied))
-        || request.getEntriesList().stream()
-            .anyMatch(entry -> contradicts(TermIndex.valueOf(entry), applied));
-  }
-
-  private static boolean contradicts(TermIndex logged, TermIndex applied) {
-    return logged.getIndex() == applied.getIndex()
-        ? logged.getTerm() != applied.getTerm()
-        : logged.getIndex() < applied.getIndex() && logged.getTerm() > applied.getTerm();
   }
 }

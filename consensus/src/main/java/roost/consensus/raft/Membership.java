@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +26,6 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(20);
   private static final Duration RECOVERY_POLL = Duration.ofMillis(50);
-
-  /** A recovery skips more terms than absent members can have used, so none is used twice. */
-  private static final long SKIPPED_TERMS = 1_000_000;
 
   private final Peers peers;
   private final Engine engine;
@@ -131,8 +127,7 @@ final class Membership {
     try {
       if (!absent.isEmpty()) {
         LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
-        long skipped = SKIPPED_TERMS + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS);
-        engine.with(ratis -> ratis.skipTerms(skipped));
+        engine.with(ratis -> ratis.skipTerms(Divergence.termsForRecovery()));
         driver.excuse(absent);
       }
       return RecoverReply.newBuilder().setLeader(awaitLeader()).addAllAbsent(absent).build();

@@ -1,7 +1,6 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +38,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.admission.Standing;
 import roost.consensus.storage.MemberFolder;
-import roost.folders.Syncs;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -52,6 +50,7 @@ final class Ratis implements AutoCloseable {
 
   private final ClientId client = ClientId.randomId();
   private final Peers peers;
+  private final Engine.Listener listener;
   private final LogFolder files;
   private final Trimmer trimmer;
   private final Transport transport;
@@ -71,6 +70,7 @@ final class Ratis implements AutoCloseable {
       Engine.Listener listener)
       throws IOException {
     this.peers = peers;
+    this.listener = listener;
     MemberFolder.ReplicaFolder current = folder.current();
     files = new LogFolder(current);
     trimmer = new Trimmer(replica, limits.trimBytes());
@@ -84,8 +84,11 @@ final class Ratis implements AutoCloseable {
             listener);
     List<RaftPeer> members =
         peers.names().stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
-    // A killed process may have left entries that were written but not synced.
-    Syncs.syncTree(Files.createDirectories(current.raft()));
+    try {
+      files.prepare(trimmer.floor().getIndex());
+    } catch (IOException | RuntimeException e) {
+      throw cannotOpen(current, e);
+    }
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(peers.self()))
@@ -98,28 +101,23 @@ final class Ratis implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(LogFolder.GROUP);
-      checkWhole(division.getRaftLog(), trimmer.floor().getIndex());
+      // The term's file has no checksum, and Ratis goes on if it can't write it.
+      long behind = lastEntry().getTerm() - division.getInfo().getCurrentTerm();
+      if (behind > 0) {
+        skipTerms(behind);
+      }
       files.syncPath();
     } catch (IOException | RuntimeException e) {
       server.close();
-      throw new IOException(
-          "Cannot open the log in %s: %s. Empty the node's folder, and the leader will refill it."
-              .formatted(current.raft(), JavaUtils.unwrapCompletionException(e).getMessage()),
-          e);
+      throw cannotOpen(current, e);
     }
   }
 
-  /** Only a torn end is normal. The log must follow on from the state, with no gap. */
-  private static void checkWhole(RaftLog log, long applied) throws IOException {
-    if (log.getStartIndex() < 0) {
-      return;
-    }
-    long last = Math.max(applied, log.getNextIndex() - 1);
-    for (long index = Math.min(applied + 1, log.getStartIndex()); index <= last; index++) {
-      if (log.getTermIndex(index) == null) {
-        throw new IOException("entry " + index + " is missing or damaged");
-      }
-    }
+  private static IOException cannotOpen(MemberFolder.ReplicaFolder folder, Exception cause) {
+    return new IOException(
+        "Cannot open the log in %s: %s. Empty the node's folder, and the leader will refill it."
+            .formatted(folder.raft(), JavaUtils.unwrapCompletionException(cause).getMessage()),
+        cause);
   }
 
   /** Answers once the vote is on disk. */
@@ -144,16 +142,34 @@ final class Ratis implements AutoCloseable {
     if (reply.getResult() != AppendResult.NOT_LEADER) {
       heardNanos = System.nanoTime();
     }
+    return namesEntries && reply.getResult() == AppendResult.SUCCESS
+        ? confirm(request, reply)
+        : reply;
+  }
+
+  /**
+   * Ratis checks an append's term under its lock, and changes the log later, outside it. A vote in
+   * between has not seen the entries, so their leader must not count them.
+   */
+  private AppendEntriesReplyProto confirm(
+      AppendEntriesRequestProto request, AppendEntriesReplyProto success) throws IOException {
+    long term = division.getInfo().getCurrentTerm();
+    if (term != request.getLeaderTerm()) {
+      return success.toBuilder().setResult(AppendResult.NOT_LEADER).setTerm(term).build();
+    }
     long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+    long last = previous + request.getEntriesCount();
     // Ratis waits for new entries only, yet a former leader's may still be on their way to disk.
-    if (reply.getResult() == AppendResult.SUCCESS
-        && log().getFlushIndex() < previous + request.getEntriesCount()) {
+    if (log().getFlushIndex() < last) {
       throw stillSyncing();
     }
-    if (namesEntries) {
-      files.syncTruncation();
+    try {
+      files.markSynced(last);
+    } catch (IOException e) {
+      listener.failed(e);
+      throw e;
     }
-    return reply;
+    return success;
   }
 
   private CompletableFuture<AppendEntriesReplyProto> startAppend(AppendEntriesRequestProto request)

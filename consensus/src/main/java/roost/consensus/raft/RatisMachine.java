@@ -1,6 +1,7 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -58,6 +59,8 @@ final class RatisMachine extends BaseStateMachine {
 
   private byte[] apply(TermIndex at, ByteString entry) {
     try {
+      // A leader's own copy is marked here, once for all that was committed together.
+      files.markSynced(committed());
       byte[] reply = replica.apply(at, entry);
       trimmer.count(entry.size());
       trimmer.flushIfDue(System.nanoTime());
@@ -68,6 +71,10 @@ final class RatisMachine extends BaseStateMachine {
       listener.failed(failure);
       throw failure;
     }
+  }
+
+  private long committed() throws IOException {
+    return getServer().join().getDivision(LogFolder.GROUP).getRaftLog().getLastCommittedIndex();
   }
 
   @Override
@@ -94,7 +101,12 @@ final class RatisMachine extends BaseStateMachine {
 
   @Override
   public CompletableFuture<Void> truncate(long index) {
-    files.noteTruncation();
+    try {
+      files.markTruncation(index);
+    } catch (IOException e) {
+      listener.failed(e);
+      throw new UncheckedIOException(e);
+    }
     return CompletableFuture.completedFuture(null);
   }
 

@@ -16,7 +16,7 @@ final class RatisSettings {
   static final int MOST_PROPOSALS = 4096;
   static final int MOST_PROPOSED_BYTES = 2 * MAX_COMMAND_BYTES;
 
-  private static final int MAX_ENTRY_BYTES = MAX_COMMAND_BYTES + 1024;
+  static final int MAX_ENTRY_BYTES = MAX_COMMAND_BYTES + 1024;
 
   private RatisSettings() {}
 
@@ -45,7 +45,7 @@ final class RatisSettings {
     Log.setPreallocatedSize(settings, SizeInBytes.ONE_MB);
     Log.setSegmentCacheNumMax(settings, 3);
     Log.setSegmentCacheSizeMax(settings, SizeInBytes.valueOf("64MB"));
-    // A crash can tear the last write. Ratis then cuts the log there; we check what is left.
+    // A crash can tear the last write. Ratis then cuts the log there, if LogCheck agrees.
     Log.setCorruptionPolicy(settings, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setForceSyncNum(settings, 1024);
     Log.setAppendEntriesComposeEnabled(settings, false);

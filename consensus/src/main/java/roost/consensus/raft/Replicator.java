@@ -125,6 +125,10 @@ final class Replicator extends LogAppenderBase {
     sentRound = proof.round();
     heartbeatDueNanos = System.nanoTime() + HEARTBEAT.toNanos();
     sentCommit = getRaftLog().getLastCommittedIndex();
+    // A new leader may have changed the log between the reads above.
+    if (getServer().getInfo().getCurrentTerm() != proof.term()) {
+      throw new IOException("its term is over");
+    }
     FollowerLink.Outcome outcome = link.append(previous, entries, sentCommit);
     voter = outcome.voter();
     AppendEntriesReplyProto reply = outcome.reply();

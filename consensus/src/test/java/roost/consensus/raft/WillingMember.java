@@ -1,6 +1,7 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -15,16 +16,19 @@ import roost.wire.rpc.RpcServer;
 final class WillingMember {
   private WillingMember() {}
 
-  static RpcServer start(String secret) throws IOException {
+  static RpcServer start(String secret, Consumer<RequestVoteRequestProto> beforeVote)
+      throws IOException {
     RpcServer server = new RpcServer("127.0.0.1:0", secret);
-    server.handle(MemberMethods.VOTE, WillingMember::grant);
+    server.handle(MemberMethods.VOTE, call -> grant(call, beforeVote));
     server.handle(MemberMethods.APPEND, WillingMember::accept);
     server.start();
     return server;
   }
 
-  private static RaftAnswer grant(RaftCall call) throws IOException {
+  private static RaftAnswer grant(RaftCall call, Consumer<RequestVoteRequestProto> beforeVote)
+      throws IOException {
     var request = RequestVoteRequestProto.parseFrom(call.getBody().toByteArray());
+    beforeVote.accept(request);
     var reply =
         RequestVoteReplyProto.newBuilder()
             .setTerm(request.getPreVote() ? 0 : request.getCandidateTerm())
