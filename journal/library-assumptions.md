@@ -71,6 +71,22 @@ These held:
 - `mincore` tells the truth only about files that the caller owns or may write. Runners have the worker's user.
 - A kept shuffle syncs its files but not their names, so a power cut can lose them. That costs only decoding, and `later-nights` cuts the power.
 
+## After 939f4c9
+
+A tester showed that two of the assumptions above were wrong, so a third model read Ratis's sources again: `RaftServerImpl`'s votes and appends, `LeaderElection`, `VoteContext`,
+`FollowerState`, the log's worker, reader and segments, and `RaftStorageImpl`. RocksDB's were not opened.
+
+| The code assumed | In fact | See |
+|---|---|---|
+| Forbidding an election during an append covers the unlocked change of the log | A vote could fall there too | [A vote during an append](bugs/vote-during-append.md) |
+| Only workers need to distrust the page cache after a failed write | So does the Raft log | [A failed write](bugs/failed-log-write-forgotten.md) |
+| An error that the log's worker ignores harms nothing | A failed trim, or a crash in a truncation, left files that the next start refused | The same |
+| The file system orders a truncation's steps | Nothing rests on that now. The synced mark is lowered first, and a start drops whatever doesn't follow on | The same |
+| The term's file is never behind the log | Ratis goes on after a failed write of it | The same |
+
+`LeaderElection` locks a wrapper, not the server, so opening a term can race with a vote. Each order ends with the election shut down or the vote void, with one exception that was left:
+an election thread that stalls for over a second just before it takes office, while its node votes and then stands again, would take office in the wrong term.
+
 ## Left as it is
 
 - In that TLS run, bulk in both directions at once timed out: a reader that owes a key update waits for its writer, at both ends. With
