@@ -1,7 +1,6 @@
 package roost.scan.rows;
 
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import roost.scan.stats.LinearTest;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Subject;
+import roost.scan.stats.Trait;
 import roost.scan.sums.Block;
 import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
@@ -23,7 +23,7 @@ import roost.scan.sums.SharedBlock;
 import roost.scan.sums.Summers;
 import roost.scan.sums.WeightedBlock;
 
-/** Tests blocks of variants against the panels of one design. Not thread-safe. */
+/** Tests blocks of variants against a study's panels. Not thread-safe. */
 final class BlockTester {
   /** Panels of one kind take turns with one {@link BlockSums}. */
   private enum Kind {
@@ -49,18 +49,16 @@ final class BlockTester {
   private final Result result = new Result();
   private final double[] samples;
   private final double[] carriers;
-  private final Outliers outliers;
+  private final Runnable progress;
 
-  /** The phenotypes that are known to have none. */
-  private final BitSet withoutOutliers = new BitSet();
-
-  BlockTester(List<TraitGroup> groups, Study study) {
-    this.groups = groups;
-    outliers = study.outliers();
-    design = groups.getFirst().design();
+  /** Takes what to call while it works, since a block may write no row for hours. */
+  BlockTester(Study study, Runnable progress) {
+    this.progress = progress;
+    groups = study.groups();
+    design = study.design();
     Layout layout = design.layout();
-    linear = new LinearTest(design);
-    caseControl = new CaseControlTest(design, study.lists(), study.budget().fits());
+    linear = new LinearTest(study.covariates(), progress);
+    caseControl = new CaseControlTest(study.covariates(), progress);
     groups.forEach(group -> sumsByKind.computeIfAbsent(Kind.of(group), this::newSums));
     samples = Layout.allocate(layout.sampleSums());
     carriers = Layout.allocate(layout.carrierSums());
@@ -75,9 +73,8 @@ final class BlockTester {
     };
   }
 
-  /** Hands each row to its phenotype's part, and reports progress after each panel. */
-  void test(List<Variant> block, PanelStore.Buffer buffer, List<Part> parts, Runnable progress)
-      throws IOException {
+  /** Hands each row to its phenotype's part. */
+  void test(List<Variant> block, PanelStore.Buffer buffer, List<Part> parts) throws IOException {
     Block lists = Block.of(block.stream().map(Variant::calls).toList());
     sumsByKind.values().forEach(sums -> sums.take(lists));
     for (TraitGroup group : groups) {
@@ -86,7 +83,6 @@ final class BlockTester {
           group,
           group.panel(buffer),
           group.traits().stream().map(trait -> parts.get(trait.index())).toList());
-      progress.run();
     }
   }
 
@@ -97,6 +93,7 @@ final class BlockTester {
     ListSums.Totals totals = group.listSums().start();
     int length = design.layout().sampleSums();
     for (int i = 0; i < block.size(); i++) {
+      progress.run();
       Variant variant = block.get(i);
       if (variant.repeated()) {
         for (Part part : lanes) {
@@ -110,8 +107,11 @@ final class BlockTester {
         for (int sum = 0; sum < length; sum++) {
           samples[sum] = covered[sum * panel.width() + lane] - samples[sum];
         }
+        Part part = lanes.get(lane);
         test(
-            variant, new Subject(variant.calls(), panel, lane, samples, carriers), lanes.get(lane));
+            variant,
+            new Subject(part.trait(), variant.calls(), panel, lane, samples, carriers),
+            part);
       }
     }
     totals.finish();
@@ -127,15 +127,7 @@ final class BlockTester {
     if (part.admits(alleles)) {
       Trait trait = part.trait();
       Outcome outcome =
-          trait.linear()
-              ? linear.test(samples, carriers, result)
-              : caseControl.test(trait.index(), trait.usable(), subject, result);
-      if (outcome == Outcome.TESTED
-          && result.rank() < trait.rank()
-          && !withoutOutliers.get(trait.index())) {
-        outliers.refuse(trait);
-        withoutOutliers.set(trait.index());
-      }
+          trait.linear() ? linear.test(subject, result) : caseControl.test(subject, result);
       part.write(variant, alleles, outcome, result);
     }
   }

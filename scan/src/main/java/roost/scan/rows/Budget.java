@@ -13,7 +13,7 @@ public record Budget(long task, long machine) {
     return new Budget(context.memory(), Runtime.getRuntime().maxMemory());
   }
 
-  /** For the study's covariates. */
+  /** For the study's covariates, and as much again for the copies that fits make of them. */
   long design() {
     return machine / 6;
   }
@@ -40,8 +40,8 @@ public record Budget(long task, long machine) {
     return task / 16;
   }
 
-  /** For null models that were fitted anew. */
-  long fits() {
-    return task / 64;
+  /** For the ranks of the covariates among sets of samples. */
+  long ranks() {
+    return machine / 64;
   }
 }

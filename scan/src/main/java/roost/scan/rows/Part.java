@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import roost.scan.rows.RowTally.Count;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
+import roost.scan.stats.Trait;
 
 /** One reducer's part of one phenotype's table: it chooses the rows, and counts them all. */
 final class Part {

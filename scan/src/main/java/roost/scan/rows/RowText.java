@@ -5,6 +5,7 @@ import java.util.Map;
 import roost.api.Bytes;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
+import roost.scan.stats.Trait;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.SixDigits;
 

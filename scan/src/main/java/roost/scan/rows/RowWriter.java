@@ -2,11 +2,10 @@ package roost.scan.rows;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Collectors;
 import roost.api.Bytes;
 import roost.api.TaskContext;
+import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
 import roost.scan.text.ByteReader;
 
@@ -23,21 +22,20 @@ public final class RowWriter {
 
   private static final int MAX_BLOCK_VARIANTS = 4096;
 
-  private final TaskContext context;
   private final RowTally tally;
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
-  private final List<BlockTester> testers = new ArrayList<>();
+  private final BlockTester tester;
   private final PanelStore.Buffer buffer = new PanelStore.Buffer();
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
   private final int maxBlockVariants;
   private long blockBytes;
   private long tested;
+  private String status = "Testing variants";
 
   /** Opens the parts. The first reducer's get the headers. */
   public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
-    this.context = context;
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
@@ -49,9 +47,8 @@ public final class RowWriter {
             .max()
             .orElseThrow();
     maxBlockVariants = Math.clamp(budget.sums() / sumBytes, 1, MAX_BLOCK_VARIANTS);
-    study.groups().stream()
-        .collect(Collectors.groupingBy(TraitGroup::design, LinkedHashMap::new, Collectors.toList()))
-        .forEach((_, groups) -> testers.add(new BlockTester(groups, study)));
+    // A status counts as progress.
+    tester = new BlockTester(study, () -> context.status(status));
     RowText text = new RowText();
     for (Trait trait : traits) {
       Part part =
@@ -110,11 +107,9 @@ public final class RowWriter {
   }
 
   private void testBlock() throws IOException {
-    for (BlockTester tester : testers) {
-      // A block may write no row for minutes, and a status counts as progress.
-      tester.test(block, buffer, parts, () -> context.status("Tested " + tested + " variants"));
-    }
+    tester.test(block, buffer, parts);
     tested += block.size();
+    status = "Tested " + tested + " variants";
     block.clear();
     calls.release();
     blockBytes = 0;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.stats.Basis;
+import roost.scan.stats.RawCovariates;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
 import roost.scan.table.Covariates;
@@ -96,17 +97,32 @@ final class Slots {
     return lists;
   }
 
-  /** A design that is well conditioned in some slots. */
-  Design design(int[] slots) {
+  /** The covariates' columns, but for those of the absorbed one. */
+  List<RawCovariates.Column> columns() {
     Covariates.Factor factor = absorbed(covariates);
     int first = factor == null ? 0 : factor.firstColumn();
     int end = factor == null ? 0 : first + factor.levels() - 1;
-    Basis basis = new Basis(levels, slots);
-    IntStream.range(0, covariates.columns())
+    return IntStream.range(0, covariates.columns())
         .filter(column -> column < first || column >= end)
-        .parallel()
-        .mapToObj(column -> covariates.column(column, rows))
-        .forEachOrdered(basis::add);
+        .<RawCovariates.Column>mapToObj(column -> slots -> covariates.column(column, rowsOf(slots)))
+        .toList();
+  }
+
+  private int[] rowsOf(int[] slots) {
+    return Arrays.stream(slots).map(slot -> rows[slot]).toArray();
+  }
+
+  /** The columns, made orthogonal over all slots. */
+  Design design(Runnable progress) {
+    int[] all = IntStream.range(0, rows.length).toArray();
+    Basis basis = new Basis(levels);
+    columns().parallelStream()
+        .map(column -> column.of(all))
+        .forEachOrdered(
+            values -> {
+              basis.add(values);
+              progress.run();
+            });
     return basis.design();
   }
 }

@@ -6,8 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import roost.api.BadInputException;
 import roost.api.TaskContext;
+import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
 import roost.scan.sums.ListSums;
@@ -26,11 +27,11 @@ public final class Study {
 
   private final Budget budget;
   private final SampleLists lists;
-  private final Outliers outliers;
+  private final Design design;
+  private final RawCovariates covariates;
   private final List<TraitGroup> groups = new ArrayList<>();
   private final PanelStore store;
   private final AtomicLong listSumsRoom;
-  private long designRoom;
 
   /**
    * Fits the null models.
@@ -45,35 +46,42 @@ public final class Study {
   private Study(Table table, Slots slots, Budget budget, TaskContext context) throws IOException {
     this.budget = budget;
     lists = slots.lists();
-    outliers = new Outliers(table, slots.rows());
     long spare = budget.phenotypes() - table.phenotypes().size() * Limits.bytesPerPhenotype(table);
     store = new PanelStore(context, spare / 2);
     listSumsRoom = new AtomicLong(spare / 2);
-    Design shared = slots.design(IntStream.range(0, lists.slots()).toArray());
-    designRoom = budget.design() - Limits.designBytes(shared.layout(), lists.slots());
+    design = slots.design(() -> context.status("Making the covariates orthogonal"));
+    covariates = new RawCovariates(design, lists, slots.columns(), budget.design(), budget.ranks());
     List<Phenotype> phenotypes = table.phenotypes();
     boolean onHeap =
         (long) Double.BYTES * lists.slots() * (phenotypes.size() + Panel.MAX_WIDTH) < spare / 2;
-    int width = width(shared, onHeap ? spare : budget.panel());
+    int width = width(onHeap ? spare : budget.panel());
     for (Method method : Method.values()) {
       int[] ofKind =
           IntStream.range(0, phenotypes.size())
               .filter(i -> Method.of(phenotypes.get(i), slots.rowSet()) == method)
               .toArray();
       for (int from = 0; from < ofKind.length; from += width) {
-        context.status("Fitting the model of " + phenotypes.get(ofKind[from]).name());
+        String status = "Fitting the model of " + phenotypes.get(ofKind[from]).name();
+        Runnable progress = () -> context.status(status);
+        progress.run();
         addGroups(
             IntStream.range(from, Math.min(from + width, ofKind.length))
                 .parallel()
-                .mapToObj(i -> new NullModel(ofKind[i], phenotypes.get(ofKind[i]), slots, shared))
+                .mapToObj(
+                    i ->
+                        new NullModel(
+                            ofKind[i],
+                            phenotypes.get(ofKind[i]),
+                            slots.rows(),
+                            covariates,
+                            progress))
                 .toList(),
-            method,
-            shared);
+            method);
       }
     }
   }
 
-  private int width(Design design, long panelBytes) {
+  private int width(long panelBytes) {
     long fitting =
         Math.min(
             panelBytes / Double.BYTES / Math.max(1, design.slots()),
@@ -84,30 +92,13 @@ public final class Study {
         1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void addGroups(List<NullModel> models, Method method, Design shared) throws IOException {
-    List<NullModel> sharing = models.stream().filter(model -> model.design() == shared).toList();
-    boolean together = sharing.size() >= LEAST_IN_PANEL;
-    if (together) {
-      addGroup(sharing, method);
+  private void addGroups(List<NullModel> models, Method method) throws IOException {
+    if (models.size() >= LEAST_IN_PANEL) {
+      addGroup(models, method);
+      return;
     }
     for (NullModel model : models) {
-      if (model.design() != shared) {
-        reserveDesign(model);
-        // It has nobody to share sums with.
-        addGroup(List.of(model), method == Method.SHARED_LINEAR ? Method.WEIGHTED_LINEAR : method);
-      } else if (!together) {
-        addGroup(List.of(model), method);
-      }
-    }
-  }
-
-  private void reserveDesign(NullModel model) throws BadInputException {
-    designRoom -= Limits.designBytes(model.design().layout(), lists.slots());
-    if (designRoom < 0) {
-      throw new BadInputException(
-          "A covariate varies thousands of times less among the samples that have %s than among all, and there is no memory left to treat it apart. Look for extreme values in the covariates, or scan this phenotype with a table of its own samples."
-              .formatted(model.trait().name()));
+      addGroup(List.of(model), method);
     }
   }
 
@@ -115,7 +106,6 @@ public final class Study {
     int width = Panel.widthFor(models.size());
     double[] residuals =
         Panel.interleave(models.stream().map(NullModel::residuals).toList(), lists.slots());
-    Design design = models.getFirst().design();
     groups.add(
         new TraitGroup(
             models.stream().map(NullModel::trait).toList(),
@@ -133,8 +123,12 @@ public final class Study {
     return lists;
   }
 
-  Outliers outliers() {
-    return outliers;
+  Design design() {
+    return design;
+  }
+
+  RawCovariates covariates() {
+    return covariates;
   }
 
   List<TraitGroup> groups() {

@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import java.util.List;
+import roost.scan.stats.Trait;
 import roost.scan.sums.Design;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;

@@ -11,8 +11,6 @@ import roost.scan.sums.Layout;
  * covariates. Both tests start from these. It is reused, and g is in copies.
  */
 final class Adjusted {
-  private static final double MONOMORPHIC = 1e-9;
-
   final Equations equations;
 
   /** L⁻¹Σrx and L⁻¹Σgwx. */
@@ -24,16 +22,10 @@ final class Adjusted {
   private final IntUnaryOperator residualsAt;
   private final IntUnaryOperator carriersAt;
 
-  /** Σr, Σgw and Σg²w. */
-  double residualSum;
-
-  double firstMoment;
+  /** Σg²w. */
   double secondMoment;
 
-  /** How much of Σgr the covariates explain. */
-  double explainedScore;
-
-  /** How much of Σr²/w they explain. */
+  /** How much of Σr²/w the covariates explain. */
   double explainedSquares;
 
   /** U = Σg̃r and V = Σwg̃². */
@@ -50,30 +42,18 @@ final class Adjusted {
     carriersAt = layout::carriers;
   }
 
-  /** Takes one phenotype's sums over the called samples, and over the carriers with g in units. */
-  void set(double[] samples, double[] carriers) {
-    equations.factor(samples);
+  /** Takes the subject whose sums the equations have factored. */
+  void set(Subject subject) {
+    double[] samples = subject.samples();
+    double[] carriers = subject.carriers();
     equations.whiten(samples, residualsAt, residual);
     equations.whiten(carriers, carriersAt, genotype);
     for (int i = 0; i < genotype.length; i++) {
       genotype[i] *= 1.0 / UNITS_PER_COPY;
     }
-    residualSum = 0;
-    firstMoment = 0;
-    for (int level = 0; level < layout.levels(); level++) {
-      residualSum += samples[layout.residuals(level)];
-      firstMoment += carriers[layout.carriers(level)];
-    }
-    firstMoment /= UNITS_PER_COPY;
     secondMoment = carriers[Layout.SQUARES] / UNITS_PER_COPY / UNITS_PER_COPY;
-    explainedScore = Equations.dot(genotype, residual);
-    explainedSquares = Equations.dot(residual, residual);
-    score = carriers[Layout.SCORE] / UNITS_PER_COPY - explainedScore;
-    variance = secondMoment - Equations.dot(genotype, genotype);
-  }
-
-  /** Whether the covariates leave nothing of g but rounding. */
-  boolean isMonomorphic() {
-    return !(variance > MONOMORPHIC * secondMoment) || secondMoment <= 0;
+    explainedSquares = Vectors.dot(residual, residual);
+    score = carriers[Layout.SCORE] / UNITS_PER_COPY - Vectors.dot(genotype, residual);
+    variance = secondMoment - Vectors.dot(genotype, genotype);
   }
 }

@@ -1,100 +1,149 @@
 package roost.scan.stats;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import roost.scan.sums.Design;
 
 /**
- * Orthogonal columns that, with the levels' intercepts, span the covariates of some slots. A test
- * depends only on that span, and in this form even a year and its square give well-conditioned
- * sums.
+ * Columns that are orthogonal under some weights and, with the levels' intercepts, span the
+ * covariates of some samples. A test depends only on that span, and in this form even a year and
+ * its square keep their digits.
  */
 public final class Basis {
   /** A column is redundant if less than this share of its spread is new. */
   private static final double REDUNDANT = 1e-9;
 
+  /** The samples of one level. */
+  private record Run(int from, int to, double weight) {}
+
   private final char[] levels;
-  private final int[] slots;
-  private final BitSet others = new BitSet();
+  private final double[] weights;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** Each has as many weighted squares as there are samples. */
   private final List<double[]> columns = new ArrayList<>();
 
-  /**
-   * @param levels of every slot, in order
-   * @param slots those that count; the others get rows of 0
-   */
-  public Basis(char[] levels, int[] slots) {
+  /** Columns are measured from this sample, so that one without weight costs them no digits. */
+  private int heaviest;
+
+  /** Takes each sample's level, in order. */
+  public Basis(char[] levels) {
+    this(levels, ones(levels.length));
+  }
+
+  Basis(char[] levels, double[] weights) {
     this.levels = levels;
-    this.slots = slots;
-    others.set(0, levels.length);
-    for (int slot : slots) {
-      others.clear(slot);
+    this.weights = weights;
+    for (int from = 0, to = 0; from < levels.length; from = to) {
+      double weight = 0;
+      for (; to < levels.length && levels[to] == levels[from]; to++) {
+        weight += weights[to];
+        heaviest = weights[to] > weights[heaviest] ? to : heaviest;
+      }
+      runs.add(new Run(from, to, weight));
     }
   }
 
-  /** Adds what is new in a column, if anything, and takes the array over. */
-  public void add(double[] column) {
-    double origin = slots.length == 0 ? 0 : column[slots[0]];
-    for (int slot : slots) {
-      column[slot] -= origin;
+  private static double[] ones(int length) {
+    double[] ones = new double[length];
+    Arrays.fill(ones, 1);
+    return ones;
+  }
+
+  /** Adds what is new in a column, and takes the array over. Returns whether anything was. */
+  public boolean add(double[] column) {
+    double before = shift(column);
+    double after = removeKnown(column, before);
+    if (!(after > REDUNDANT * REDUNDANT * before)) {
+      return false;
     }
-    others.stream().forEach(slot -> column[slot] = 0);
-    double before = dot(column, column);
-    removeKnown(column);
-    double after = dot(column, column);
+    double scale = Math.sqrt(levels.length / after);
+    for (int i = 0; i < column.length; i++) {
+      column[i] *= scale;
+    }
+    return columns.add(column);
+  }
+
+  /** Makes a vector 0 at one of the samples, and returns its weighted squares. */
+  double shift(double[] vector) {
+    double origin = vector.length == 0 ? 0 : vector[heaviest];
+    for (int i = 0; i < vector.length; i++) {
+      vector[i] -= origin;
+    }
+    return dot(vector, vector);
+  }
+
+  /** Leaves a vector's residuals in it, and returns their weighted squares. */
+  double residuals(double[] vector) {
+    return removeKnown(vector, shift(vector));
+  }
+
+  private double removeKnown(double[] vector, double before) {
+    removeOnce(vector);
+    double after = dot(vector, vector);
     if (after < 1e-4 * before) {
       // Takes out what rounding left in the first pass.
-      removeKnown(column);
-      after = dot(column, column);
+      removeOnce(vector);
+      after = dot(vector, vector);
     }
-    if (after > REDUNDANT * REDUNDANT * before) {
-      double scale = Math.sqrt(levels.length / after);
-      for (int i = 0; i < column.length; i++) {
-        column[i] *= scale;
-      }
-      columns.add(column);
-    }
+    return after;
   }
 
-  private void removeKnown(double[] vector) {
-    for (int from = 0, to = 0; from < slots.length; from = to) {
+  private void removeOnce(double[] vector) {
+    for (Run run : runs) {
       double sum = 0;
-      for (; to < slots.length && levels[slots[to]] == levels[slots[from]]; to++) {
-        sum += vector[slots[to]];
+      for (int i = run.from(); i < run.to(); i++) {
+        sum += weights[i] * vector[i];
       }
-      double mean = sum / (to - from);
-      for (int i = from; i < to; i++) {
-        vector[slots[i]] -= mean;
+      double mean = sum / run.weight();
+      for (int i = run.from(); i < run.to(); i++) {
+        vector[i] -= mean;
       }
     }
     for (double[] column : columns) {
-      double coefficient = dot(column, vector) / levels.length;
-      for (int i = 0; i < vector.length; i++) {
-        vector[i] -= coefficient * column[i];
+      Vectors.addScaled(vector, -dot(column, vector) / levels.length, column);
+    }
+  }
+
+  /** As {@link Regression#fit}. */
+  void fit(double[] weighted, double[] into) {
+    for (Run run : runs) {
+      double sum = 0;
+      for (int i = run.from(); i < run.to(); i++) {
+        sum += weighted[i];
+      }
+      Arrays.fill(into, run.from(), run.to(), sum / run.weight());
+    }
+    for (double[] column : columns) {
+      Vectors.addScaled(into, Vectors.dot(column, weighted) / levels.length, column);
+    }
+  }
+
+  /** As {@link Regression#spreads}. */
+  void spreads(double[] into) {
+    runs.forEach(run -> Arrays.fill(into, run.from(), run.to(), 1 / run.weight()));
+    double scale = 1.0 / levels.length;
+    for (double[] column : columns) {
+      for (int i = 0; i < into.length; i++) {
+        into[i] += scale * column[i] * column[i];
       }
     }
+  }
+
+  int slopes() {
+    return columns.size();
+  }
+
+  int rank() {
+    return runs.size() + slopes();
   }
 
   public Design design() {
     return new Design(columns, levels);
   }
 
-  /** In four sums, so that an addition need not wait for the one before. */
-  private static double dot(double[] left, double[] right) {
-    double a = 0;
-    double b = 0;
-    double c = 0;
-    double d = 0;
-    int i = 0;
-    for (; i + 3 < left.length; i += 4) {
-      a += left[i] * right[i];
-      b += left[i + 1] * right[i + 1];
-      c += left[i + 2] * right[i + 2];
-      d += left[i + 3] * right[i + 3];
-    }
-    for (; i < left.length; i++) {
-      a += left[i] * right[i];
-    }
-    return a + b + c + d;
+  private double dot(double[] left, double[] right) {
+    return Vectors.dot(weights, left, right);
   }
 }

@@ -9,13 +9,18 @@ import roost.scan.sums.Layout;
  * The normal equations H = Σwxxᵀ of some samples, factored as LLᵀ. Levels and covariates that add
  * nothing among these samples are left out. Vectors have the slopes first, and then the levels.
  */
-public final class Equations {
-  /** Rounding in the sums is about 1e-14 of the slots, since they come from differences. */
-  private static final double REDUNDANT = 1e-11;
+final class Equations {
+  /** The relative error that rounding may have given H at worst, for it to be of any use. */
+  private static final double SOUND = 1e-3;
 
+  private static final int CHUNK = 256;
+
+  private final Design design;
   private final Layout layout;
   private final int slopes;
-  private final double leastPivot;
+
+  /** The most that rounding does to a sum over the slots, as a share of its terms' sizes. */
+  private final double rounding;
 
   /** The lower triangle of the slopes' part of L. */
   private final double[] lower;
@@ -27,18 +32,17 @@ public final class Equations {
   private final double[] means;
 
   private final double[] row;
-  private double weight;
   private int rank;
+  private int keptSlopes;
 
-  public Equations(Design design) {
-    this(design, REDUNDANT);
-  }
+  /** The most that rounding can have changed vᵀHv for any slopes v, as a share of it. */
+  private double error;
 
-  /** Leaves out what adds less than a share of the number of slots. */
-  public Equations(Design design, double redundant) {
+  Equations(Design design) {
+    this.design = design;
     layout = design.layout();
     slopes = layout.slopes();
-    leastPivot = redundant * design.slots();
+    rounding = (design.slots() + 8.0 * layout.columns()) * 0x1p-53;
     lower = new double[slopes * (slopes + 1) / 2];
     inverses = newVector();
     means = new double[slopes * layout.levels()];
@@ -49,11 +53,28 @@ public final class Equations {
     return new double[layout.slopes() + layout.levels()];
   }
 
-  /** Takes one phenotype's sums over samples. */
-  public void factor(double[] sums) {
+  /** Takes sums with weights of 0 and 1, which are differences of sums over up to all slots. */
+  void factorUnweighted(double[] sums) {
+    factor(sums, rounding * design.slots());
+  }
+
+  /** Takes weighted sums that were added up sample by sample. */
+  void factorDirect(double[] sums) {
+    double largest = 0;
+    for (int level = 0; level < layout.levels(); level++) {
+      largest += sums[layout.weights(level)];
+    }
+    for (int i = 0, rowI = 0; i < slopes; rowI += ++i) {
+      largest = Math.max(largest, sums[Layout.TRIANGLE + rowI + i]);
+    }
+    factor(sums, rounding * largest);
+  }
+
+  /** Takes the most that rounding can have done to a sum of products. */
+  private void factor(double[] sums, double noise) {
     System.arraycopy(sums, Layout.TRIANGLE, lower, 0, lower.length);
-    weight = 0;
     rank = 0;
+    keptSlopes = 0;
     for (int level = 0; level < layout.levels(); level++) {
       absorb(level, sums, layout.weights(level));
     }
@@ -68,13 +89,46 @@ public final class Equations {
         lower[rowI + j] = rest;
         pivot -= rest * rest;
       }
-      inverses[i] = invert(pivot);
+      inverses[i] = invert(pivot, noise / SOUND);
+      keptSlopes += inverses[i] > 0 ? 1 : 0;
     }
+    error = noise * amplification();
+  }
+
+  /** A bound on |L⁻¹s|² for all s of ±1, and so on (Σ|v|)² / vᵀHv. */
+  private double amplification() {
+    for (int i = 0, rowI = 0; i < slopes; rowI += ++i) {
+      double sum = 1;
+      for (int j = 0; j < i; j++) {
+        sum += Math.abs(lower[rowI + j]) * row[j];
+      }
+      row[i] = sum * inverses[i];
+    }
+    return Vectors.dot(row, row);
+  }
+
+  /** Whether the columns that were kept are more than rounding. */
+  boolean isSound() {
+    return error <= SOUND;
+  }
+
+  /**
+   * Bounds rounding in what the covariates leave of a vector. The product of two such bounds is
+   * that for the two vectors' dot product.
+   *
+   * @param whitened L⁻¹ of its products with the covariates
+   * @param squares its squares, over all samples that went into the sums
+   */
+  double roundingOf(double[] whitened, double squares) {
+    double explained = 0;
+    for (int j = 0; j < slopes; j++) {
+      explained += whitened[j] * whitened[j];
+    }
+    return Math.sqrt(error * explained) + Math.sqrt(rounding * squares);
   }
 
   private void absorb(int level, double[] sums, int at) {
-    weight += sums[at];
-    double inverse = invert(sums[at]);
+    double inverse = invert(sums[at], 0);
     inverses[slopes + level] = inverse;
     for (int i = 0, rowI = 0; i < slopes; rowI += ++i) {
       double mean = sums[at + 1 + i] * (inverse * inverse);
@@ -85,8 +139,8 @@ public final class Equations {
     }
   }
 
-  private double invert(double pivot) {
-    if (pivot > leastPivot) {
+  private double invert(double pivot, double least) {
+    if (pivot > least) {
       rank++;
       return 1 / Math.sqrt(pivot);
     }
@@ -94,18 +148,13 @@ public final class Equations {
   }
 
   /** The levels and covariates that were kept. */
-  public int rank() {
+  int rank() {
     return rank;
   }
 
   /** The covariates that were kept. */
-  public int keptSlopes() {
-    return (int) Arrays.stream(inverses, 0, slopes).filter(inverse -> inverse > 0).count();
-  }
-
-  /** Σw. */
-  double weight() {
-    return weight;
+  int keptSlopes() {
+    return keptSlopes;
   }
 
   /**
@@ -153,21 +202,32 @@ public final class Equations {
     }
   }
 
-  /** xᵀH⁻¹x for one slot. */
-  double leverage(Design design, int slot) {
-    int level = design.level(slot);
-    for (int j = 0; j < slopes; j++) {
-      row[j] = design.covariate(slot, j) - means[level * slopes + j];
+  /** Gives xᵀH⁻¹x for some slots. It takes many at once, so that its loops are vectorised. */
+  void spreads(int[] slots, double[] into) {
+    double[][] columns = new double[slopes][CHUNK];
+    double[] total = new double[CHUNK];
+    for (int from = 0; from < slots.length; from += CHUNK) {
+      int count = Math.min(CHUNK, slots.length - from);
+      for (int i = 0; i < count; i++) {
+        int slot = slots[from + i];
+        int level = design.level(slot);
+        total[i] = inverses[slopes + level] * inverses[slopes + level];
+        for (int j = 0; j < slopes; j++) {
+          columns[j][i] = design.covariate(slot, j) - means[level * slopes + j];
+        }
+      }
+      for (int j = 0, rowJ = 0; j < slopes; rowJ += ++j) {
+        double[] column = columns[j];
+        for (int m = 0; m < j; m++) {
+          Vectors.addScaled(column, -lower[rowJ + m], columns[m]);
+        }
+        double inverse = inverses[j];
+        for (int i = 0; i < CHUNK; i++) {
+          column[i] *= inverse;
+          total[i] += column[i] * column[i];
+        }
+      }
+      System.arraycopy(total, 0, into, from, count);
     }
-    substitute(row);
-    return dot(row, row) + inverses[slopes + level] * inverses[slopes + level];
-  }
-
-  static double dot(double[] left, double[] right) {
-    double sum = 0;
-    for (int i = 0; i < left.length; i++) {
-      sum += left[i] * right[i];
-    }
-    return sum;
   }
 }

@@ -1,73 +1,45 @@
 package roost.scan.stats;
 
-import java.util.Arrays;
+import java.util.OptionalDouble;
 
-/** The carriers of a variant's minor allele, for the cases where the saddlepoint is too bold. */
+/** The exact P of a variant with so few carriers that their outcomes can be enumerated. */
 final class FewCarriers {
   private static final int MOST = 10;
 
-  /** The chance of each number of copies among the carriers who are cases. */
-  private final double[] chances = new double[2 * MOST + 1];
+  /** Outcomes that are as far out but for the fit's last digits count as ties. */
+  private static final double TIE = 1e-5;
 
-  private int count;
-  private boolean whole;
-  private double expected;
-  private double observed;
-  private double squares;
-  private double cubes;
-  private double fourths;
+  private FewCarriers() {}
 
-  void clear() {
-    Arrays.fill(chances, 0);
+  /** The chance that their Σg(y − μ) is as far from 0 or further. Empty for dosages, or many. */
+  static OptionalDouble log10P(double[] copies, LogisticModel model) {
+    // Of each number of copies among the carriers who are cases.
+    double[] chances = new double[2 * MOST + 1];
     chances[0] = 1;
-    count = 0;
-    whole = true;
-    expected = 0;
-    observed = 0;
-    squares = 0;
-    cubes = 0;
-    fourths = 0;
-  }
-
-  void add(double copies, double chance, boolean isCase) {
-    squares += copies * copies;
-    cubes += copies * copies * copies;
-    fourths += copies * copies * copies * copies;
-    whole &= copies == 1 || copies == 2;
-    if (++count > MOST) {
-      return;
+    int count = 0;
+    int observed = 0;
+    double score = 0;
+    for (int i = 0; i < copies.length; i++) {
+      if (copies[i] == 0) {
+        continue;
+      }
+      int step = (int) copies[i];
+      if (++count > MOST || step != copies[i]) {
+        return OptionalDouble.empty();
+      }
+      observed += model.cases[i] ? step : 0;
+      score += step * model.residuals[i];
+      double odds = Exponential.of(model.logOdds[i]);
+      for (int sum = 2 * count; sum >= 0; sum--) {
+        chances[sum] = (chances[sum] + (sum < step ? 0 : chances[sum - step] * odds)) / (1 + odds);
+      }
     }
-    expected += copies * chance;
-    observed += isCase ? copies : 0;
-    for (int sum = 2 * count, step = (int) copies; sum >= 0; sum--) {
-      chances[sum] = chances[sum] * (1 - chance) + (sum < step ? 0 : chances[sum - step] * chance);
-    }
-  }
-
-  boolean canEnumerate() {
-    return whole && count <= MOST;
-  }
-
-  /** The chance that their Σg(y − μ) is as far from 0 or further. */
-  double log10P() {
     double p = 0;
     for (int sum = 0; sum <= 2 * count; sum++) {
-      if (Math.abs(sum - expected) >= Math.abs(observed - expected) - 1e-7) {
+      if (Math.abs(sum - observed + score) >= Math.abs(score) - TIE) {
         p += chances[sum];
       }
     }
-    return StrictMath.log10(Math.clamp(p, Double.MIN_NORMAL, 1));
-  }
-
-  /**
-   * The score at which to take the saddlepoint. Dosages can't be enumerated, but where a few of
-   * them make up the score, half a step back gives close to the exact P.
-   */
-  double corrected(double score) {
-    if (whole || squares * squares > MOST * fourths) {
-      return score;
-    }
-    double step = Math.min(1, fourths / cubes);
-    return Math.copySign(Math.max(Math.abs(score) - step / 2, Math.abs(score) / 2), score);
+    return OptionalDouble.of(StrictMath.log10(Math.clamp(p, Double.MIN_NORMAL, 1)));
   }
 }

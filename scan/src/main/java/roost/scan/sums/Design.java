@@ -10,7 +10,6 @@ public final class Design {
   private final Layout layout;
   private final char[] levels;
   private final int[] levelEnds;
-  private final Listed farSlots;
 
   /** Row after row, each starting with a 1. */
   final double[] rows;
@@ -21,7 +20,6 @@ public final class Design {
     layout = new Layout(columns.size(), levels.length == 0 ? 1 : levels[levels.length - 1] + 1);
     rows = Layout.allocate(Math.multiplyExact(levels.length, layout.columns()));
     levelEnds = new int[layout.levels()];
-    farSlots = FarSlots.of(columns);
     Grid grid = new Grid(levels.length);
     double[][] values = columns.toArray(double[][]::new);
     for (int slot = 0, at = 0; slot < levels.length; slot++) {
@@ -39,11 +37,6 @@ public final class Design {
 
   public int slots() {
     return levels.length;
-  }
-
-  /** A few slots whose covariates lie far out, and mostly none. */
-  public Listed farSlots() {
-    return farSlots;
   }
 
   public int level(int slot) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * made in a form of their own, as the patches that cover the lower triangle, and then {@link #addTo
  * moved} to the usual layout. Not thread-safe.
  */
-public final class Moments {
+final class Moments {
   private static final int PATCH = FEATURES_AT_ONCE * STRIP;
 
   private final Design design;
@@ -31,7 +31,7 @@ public final class Moments {
   /** Where in the patches each sum of the usual layout's triangle is. */
   private final int[] trianglePlaces;
 
-  public Moments(Design design) {
+  Moments(Design design) {
     this.design = design;
     layout = design.layout();
     columns = layout.columns();
@@ -58,15 +58,6 @@ public final class Moments {
         + b / STRIP * PATCH
         + a % FEATURES_AT_ONCE * STRIP
         + b % STRIP;
-  }
-
-  /** The sums over some samples that need no residuals, in the usual layout. */
-  public double[] of(int[] slots) {
-    double[] own = new double[length()];
-    add(slots, 0, slots.length, null, own, 0);
-    double[] sums = Layout.allocate(layout.sampleSums());
-    addTo(sums, 1, own, 0);
-    return sums;
   }
 
   /** How many sums its own form has. */

@@ -1,7 +1,6 @@
 package roost.scan.sums;
 
 import java.util.Arrays;
-import java.util.function.IntToDoubleFunction;
 import roost.scan.sums.Products.Rows;
 
 /** Sums for one phenotype, with vectors across the covariates. */
@@ -77,25 +76,23 @@ public final class NarrowSums implements WeightedSums {
     moments.copyResiduals(sums, own, first);
   }
 
-  /** With each listed slot's weight and residual given. The counts mean nothing. */
-  public void sumSamples(int[] slots, double[] weights, double[] residuals, double[] sums) {
+  /** Sets the triangle and the weights, with each listed slot's weight given. */
+  public void sumWeights(int[] slots, double[] weights, double[] sums) {
+    Arrays.fill(residuals, 0);
     Arrays.fill(own, 0);
     for (int from = 0, end; from < slots.length; from = end) {
       end = design.endOfLevel(slots, from, Math.min(slots.length, from + CHUNK));
       System.arraycopy(weights, from, this.weights, 0, end - from);
-      System.arraycopy(residuals, from, this.residuals, 0, end - from);
-      moments.addWeighted(slots, from, end - from, this.weights, this.residuals, own, 0);
+      moments.addWeighted(slots, from, end - from, this.weights, residuals, own, 0);
     }
     copyMoments(own, 0, sums);
   }
 
   /** Only Σrx, with the residual for each place in the list. */
-  public void addResiduals(int[] slots, IntToDoubleFunction residual, double[] sums) {
+  public void addResiduals(int[] slots, double[] given, double[] sums) {
     for (int from = 0; from < slots.length; from += CHUNK) {
       int count = Math.min(CHUNK, slots.length - from);
-      for (int i = 0; i < count; i++) {
-        residuals[i] = residual.applyAsDouble(from + i);
-      }
+      System.arraycopy(given, from, residuals, 0, count);
       rows.pick(slots, from, count, layout.columns());
       addResiduals(slots, from, count, sums);
     }

@@ -124,15 +124,6 @@ public final class SampleLists {
     return true;
   }
 
-  /** The lists that have a slot. */
-  public BitSet listsWith(int slot) {
-    BitSet found = new BitSet();
-    for (int list = 0; list < lists.length; list++) {
-      found.set(list, Arrays.stream(lists[list]).anyMatch(each -> each == slot));
-    }
-    return found;
-  }
-
   /** The slots of one list, in order. */
   int[] slotsOf(int list) {
     int[] found = new int[slotCount(list)];

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.apache.commons.math3.distribution.BinomialDistribution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import roost.scan.rows.LogisticOracle.Effect;
 import roost.scan.rows.Reduction.Row;
 
 /** Holds each row to the tolerances of docs/statistics.md, against fits on its called samples. */
@@ -190,52 +190,86 @@ class CaseControlRowsTest {
     assertRowsMatch();
   }
 
+  @Test
+  void dosagesWhoseRarerAlleleIsTheCommonerAmongThePhenotypesSamples() throws IOException {
+    people(7000);
+    y = cohort.phenotype("Y", i -> i < 5000 ? Double.NaN : cohort.isCase(risk[i] / 3 - 1));
+    cohort.batches(5000, 7000);
+    for (int variant = 0; variant < 10; variant++) {
+      cohort.variant(i -> cohort.imputed(i < 5000 ? 0.2 : y[i] == 1 ? 0.87 : 0.8, 0.5));
+    }
+    assertRowsMatch();
+  }
+
+  @Test
+  void hitsBesideAClinicOfMostlyCases() throws IOException {
+    people(12_000);
+    disease(i -> (i < 900 ? 2.2 : -3.2) - 0.7 * risk[i]);
+    cohort.category("SITE", i -> i < 900 ? 0 : 1);
+    cohort.batches(900, 12_000);
+    for (int variant = 0; variant < 10; variant++) {
+      cohort.variant(i -> cohort.call((i < 900 ? 0.024 : 0.04) * (y[i] == 1 ? 1.7 : 1)));
+    }
+    assertRowsMatch();
+  }
+
+  /** The code's samples get no weight, and the slope is then that of the others. */
+  @ParameterizedTest
+  @CsvSource({"1", "300"})
+  void aHugeCodeThatOnlyControlsHave(int coded) throws IOException {
+    cohort = new Cohort(2000, SEED);
+    double[] drug = cohort.covariate("DRUG", i -> i < coded ? 999_999 : cohort.random.nextInt(2));
+    y = cohort.phenotype("Y", i -> cohort.isCase(-1.5 * drug[i]));
+    cohort.batches(300, 2000);
+    for (int variant = 0; variant < 12; variant++) {
+      int first = variant % 2 * 300;
+      double effect = variant % 3 * 0.05;
+      cohort.variant(
+          i -> i < first ? Double.NaN : cohort.call((drug[i] == 1 ? 0.4 : 0.2) + effect * y[i]));
+    }
+    assertRowsMatch();
+  }
+
+  @Test
+  void aGenotypeThatIsASiteWithoutCasesIsMonomorphic() throws IOException {
+    people(600);
+    cohort.category("SITE", i -> Math.floorDiv(i, 200));
+    disease(i -> i < 200 ? -100 : -1);
+    cohort.batches(600);
+    cohort.variant(i -> i < 200 ? 1 : 0);
+    assertThat(new Reduction(cohort, folder).run().rows("Y").getFirst().note())
+        .isEqualTo("MONOMORPHIC");
+  }
+
+  /** Without covariates, the chance that so many carriers have so many cases is binomial. */
+  @ParameterizedTest
+  @CsvSource({"500, 1", "500, 2", "100, 1", "10, 1", "2, 2"})
+  void noCountOfCarriersReachesALevelOverTwiceTooOften(int oneCaseIn, int copies)
+      throws IOException {
+    cohort = new Cohort(5000, SEED);
+    int cases = 5000 / oneCaseIn;
+    cohort.phenotype("Y", i -> i < cases ? 1 : 0);
+    cohort.batches(5000);
+    List<Double> chances = new ArrayList<>();
+    for (int carriers : IntStream.rangeClosed(1, 60).filter(n -> n < 25 || n % 6 == 0).toArray()) {
+      BinomialDistribution binomial = new BinomialDistribution(null, carriers, 1.0 / oneCaseIn);
+      int least = binomial.inverseCumulativeProbability(0.98);
+      for (int ill = least; ill <= Math.min(carriers, least + 3); ill++) {
+        int from = cases - ill;
+        cohort.variant(i -> i >= from && i < from + carriers ? copies : 0);
+        chances.add(1 - binomial.cumulativeProbability(ill - 1));
+      }
+    }
+    assertThat(new Reduction(cohort, folder).run().rows("Y"))
+        .filteredOn(row -> row.log10P() <= -2)
+        .hasSizeGreaterThan(30)
+        .allMatch(row -> chances.get(row.variant()) <= 2 * Math.pow(10, row.log10P()));
+  }
+
   private void assertRowsMatch() throws IOException {
     List<Row> rows = new Reduction(cohort, folder).run().rows("Y");
     assertThat(rows).hasSameSizeAs(cohort.variants);
     assertThat(rows).filteredOn(row -> row.log10P() < -2).hasSizeGreaterThan(2);
-    assertThat(rows.parallelStream().map(this::miss).filter(miss -> !miss.isEmpty())).isEmpty();
-  }
-
-  private String miss(Row row) {
-    Regression data = new Regression(cohort, "Y", cohort.variants.get(row.variant()));
-    if (row.samples() != data.y.length || data.isMonomorphic() != Double.isNaN(row.log10P())) {
-      return row + " has the wrong samples or NA";
-    }
-    if (data.isMonomorphic()) {
-      return "";
-    }
-    LogisticOracle truth = new LogisticOracle(data);
-    if (!(Math.abs(row.statistic() - truth.z()) <= 0.02 + 0.01 * Math.abs(truth.z()))) {
-      return row + " should have Z " + truth.z();
-    }
-    if (Math.abs(row.statistic()) < 2) {
-      if (!(Math.abs(row.log10P() - LogisticOracle.log10Normal(row.statistic())) < 1e-4)) {
-        return row + " should have the normal P";
-      }
-    } else {
-      double[] range = truth.log10PRange();
-      if (!(row.log10P() >= 1.03 * range[0] - 0.15 && row.log10P() <= 0.97 * range[1] + 0.15)) {
-        return row + " should have a log10 P in " + Arrays.toString(range);
-      }
-    }
-    if (truth.variance < 1e-6) {
-      // All carriers are at a site without cases. In the limit, the score's error is infinite.
-      return row.error() > 100 ? "" : row + " should have no information";
-    }
-    Effect nearest = truth.firth(Math.clamp(row.beta(), -4, 8));
-    return isNear(row, nearest, truth) || isNear(row, truth.firth(0), truth)
-        ? ""
-        : row + " should have " + nearest;
-  }
-
-  private static boolean isNear(Row row, Effect firth, LogisticOracle truth) {
-    boolean tail = row.log10P() < -2;
-    double other = tail ? firth.error() : 1 / Math.sqrt(truth.variance);
-    double most = Math.max(firth.error(), other);
-    double allowed = tail ? Math.max(most / 4, 0.05 * Math.abs(firth.beta())) : most;
-    return Math.abs(row.beta() - firth.beta()) <= allowed
-        && row.error() >= 0.9 * Math.min(firth.error(), other)
-        && row.error() <= 1.1 * most;
+    assertThat(new CaseControlJudge(cohort, "Y").misses(rows)).isEmpty();
   }
 }

@@ -78,6 +78,13 @@ final class Cohort {
     return (random.nextDouble() < frequency ? 1 : 0) + (random.nextDouble() < frequency ? 1 : 0);
   }
 
+  /** A dosage in hundredths, which is a call that was shrunk towards its mean, and some noise. */
+  double imputed(double frequency, double quality) {
+    double dosage =
+        quality * call(frequency) + (1 - quality) * 2 * frequency * random.nextDouble(0.7, 1.3);
+    return Math.rint(100 * Math.clamp(dosage, 0, 2)) / 100;
+  }
+
   double isCase(double logOdds) {
     return random.nextDouble() < 1 / (1 + Math.exp(-logOdds)) ? 1 : 0;
   }

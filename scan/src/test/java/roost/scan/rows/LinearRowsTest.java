@@ -1,7 +1,6 @@
 package roost.scan.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static roost.scan.rows.Regression.dot;
 import static roost.scan.rows.Regression.residual;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.api.BadInputException;
 import roost.scan.rows.Reduction.Row;
 
 /** Compares each row with least squares on its called samples. */
@@ -125,7 +123,7 @@ class LinearRowsTest {
   }
 
   @Test
-  void anExtremeCovariateIsRefusedOnceARowWouldLeaveItOut() throws IOException {
+  void anExtremeCovariateOfAnUncalledSampleIsAdjustedFor() throws IOException {
     double[] sex = cohort.covariate("SEX", _ -> cohort.random.nextInt(2));
     cohort.covariate("PC1", i -> i == 7 ? 999_999 : 0.01 * cohort.random.nextGaussian());
     cohort.phenotype("OTHERS", i -> i == 7 ? Double.NaN : cohort.random.nextGaussian());
@@ -138,26 +136,89 @@ class LinearRowsTest {
     assertRowsMatch();
 
     cohort.variant(i -> i == 7 ? Double.NaN : cohort.call(0.3));
-    assertThatThrownBy(new Reduction(cohort, folder)::run)
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContainingAll("PC1", "999999", "ALL");
+    assertThat(assertRowsMatch().counts("ALL")).doesNotContainKey(REDUNDANT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {99_999, 999_999, 1e12})
+  void aHugeCodeInABatchThatLacksTheVariant(double code) throws IOException {
+    double[] smoker = cohort.covariate("SMOKER", i -> i >= 1000 ? code : i % 10 == 0 ? 1 : 0);
+    cohort.phenotype("Y", i -> (smoker[i] == 1 ? 2 : 0) + cohort.random.nextGaussian());
+    cohort.batches(1000, 1500);
+    variants(10, i -> i < 1000);
+    assertThat(assertRowsMatch().counts("Y")).doesNotContainKey(REDUNDANT);
+  }
+
+  @Test
+  void theSquareOfAnAgeThatHardlyVariesAmongTheCalled() throws IOException {
+    double[] age =
+        cohort.covariate("AGE", i -> i < 500 ? cohort.random.nextDouble(7.49, 7.51) : 20 + i % 60);
+    cohort.covariate("SQUARE", i -> age[i] * age[i]);
+    phenotypes(0.03);
+    cohort.batches(500, 1500);
+    variants(10, i -> i < 500);
+    assertThat(assertRowsMatch().counts("Y0")).doesNotContainKey(REDUNDANT);
+  }
+
+  @Test
+  void aHugePhenotypeOfAnUncalledSampleAndANearlyPerfectFit() throws IOException {
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    cohort.phenotype("HUGE", i -> i == 0 ? 1e12 : cohort.random.nextGaussian());
+    cohort.phenotype("NEARLY", i -> age[i] + 1e-7 * cohort.random.nextGaussian());
+    cohort.batches(1500);
+    variants(10, i -> i != 0);
+    assertRowsMatch();
+  }
+
+  @Test
+  void aFitThatIsPerfectButForTheTablesDigits() throws IOException {
+    double[] age = cohort.covariate("AGE", _ -> 400 + cohort.random.nextInt(300));
+    cohort.batches(1500);
+    cohort.variant(_ -> cohort.call(0.3));
+    cohort.phenotype("Y", i -> 1e6 + age[i] / 10 + 0.3 * cohort.variants.getFirst()[i]);
+    assertThat(new Reduction(cohort, folder).run().rows("Y").getFirst().note())
+        .isEqualTo("PERFECT_FIT");
+  }
+
+  @Test
+  void manyPhenotypesOfABirthCohortNeedNoMemoryOfTheirOwn() throws IOException {
+    double[] age = cohort.covariate("AGE", i -> i < 60 ? 45 + i % 3 / 10.0 : 40 + i % 30);
+    cohort.covariate("SQUARE", i -> age[i] * age[i]);
+    for (int lab = 0; lab < 40; lab++) {
+      cohort.phenotype("LAB" + lab, i -> i < 60 ? cohort.random.nextGaussian() : Double.NaN);
+    }
+    cohort.batches(60, 1500);
+    variants(4, _ -> true);
+    Reduction reduction = new Reduction(cohort, folder);
+    reduction.memory = 1 << 20;
+    assertRowsMatch(reduction.run());
   }
 
   private Reduction assertRowsMatch() throws IOException {
-    Reduction reduction = new Reduction(cohort, folder).run();
+    return assertRowsMatch(new Reduction(cohort, folder).run());
+  }
+
+  private Reduction assertRowsMatch(Reduction reduction) {
     for (String phenotype : cohort.phenotypes) {
-      List<Row> rows = reduction.rows(phenotype);
-      assertThat(rows).hasSameSizeAs(cohort.variants);
-      for (Row row : rows) {
-        assertMatches(row, new Regression(cohort, phenotype, cohort.variants.get(row.variant())));
-      }
+      assertRowsMatch(cohort, phenotype, reduction.rows(phenotype));
     }
     return reduction;
+  }
+
+  static void assertRowsMatch(Cohort cohort, String phenotype, List<Row> rows) {
+    assertThat(rows).hasSameSizeAs(cohort.variants);
+    for (Row row : rows) {
+      assertMatches(row, new Regression(cohort, phenotype, cohort.variants.get(row.variant())));
+    }
   }
 
   private static void assertMatches(Row row, Regression data) {
     double copies = Arrays.stream(data.g).sum();
     assertThat(row.samples()).isEqualTo(data.g.length);
+    if (data.g.length - data.x.size() < 2) {
+      assertThat(row.note()).isEqualTo("TOO_FEW_SAMPLES");
+      return;
+    }
     assertClose(row, row.frequency(), copies / 2 / data.g.length, 1e-6);
     assertClose(row, row.minorCount(), Math.min(copies, 2 * data.g.length - copies), 1e-3);
     if (data.isMonomorphic()) {

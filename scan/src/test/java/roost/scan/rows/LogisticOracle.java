@@ -1,7 +1,6 @@
 package roost.scan.rows;
 
 import static roost.scan.rows.Regression.dot;
-import static roost.scan.rows.Regression.orthonormal;
 import static roost.scan.rows.Regression.residual;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.math3.analysis.UnivariateFunction;
 import org.apache.commons.math3.analysis.solvers.BrentSolver;
 import org.apache.commons.math3.special.Erf;
@@ -27,78 +27,129 @@ final class LogisticOracle {
 
   LogisticOracle(Regression data) {
     this.data = data;
-    double share = Arrays.stream(data.y).average().orElseThrow();
-    logOdds = each(_ -> Math.log(share / (1 - share)));
-    for (double gain = 1; gain > 1e-9; ) {
-      double[] mu = each(i -> expit(logOdds[i]));
-      double[] roots = roots(mu);
-      double[] step = projection(each(i -> (data.y[i] - mu[i]) / roots[i]), data.x, roots);
-      gain = dot(step, step);
-      move(logOdds, each(i -> step[i] / roots[i]));
+    logOdds = level();
+    for (double gain = 1; gain > 1e-12; ) {
+      double[] weights = weights(logOdds);
+      double[] step = projection(each(this::miss), orthonormal(data.x, weights));
+      gain = dot(step, times(weights, step));
+      move(logOdds, step);
     }
     chances = each(i -> expit(logOdds[i]));
-    double[] roots = roots(chances);
-    double[] rest = residual(each(i -> data.g[i] * roots[i]), weighted(data.x, roots));
-    adjusted = each(i -> rest[i] / roots[i]);
-    score = dot(adjusted, each(i -> data.y[i] - chances[i]));
-    variance = dot(rest, rest);
+    double[] weights = weights(logOdds);
+    adjusted = rest(data.g, orthonormal(data.x, weights), weights);
+    score = dot(adjusted, each(this::miss));
+    variance = dot(adjusted, times(weights, adjusted));
+  }
+
+  private double[] level() {
+    double share = Arrays.stream(data.y).average().orElseThrow();
+    return each(_ -> Math.log(share / (1 - share)));
   }
 
   private double[] each(IntToDoubleFunction value) {
     return IntStream.range(0, data.y.length).mapToDouble(value).toArray();
   }
 
+  private double miss(int i) {
+    return data.y[i] == 1 ? expit(-logOdds[i]) : -expit(logOdds[i]);
+  }
+
   private static double expit(double x) {
     return 1 / (1 + Math.exp(-x));
   }
 
-  private double[] roots(double[] mu) {
-    return each(i -> Math.sqrt(Math.max(mu[i] * (1 - mu[i]), 1e-18)));
+  private double[] weights(double[] etas) {
+    return each(i -> Math.max(expit(etas[i]) * expit(-etas[i]), 1e-100));
   }
 
-  private List<double[]> weighted(List<double[]> columns, double[] roots) {
-    return orthonormal(columns.stream().map(column -> each(i -> column[i] * roots[i])).toList());
+  private double[] times(double[] left, double[] right) {
+    return each(i -> left[i] * right[i]);
   }
 
-  private double[] projection(double[] vector, List<double[]> columns, double[] roots) {
-    double[] rest = residual(vector, weighted(columns, roots));
-    return each(i -> vector[i] - rest[i]);
+  private List<double[]> orthonormal(List<double[]> columns, double[] weights) {
+    List<double[]> basis = new ArrayList<>();
+    for (double[] column : columns) {
+      double[] rest = rest(column, basis, weights);
+      double length = Math.sqrt(dot(rest, times(weights, rest)));
+      if (length > 1e-11 * Math.sqrt(dot(column, times(weights, column)))) {
+        basis.add(each(i -> rest[i] / length));
+      }
+    }
+    return basis;
   }
 
-  /** Returns the share of the step that it took. */
-  private static double move(double[] logOdds, double[] step) {
-    double share = Math.min(1, 3 / Arrays.stream(step).map(Math::abs).max().orElseThrow());
+  private double[] rest(double[] vector, List<double[]> basis, double[] weights) {
+    double[] rest = vector.clone();
+    for (int pass = 0; pass < 2; pass++) {
+      double[] known = projection(times(weights, rest), basis);
+      Arrays.setAll(rest, i -> rest[i] - known[i]);
+    }
+    return rest;
+  }
+
+  private static double[] projection(double[] weighted, List<double[]> basis) {
+    double[] sum = new double[weighted.length];
+    for (double[] unit : basis) {
+      double along = dot(unit, weighted);
+      for (int i = 0; i < sum.length; i++) {
+        sum[i] += along * unit[i];
+      }
+    }
+    return sum;
+  }
+
+  private static void move(double[] logOdds, double[] step) {
+    double largest =
+        IntStream.range(0, step.length)
+            .mapToDouble(i -> Math.abs(step[i]) / Math.max(2, Math.abs(logOdds[i]) / 3))
+            .max()
+            .orElseThrow();
+    double share = Math.min(1, 1 / largest);
     Arrays.setAll(logOdds, i -> logOdds[i] + share * step[i]);
-    return share;
+  }
+
+  boolean isSeparated() {
+    return Arrays.stream(each(i -> Math.abs(miss(i)))).sum() < 1e-3;
   }
 
   double z() {
-    return score / Math.sqrt(variance);
+    // Where only samples without weight have the allele, Z tends to 0 as the fit goes on.
+    return variance < 1e-15 ? 0 : score / Math.sqrt(variance);
   }
 
-  /** The peak of Firth's likelihood that lies uphill from an effect. */
-  Effect firth(double start) {
-    double[] fitted = each(i -> logOdds[i] + start * adjusted[i]);
+  /** Peaks of Firth's likelihood: uphill from the null fit, from no effects, and from an effect. */
+  Stream<Effect> firth(double effect) {
+    double[] level = level();
+    return Stream.of(
+            logOdds.clone(),
+            level,
+            each(i -> logOdds[i] + effect * adjusted[i]),
+            each(i -> level[i] + effect * adjusted[i]))
+        .map(this::climb);
+  }
+
+  private Effect climb(double[] fitted) {
     List<double[]> columns = new ArrayList<>(data.x);
     columns.add(data.g);
     double[] alone = residual(data.g, data.x);
     for (int round = 0; ; round++) {
       double[] mu = each(i -> expit(fitted[i]));
-      double[] roots = roots(mu);
-      List<double[]> basis = weighted(columns, roots);
+      double[] weights = weights(fitted);
       double[] leverages = new double[mu.length];
-      basis.forEach(unit -> Arrays.setAll(leverages, i -> leverages[i] + unit[i] * unit[i]));
-      double[] larger = each(i -> roots[i] * Math.sqrt(1 + leverages[i]));
+      for (double[] unit : orthonormal(columns, weights)) {
+        Arrays.setAll(leverages, i -> leverages[i] + weights[i] * unit[i] * unit[i]);
+      }
+      double[] larger = each(i -> weights[i] * (1 + leverages[i]));
       double[] step =
           projection(
-              each(i -> (data.y[i] - mu[i] + leverages[i] * (0.5 - mu[i])) / larger[i]),
-              columns,
-              larger);
-      if (dot(step, step) < 1e-7 || round == 1000) {
-        double information = dot(basis.getLast(), each(i -> data.g[i] * roots[i]));
-        return new Effect(dot(alone, fitted) / dot(alone, alone), 1 / Math.abs(information));
+              each(i -> data.y[i] - mu[i] + leverages[i] * (0.5 - mu[i])),
+              orthonormal(columns, larger));
+      if (dot(step, times(larger, step)) < 1e-9 || round == 3000) {
+        double[] left = rest(data.g, orthonormal(data.x, weights), weights);
+        double error = 1 / Math.sqrt(dot(left, times(weights, left)));
+        return new Effect(dot(alone, fitted) / dot(alone, alone), error);
       }
-      move(fitted, each(i -> step[i] / larger[i]));
+      move(fitted, step);
     }
   }
 
@@ -120,7 +171,12 @@ final class LogisticOracle {
       return new double[] {enumerate(minor, carriers, 1.03), enumerate(minor, carriers, 0.97)};
     }
     double u = Math.abs(score);
-    return new double[] {saddlepoint(u), saddlepoint(whole ? u : Math.max(u - 0.5, u / 2))};
+    double[] weighted = each(i -> chances[i] * (1 - chances[i]) * adjusted[i] * adjusted[i]);
+    double stride =
+        dot(weighted, each(i -> adjusted[i] * adjusted[i]))
+            / dot(weighted, each(i -> Math.abs(adjusted[i])));
+    double log10P = saddlepoint(Math.max(u - Math.min(1, stride) / 2, u / 2));
+    return new double[] {log10P, log10P};
   }
 
   private double enumerate(double[] minor, int[] carriers, double farTail) {
@@ -161,7 +217,7 @@ final class LogisticOracle {
     for (int i = 0; i < a.length; i++) {
       double tilted = logOdds[i] + t * a[i];
       cumulant += Math.max(tilted, 0) + Math.log1p(Math.exp(-Math.abs(tilted)));
-      cumulant += Math.log1p(-chances[i]);
+      cumulant -= Math.max(logOdds[i], 0) + Math.log1p(Math.exp(-Math.abs(logOdds[i])));
       curvature += a[i] * a[i] * expit(tilted) * expit(-tilted);
     }
     double w = Math.sqrt(2 * (t * (u + mean) - cumulant));

@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A row depends on its variant and its phenotype alone. Six digits would hide nearly any change in
- * the order of a sum, so some phenotypes are almost fully explained, which brings the sums' last
- * bits into print.
+ * the order of a sum, so some phenotypes are almost fully explained by a variant, whose tiny P
+ * brings the sums' last bits into print.
  */
 class SameBytesTest {
   @TempDir Path folder;
@@ -30,18 +30,6 @@ class SameBytesTest {
       cohort.covariate("PC" + j, _ -> cohort.random.nextGaussian());
     }
     cohort.category("SITE", _ -> cohort.random.nextInt(6));
-    for (int p = 0; p < 45; p++) {
-      double missing = p % 5 * 0.04 + p % 2 * 0.3;
-      boolean linear = p % 9 != 0;
-      cohort.phenotype(
-          "Y" + p,
-          i ->
-              cohort.sometimesMissing(
-                  missing,
-                  linear
-                      ? age[i] + 4e-6 * cohort.random.nextGaussian()
-                      : cohort.isCase(age[i] - (i < 4 * batchSize ? 0 : 2))));
-    }
     cohort.batches(IntStream.rangeClosed(1, 12).map(batch -> batchSize * batch).toArray());
     for (int variant = 0; variant < 60; variant++) {
       double frequency = cohort.logUniform(0.002, 0.9);
@@ -53,7 +41,26 @@ class SameBytesTest {
                   (absent >> (i / batchSize) & 1) + 0.03,
                   cohort.call(frequency) * (steps - cohort.random.nextInt(steps)) / steps));
     }
+    for (int p = 0; p < 45; p++) {
+      double missing = p % 5 * 0.04 + p % 2 * 0.3;
+      double[] g = cohort.variants.get(p);
+      boolean linear = p % 9 != 0;
+      cohort.phenotype(
+          "Y" + p,
+          i ->
+              cohort.sometimesMissing(
+                  missing,
+                  linear
+                      ? almostExplained(cohort, age[i], g[i])
+                      : cohort.isCase(age[i] - (i < 4 * batchSize ? 0 : 2))));
+    }
     return cohort;
+  }
+
+  /** With less noise than this, rows would be fitted from their samples and not from the sums. */
+  private static double almostExplained(Cohort cohort, double age, double copies) {
+    double noise = 1e-4 * Math.sqrt(cohort.samples) * cohort.random.nextGaussian();
+    return age + (Double.isNaN(copies) ? 0 : copies / 2) + noise;
   }
 
   private static String everything(Reduction reduction) {
@@ -85,14 +92,15 @@ class SameBytesTest {
     for (int j = 0; j < 10; j++) {
       cohort.covariate("PC" + j, _ -> cohort.sometimesMissing(0.001, cohort.random.nextGaussian()));
     }
-    for (int p = 0; p < 3; p++) {
-      cohort.phenotype(
-          "Y" + p, i -> cohort.sometimesMissing(0.1, age[i] + 4e-6 * cohort.random.nextGaussian()));
-    }
     cohort.batches(9_000, 26_000);
     for (int variant = 0; variant < 100; variant++) {
       double frequency = cohort.logUniform(0.01, 0.9);
       cohort.variant(_ -> cohort.sometimesMissing(0.02, cohort.call(frequency)));
+    }
+    for (int p = 0; p < 3; p++) {
+      double[] g = cohort.variants.get(p);
+      cohort.phenotype(
+          "Y" + p, i -> cohort.sometimesMissing(0.1, almostExplained(cohort, age[i], g[i])));
     }
     Reduction all = new Reduction(cohort, folder).run();
     assertThat(all.rows("Y2")).filteredOn(row -> row.error() > 0).hasSize(100);

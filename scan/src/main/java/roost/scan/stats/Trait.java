@@ -1,4 +1,6 @@
-package roost.scan.rows;
+package roost.scan.stats;
+
+import java.util.function.IntToDoubleFunction;
 
 /**
  * A phenotype in the study.
@@ -7,5 +9,13 @@ package roost.scan.rows;
  * @param usable its genotyped samples that have every covariate
  * @param rank the columns of its model without the genotype, if none is redundant
  * @param unit a residual of 1, on the phenotype's own scale
+ * @param values by slot, as the table has them
  */
-record Trait(int index, String name, boolean linear, int usable, int rank, double unit) {}
+public record Trait(
+    int index,
+    String name,
+    boolean linear,
+    int usable,
+    int rank,
+    double unit,
+    IntToDoubleFunction values) {}

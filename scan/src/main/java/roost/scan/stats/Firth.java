@@ -1,0 +1,110 @@
+package roost.scan.stats;
+
+/**
+ * Firth's fit of the whole model. Each round gives every sample half a case and half a control,
+ * weighted by its leverage, and takes a step for those data. The genotype enters as what its
+ * regression on the covariates leaves, which changes nothing but their coefficients.
+ */
+final class Firth {
+  private static final int MAX_ROUNDS = 2000;
+
+  /** The squared length of all further steps together, in standard errors. */
+  private static final double CONVERGED = 1e-5;
+
+  /** A step this short ends a fit even if the last was no longer. */
+  private static final double STILL = 1e-12;
+
+  private final LogisticModel model;
+  private final Regression regression;
+  private final double[] copies;
+  private final double[] adjusted;
+  private final double[] leverages;
+  private final double[] step;
+  private final double[] scratch;
+
+  /** Starts from a model in which the genotype has no effect. */
+  Firth(LogisticModel model, Regression regression, double[] copies) {
+    this.model = model;
+    this.regression = regression;
+    this.copies = copies;
+    adjusted = new double[copies.length];
+    leverages = new double[copies.length];
+    step = new double[copies.length];
+    scratch = new double[copies.length];
+  }
+
+  /** Sets the result's beta and standard error. */
+  void fit(Result result) {
+    result.beta = 0;
+    double before = Double.POSITIVE_INFINITY;
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      double variance = weigh();
+      result.standardError = 1 / Math.sqrt(variance);
+      double betaStep = chooseStep();
+      double rise = slope();
+      double scale = rise / curvature(step);
+      double length = rise * scale;
+      if (!(length > STILL)) {
+        return;
+      }
+      for (int i = 0; i < step.length; i++) {
+        step[i] *= scale;
+      }
+      // Steps shrink by a steady factor, which is near 1 where the likelihood is flat.
+      double shrinking = 1 - Math.sqrt(length / before);
+      if (round > 0 && shrinking > 0 && length < CONVERGED * shrinking * shrinking) {
+        result.beta += scale * betaStep;
+        return;
+      }
+      result.beta += model.climb(step, length, this::slope) * scale * betaStep;
+      before = length;
+    }
+  }
+
+  /** Sets the adjusted genotype and the leverages, and returns Σwg̃². */
+  private double weigh() {
+    regression.weigh(model.weights);
+    Vectors.multiply(model.weights, copies, scratch);
+    regression.fit(scratch, adjusted);
+    for (int i = 0; i < adjusted.length; i++) {
+      adjusted[i] = copies[i] - adjusted[i];
+    }
+    double variance = Vectors.dot(model.weights, adjusted, adjusted);
+    regression.spreads(leverages);
+    for (int i = 0; i < adjusted.length; i++) {
+      leverages[i] = model.weights[i] * (leverages[i] + adjusted[i] * adjusted[i] / variance);
+    }
+    return variance;
+  }
+
+  /** Sets the direction of the next step, and returns beta's part in it. */
+  private double chooseStep() {
+    for (int i = 0; i < scratch.length; i++) {
+      scratch[i] = residual(i);
+    }
+    regression.fit(scratch, step);
+    double betaStep = Vectors.dot(adjusted, scratch) / curvature(adjusted);
+    Vectors.addScaled(step, betaStep, adjusted);
+    return betaStep;
+  }
+
+  private double residual(int i) {
+    return model.residuals[i] + leverages[i] * model.fromHalf(i);
+  }
+
+  private double slope() {
+    double sum = 0;
+    for (int i = 0; i < step.length; i++) {
+      sum += step[i] * residual(i);
+    }
+    return sum;
+  }
+
+  private double curvature(double[] direction) {
+    double sum = 0;
+    for (int i = 0; i < direction.length; i++) {
+      sum += model.weights[i] * (1 + leverages[i]) * direction[i] * direction[i];
+    }
+    return sum;
+  }
+}

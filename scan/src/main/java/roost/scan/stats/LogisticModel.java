@@ -1,0 +1,101 @@
+package roost.scan.stats;
+
+import java.util.Arrays;
+
+/** The log odds of some samples, which a fit moves step by step. */
+final class LogisticModel {
+  /** Log odds move no further in one step, beside what they have beyond {@link #REMOTE}. */
+  private static final double MAX_MOVE = 3;
+
+  private static final double REMOTE = 10;
+  private static final int MAX_HALVINGS = 30;
+
+  final boolean[] cases;
+  final double[] logOdds;
+
+  /** μ(1 − μ), which is never 0. */
+  final double[] weights;
+
+  /** y − μ, which is never 0. */
+  final double[] residuals;
+
+  /** Its values are set by one of the starts. */
+  LogisticModel(boolean[] cases) {
+    this.cases = cases;
+    logOdds = new double[cases.length];
+    weights = new double[cases.length];
+    residuals = new double[cases.length];
+  }
+
+  /** Gives all samples their share of cases. */
+  void startLevel() {
+    int count = 0;
+    for (boolean isCase : cases) {
+      count += isCase ? 1 : 0;
+    }
+    Arrays.fill(logOdds, StrictMath.log((count + 0.5) / (cases.length - count + 0.5)));
+    refresh();
+  }
+
+  /** Starts from the phenotype's fit, unless a residual is too extreme to give its log odds. */
+  void startFrom(Subject subject, int[] slots) {
+    for (int i = 0; i < slots.length; i++) {
+      double residual = subject.residual(slots[i]);
+      double miss = Math.abs(residual);
+      if (!(miss > 1e-60 && miss < 1 - 1e-7)) {
+        startLevel();
+        return;
+      }
+      logOdds[i] = Math.signum(residual) * StrictMath.log((1 - miss) / miss);
+      residuals[i] = residual;
+      weights[i] = miss * (1 - miss);
+    }
+  }
+
+  private void refresh() {
+    for (int i = 0; i < cases.length; i++) {
+      double odds = Exponential.of(logOdds[i]);
+      double ifControl = 1 / (1 + odds);
+      weights[i] = odds * ifControl * ifControl;
+      residuals[i] = (cases[i] ? 1 : -odds) * ifControl;
+    }
+  }
+
+  /** ½ − μ. */
+  double fromHalf(int i) {
+    return residuals[i] + (cases[i] ? -0.5 : 0.5);
+  }
+
+  /** The slope of the objective along a step, at the model's present values. */
+  @FunctionalInterface
+  interface Slope {
+    double get();
+  }
+
+  /**
+   * Takes a step uphill, or as much of it as doesn't go far past the top.
+   *
+   * @param rise the slope before the step
+   * @return the share of the step that it took
+   */
+  double climb(double[] step, double rise, Slope slope) {
+    double share = 1;
+    for (int i = 0; i < step.length; i++) {
+      if (share * Math.abs(step[i]) > MAX_MOVE) {
+        double allowed = MAX_MOVE + Math.max(0, Math.abs(logOdds[i]) - REMOTE);
+        share = Math.min(share, allowed / Math.abs(step[i]));
+      }
+    }
+    move(share, step);
+    for (int halvings = 0; halvings < MAX_HALVINGS && slope.get() < -rise / 2; halvings++) {
+      share /= 2;
+      move(-share, step);
+    }
+    return share;
+  }
+
+  void move(double share, double[] step) {
+    Vectors.addScaled(logOdds, share, step);
+    refresh();
+  }
+}

@@ -1,0 +1,104 @@
+package roost.scan.stats;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import roost.scan.sums.Design;
+import roost.scan.sums.SampleLists;
+
+/**
+ * The covariates as the table has them. The design was made for all slots, and may have lost what
+ * tells some of them apart. A machine's reducers share this.
+ */
+public final class RawCovariates {
+  /** One covariate, or one level's indicator. */
+  @FunctionalInterface
+  public interface Column {
+    /** A new array with the values of some slots. */
+    double[] of(int[] slots);
+  }
+
+  private record Pattern(int trait, BitSet lists) {}
+
+  private static final int KIB = 1 << 10;
+
+  final Design design;
+  final SampleLists lists;
+
+  private final List<Column> columns;
+  private final int roomKib;
+  private final Semaphore room;
+  private final BitSet everyList = new BitSet();
+  private final Map<Pattern, Integer> slopesByPattern = new ConcurrentHashMap<>();
+  private final long mostPatterns;
+
+  /**
+   * @param columns those that the design was made from
+   * @param copyBytes the heap for copies of them, though one copy is always allowed
+   * @param cacheBytes the heap for what is known of their ranks
+   */
+  public RawCovariates(
+      Design design, SampleLists lists, List<Column> columns, long copyBytes, long cacheBytes) {
+    this.design = design;
+    this.lists = lists;
+    this.columns = columns;
+    roomKib = Math.clamp(copyBytes / KIB, 1, Integer.MAX_VALUE);
+    room = new Semaphore(roomKib, true);
+    everyList.set(0, lists.size());
+    mostPatterns = cacheBytes / (lists.size() / Byte.SIZE + 128);
+  }
+
+  int columns() {
+    return columns.size();
+  }
+
+  /** Lends a regression that is made from some slots' values alone, once there is room for it. */
+  <T> T onSlots(int[] slots, Runnable progress, Function<RawRegression, T> work) {
+    long bytes = (long) Double.BYTES * slots.length * columns.size();
+    int kib = (int) Math.min(roomKib, bytes / KIB);
+    try {
+      while (!room.tryAcquire(kib, 1, TimeUnit.SECONDS)) {
+        // Whoever holds the room is computing.
+        progress.run();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted while waiting for room for a fit", e);
+    }
+    try {
+      return work.apply(new RawRegression(design, columns, slots, progress));
+    } finally {
+      room.release(kib);
+    }
+  }
+
+  /**
+   * Whether all that the equations of a subject's called samples left out is redundant. Sums can't
+   * tell a small pivot from none, but those samples have no more rank than a set that holds them.
+   */
+  boolean spannedBy(Equations equations, Subject subject, Runnable progress) {
+    int kept = equations.keptSlopes();
+    return kept == columns.size()
+        || equations.rank() == subject.trait().rank()
+        || kept == slopesAmong(everyList, subject, progress)
+        || kept == slopesAmong(subject.calls().lists(), subject, progress);
+  }
+
+  private int slopesAmong(BitSet chosen, Subject subject, Runnable progress) {
+    Pattern pattern = new Pattern(subject.trait().index(), chosen);
+    Integer slopes = slopesByPattern.get(pattern);
+    if (slopes == null) {
+      slopes =
+          onSlots(subject.usable(lists.slotsOf(chosen)), progress, raw -> raw.basis().slopes());
+      if (slopesByPattern.size() >= mostPatterns) {
+        slopesByPattern.clear();
+      }
+      slopesByPattern.put(pattern, slopes);
+    }
+    return slopes;
+  }
+}

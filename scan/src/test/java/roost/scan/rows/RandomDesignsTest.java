@@ -1,0 +1,42 @@
+package roost.scan.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import roost.api.BadInputException;
+
+/**
+ * Holds every row of random designs to its accuracy. Try others with -Dseed, -Ddesigns, -Dsamples.
+ */
+class RandomDesignsTest {
+  @TempDir Path folder;
+
+  static LongStream seeds() {
+    long first = 100_000 * Long.getLong("seed", 1);
+    return LongStream.range(first, first + Long.getLong("designs", 40));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("seeds")
+  void everyRowIsThatOfAFullFit(long seed) throws IOException {
+    Cohort cohort = new RandomDesign(seed, Integer.getInteger("samples", 2500), 30).cohort;
+    Reduction reduction = new Reduction(cohort, folder);
+    try {
+      reduction.run();
+    } catch (BadInputException e) {
+      assertThat(e).hasMessageContaining("is collinear");
+      abort("The table is refused");
+    }
+    assertThat(reduction.rows("CASE")).hasSameSizeAs(cohort.variants);
+    assertThat(new CaseControlJudge(cohort, "CASE").misses(reduction.rows("CASE")))
+        .as("Design %d", seed)
+        .isEmpty();
+    LinearRowsTest.assertRowsMatch(cohort, "LEVEL", reduction.rows("LEVEL"));
+  }
+}
