@@ -115,7 +115,7 @@ final class Runner {
         .uncaughtExceptionHandler((_, e) -> giveUp(e))
         .start(
             () -> {
-              AttemptEnded ended = attempt.run(Tasks::run);
+              AttemptEnded ended = classes.verified(attempt.run(Tasks::run), attempt.job().setup());
               attempts.remove(attempt.id());
               endings.add(new Ending(ended, attempt.ranOutOfMemory()));
             });

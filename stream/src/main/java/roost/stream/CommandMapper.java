@@ -1,8 +1,6 @@
 package roost.stream;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +36,9 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
         finish(out);
       }
       case WHOLE_FILES -> {
-        Path copy = copyToLocal(split);
-        start(List.of(split.path()), copy, out).finish();
-        Files.deleteIfExists(copy);
+        InputCopy copy = InputCopy.of(split, shell.folder().resolve(".roost-input"));
+        start(List.of(split.path()), copy.path(), out).finish();
+        copy.verifyAndDelete();
       }
     }
   }
@@ -86,18 +84,6 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
   }
 
   /** Keeps the file's name, from which tools tell its format. */
-  private Path copyToLocal(Split split) throws IOException {
-    Path folder = Files.createDirectories(shell.folder().resolve(".roost-input"));
-    Path copy = folder.resolve(split.path().substring(split.path().lastIndexOf('/') + 1));
-    byte[] buffer = new byte[Math.clamp(split.fileSize(), 1, 1 << 18)];
-    try (OutputStream file = Files.newOutputStream(copy)) {
-      for (long position = 0; position < split.fileSize(); position += buffer.length) {
-        file.write(buffer, 0, split.read(position, buffer, 0, buffer.length));
-      }
-    }
-    return copy;
-  }
-
   @Override
   public void close() {
     if (command != null) {

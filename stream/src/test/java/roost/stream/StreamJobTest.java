@@ -95,6 +95,19 @@ class StreamJobTest {
   }
 
   @Test
+  void aWholeFileThatRotsFailsTheAttemptThoughTheCommandMayChangeIt() throws IOException {
+    task.files.put("/in/a", "good");
+    String change = "printf evil > \"$1\"";
+    assertThat(task.map(new StreamSpec(change, "", "", Feed.WHOLE_FILES, true, List.of())))
+        .isEmpty();
+
+    String rot = "touch -r \"$1\" time; " + change + "; touch -r time \"$1\"; cat";
+    assertThatThrownBy(
+            () -> task.map(new StreamSpec(rot, "", "", Feed.WHOLE_FILES, true, List.of())))
+        .hasMessageContaining("damaged the local copy");
+  }
+
+  @Test
   void aCombinerMayWriteItsKeysInAnyOrder() throws IOException {
     StreamSpec spec = new StreamSpec("cat", "tac # backwards", "", Feed.LINES, false, List.of());
     try (CommandCombiner combiner = new CommandCombiner(spec, task)) {

@@ -210,10 +210,11 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       onProgress(runner, event);
     } else if (event.hasEnded()) {
       HostedJob job = jobs.get(event.getEnded().getAttempt().getJob());
+      AttemptFailure damage =
+          job == null ? null : job.checkStagedFiles(event.getEnded().getAttempt());
+      AttemptFailure failure = event.getEnded().getFailure();
       onRunnerEnded(
-          runner,
-          event.getEnded(),
-          job == null ? null : job.checkStagedFiles(event.getEnded().getAttempt()));
+          runner, event.getEnded(), damage == null && failure.getJarChanged() ? failure : damage);
     }
   }
 

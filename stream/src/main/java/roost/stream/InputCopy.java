@@ -1,0 +1,46 @@
+package roost.stream;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+import roost.api.Split;
+
+/** A local copy of an input file, for a command that takes it whole. */
+record InputCopy(Path path, long size, FileTime written, long checksum) {
+  static InputCopy of(Split split, Path folder) throws IOException {
+    Files.createDirectories(folder);
+    Path path = folder.resolve(split.path().substring(split.path().lastIndexOf('/') + 1));
+    byte[] buffer = new byte[Math.clamp(split.fileSize(), 1, 1 << 18)];
+    CRC32C crc = new CRC32C();
+    try (OutputStream file = new CheckedOutputStream(Files.newOutputStream(path), crc)) {
+      for (long position = 0; position < split.fileSize(); position += buffer.length) {
+        file.write(buffer, 0, split.read(position, buffer, 0, buffer.length));
+      }
+    }
+    // A time in the past, so that any write shows.
+    Files.setLastModifiedTime(path, FileTime.from(Instant.now().minusSeconds(60)));
+    return new InputCopy(path, split.fileSize(), Files.getLastModifiedTime(path), crc.getValue());
+  }
+
+  /** The command may change or remove it. If it did neither, other bytes are the disk's work. */
+  void verifyAndDelete() throws IOException {
+    if (Files.isRegularFile(path)
+        && Files.size(path) == size
+        && Files.getLastModifiedTime(path).equals(written)) {
+      try (CheckedInputStream in =
+          new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+        in.transferTo(OutputStream.nullOutputStream());
+        if (in.getChecksum().getValue() != checksum) {
+          throw new IOException("This worker's disk damaged the local copy " + path);
+        }
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+}
