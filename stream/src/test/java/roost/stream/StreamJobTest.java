@@ -96,15 +96,14 @@ class StreamJobTest {
 
   @Test
   void aWholeFileThatRotsFailsTheAttemptThoughTheCommandMayChangeIt() throws IOException {
-    task.files.put("/in/a", "good");
-    String change = "printf evil > \"$1\"";
-    assertThat(task.map(new StreamSpec(change, "", "", Feed.WHOLE_FILES, true, List.of())))
-        .isEmpty();
-
-    String rot = "touch -r \"$1\" time; " + change + "; touch -r time \"$1\"; cat";
-    assertThatThrownBy(
-            () -> task.map(new StreamSpec(rot, "", "", Feed.WHOLE_FILES, true, List.of())))
-        .hasMessageContaining("damaged the local copy");
+    task.files.put("/in/changed", "good");
+    task.files.put("/in/rotten", "good");
+    String mapper =
+        "touch -r \"$1\" time; printf evil > \"$1\"; [[ $1 == *changed ]] || touch -r time \"$1\"";
+    StreamSpec spec = new StreamSpec(mapper, "", "", Feed.WHOLE_FILES, true, List.of());
+    assertThatThrownBy(() -> task.map(spec))
+        .hasMessageContaining("damaged the local copy")
+        .hasMessageEndingWith("/rotten");
   }
 
   @Test
