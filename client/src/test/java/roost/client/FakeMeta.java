@@ -13,17 +13,19 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.CreateFiles;
-import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.Failure;
 import roost.wire.proto.FileData;
+import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.ListPage;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.Locations;
@@ -43,6 +45,12 @@ final class FakeMeta {
   final NavigableMap<String, Entry> entries = new ConcurrentSkipListMap<>();
   final Set<Long> sealed = ConcurrentHashMap.newKeySet();
   final BlockingQueue<Long> kept = new LinkedBlockingQueue<>();
+  final BlockingQueue<Long> dropped = new LinkedBlockingQueue<>();
+
+  /** The groups that have a silent holder. */
+  final Set<Integer> unsafeGroups = ConcurrentHashMap.newKeySet();
+
+  volatile Predicate<KeepBlocks> isInDoubt = _ -> false;
 
   /** Runs after the next listing's second page, whose connection is then cut. */
   final AtomicReference<Runnable> onListingBreak = new AtomicReference<>();
@@ -72,13 +80,21 @@ final class FakeMeta {
         MetaMethods.KEEP_BLOCKS,
         request -> {
           kept.addAll(request.getBlocksList());
-          return Empty.getDefaultInstance();
+          dropped.addAll(request.getDroppedList());
+          return KeptBlocks.newBuilder()
+              .addAllStranded(request.getBlocksList().stream().filter(this::refuses).toList())
+              .setInDoubt(isInDoubt.test(request))
+              .build();
         });
     server.start();
   }
 
   String address() {
     return server.address();
+  }
+
+  boolean refuses(long block) {
+    return sealed.contains(block) || unsafeGroups.contains(Frames.group(block));
   }
 
   FileData data(String path) {
@@ -122,7 +138,7 @@ final class FakeMeta {
         if (!hasReceipts(offered, extent)) {
           failure.setCode(ErrorCode.INVALID).setMessage("No receipt for " + extent);
         }
-        if (sealed.contains(extent.getBlock())) {
+        if (refuses(extent.getBlock())) {
           failure.setCode(ErrorCode.BLOCK_SEALED).addBlocks(extent.getBlock());
         }
       }

@@ -135,7 +135,7 @@ public final class MetaState implements StateMachine {
       throws RoostException {
     Actor actor = Actor.of(command);
     Groups groups = new Groups(topology, index);
-    Blocks blocks = new Blocks(store, groups);
+    Blocks blocks = new Blocks(store, groups, command.getUnsafeBlocksList());
     Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
     Reply.Builder reply = Reply.newBuilder();
     switch (command.getKindCase()) {

@@ -180,6 +180,27 @@ class DrainTest {
     assertThat(objections(cluster, "r4w1")).isEmpty();
   }
 
+  @Test
+  void aWorkerMayNotStopIfTheOtherCopiesShareAMachine() throws IOException {
+    TestCluster cluster = loaded(1, 3);
+    cluster.start("r1w2", "r1w1");
+    cluster.run(2);
+
+    assertThat(objections(cluster, "r1w3")).anyMatch(reason -> reason.contains("share a machine"));
+    assertThat(objections(cluster, "r1w2")).isEmpty();
+  }
+
+  @Test
+  void aWorkerMayNotStopWhileAnotherIsCutOff() throws IOException {
+    TestCluster cluster = loaded(2, 3);
+    cluster.cut = (one, other) -> one.equals("r1w1") || other.equals("r1w1");
+    cluster.workers.get("r1w1").lost.addAll(List.of("r1w2", "r1w3", "r2w1", "r2w2", "r2w3"));
+    cluster.run(10);
+
+    assertThat(objections(cluster, "r2w1")).containsExactly("r1w1 is cut off");
+    assertThat(objections(cluster, "r1w1")).isEmpty();
+  }
+
   private static List<String> objections(TestCluster cluster, String... names) throws IOException {
     return cluster.leader.objectionsToStopping(List.of(names)).getReasonsList();
   }

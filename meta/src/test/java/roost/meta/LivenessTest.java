@@ -13,6 +13,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
+import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;
 
@@ -141,7 +142,7 @@ class LivenessTest {
     cluster.run(60);
     cluster.workers.get("r1w1").open.clear();
     for (int i = 0; i < 30; i++) {
-      cluster.leader.keep(List.of(cluster.log.block));
+      cluster.leader.keep(KeepBlocks.newBuilder().addBlocks(cluster.log.block).build());
       cluster.run(2);
     }
     cluster.run(7);
@@ -159,7 +160,7 @@ class LivenessTest {
   void aSealedBlocksUncommittedBytesStayWhileAWriterKeepsThem() throws IOException {
     cluster.start("r1w2");
     for (int i = 0; i < 30; i++) {
-      cluster.leader.keep(List.of(cluster.log.block));
+      cluster.leader.keep(KeepBlocks.newBuilder().addBlocks(cluster.log.block).build());
       cluster.run(2);
     }
 

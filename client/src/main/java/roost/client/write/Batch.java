@@ -3,43 +3,47 @@ package roost.client.write;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import roost.client.FileRange;
-import roost.client.RangeScan;
-import roost.client.ReadMeter;
 import roost.client.cluster.Namespace;
-import roost.client.read.ReadScope;
+import roost.client.cluster.Pause;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
-import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteReceipt;
 
-/** Bytes that are written but not committed. Their blocks are kept until it closes. Thread-safe. */
+/**
+ * Bytes that are written but not committed. Until it closes, their blocks are kept, and they move
+ * out of any block that would refuse their commit. Thread-safe.
+ */
 public final class Batch implements AutoCloseable {
   private static final int MOST_REWRITES = 8;
+
+  /** Heads hear within a second which of their other blocks would refuse a commit too. */
+  private static final long REWRITE_PAUSE_MILLIS = 100;
+
+  final Holdings holdings = new Holdings();
+  final Mover mover;
 
   private final BlockWriter writer;
   private final @Nullable Batch whole;
 
-  private final Set<Long> blocks = ConcurrentHashMap.newKeySet();
-  private final Set<Long> sealed = ConcurrentHashMap.newKeySet();
+  private final Set<Window> windows = ConcurrentHashMap.newKeySet();
   private final AtomicLong crossRackBytes = new AtomicLong();
   private volatile boolean closed;
 
   Batch(BlockWriter writer, @Nullable Batch whole) {
     this.writer = writer;
     this.whole = whole;
+    mover = new Mover(this, writer.reader);
   }
 
   /** A batch that can be closed early, and otherwise ends with this one. */
@@ -52,11 +56,15 @@ public final class Batch implements AutoCloseable {
     return new Lane(this, writer.pipelines, head);
   }
 
-  /** Applies a command that names synced files, moving their bytes out of sealed blocks first. */
+  /**
+   * Applies a command that names synced files of this client's open batches. Bytes in blocks that
+   * refuse it are written again.
+   */
   public Reply commit(List<NamedFile> synced, Function<List<NamedFile>, Command.Builder> command)
       throws IOException {
-    List<NamedFile> files = synced;
     for (int rewrites = 0; ; rewrites++) {
+      writer.settleDoubts(writer.forward(synced));
+      List<NamedFile> files = writer.forward(synced);
       try {
         return writer.meta.mutate(command.apply(withEachReceiptOnce(files)));
       } catch (RoostException e) {
@@ -69,10 +77,21 @@ public final class Batch implements AutoCloseable {
               "Workers kept failing before the write could be committed. Retry it.",
               e);
         }
-        sealed.addAll(e.failure().getBlocksList());
-        files = rewrite(files, Set.copyOf(e.failure().getBlocksList()));
+        Pause.millis(rewrites * REWRITE_PAUSE_MILLIS);
+        writer.moveRefused(files, e.failure().getBlocksList());
       }
     }
+  }
+
+  /** Gives synced files their best addresses, for a commit that another process will make. */
+  List<NamedFile> handOver(List<NamedFile> synced) throws IOException {
+    try {
+      writer.settleDoubts(writer.forward(synced));
+      writer.moveStranded(writer.forward(synced));
+    } catch (RoostException ignored) {
+      // That commit is checked like any other, and may yet find the holders back.
+    }
+    return writer.forward(synced);
   }
 
   /** Ends a lane's only file, syncs it and names it. */
@@ -96,17 +115,33 @@ public final class Batch implements AutoCloseable {
     return closed || (whole != null && whole.isClosed());
   }
 
-  void keep(long block) {
-    blocks.add(block);
+  void keep(Window window) {
+    windows.add(window);
   }
 
+  void forget(Window window) {
+    windows.remove(window);
+  }
+
+  /** Those on loan come first, since a loan ends only once its bytes are among the holdings. */
   Set<Long> blocks() {
+    Set<Long> blocks = new HashSet<>();
+    windows.forEach(window -> window.block().ifPresent(blocks::add));
+    blocks.addAll(holdings.blocks());
     return blocks;
   }
 
-  /** The blocks that refused a commit, which their heads may still take for open. */
-  Set<Long> sealedBlocks() {
-    return sealed;
+  void leaveStrandedBlocks() {
+    windows.forEach(Window::leaveIfStranded);
+  }
+
+  boolean isStranded(long block) {
+    return writer.stranded.contains(block);
+  }
+
+  /** Their heads may still take them for open. */
+  Set<Long> strandedBlocks() {
+    return writer.stranded;
   }
 
   void countCrossRack(long bytes) {
@@ -126,48 +161,5 @@ public final class Batch implements AutoCloseable {
       lean.add(anyNew ? file : file.toBuilder().setData(data.toBuilder().clearReceipts()).build());
     }
     return lean;
-  }
-
-  private List<NamedFile> rewrite(List<NamedFile> files, Set<Long> refused) throws IOException {
-    List<FileRange> stranded = new ArrayList<>();
-    for (NamedFile file : files) {
-      for (Extent extent : file.getData().getExtentsList()) {
-        if (refused.contains(extent.getBlock())) {
-          FileData.Builder alone = FileData.newBuilder().setSize(extent.getLength());
-          stranded.add(FileRange.whole(alone.addExtents(extent).build()));
-        }
-      }
-    }
-    Iterator<Draft> copies = copy(stranded).iterator();
-    List<NamedFile> rewritten = new ArrayList<>();
-    for (NamedFile file : files) {
-      Draft draft = new Draft();
-      for (Extent extent : file.getData().getExtentsList()) {
-        if (refused.contains(extent.getBlock())) {
-          draft.append(copies.next().build());
-        } else {
-          draft.append(extent);
-        }
-      }
-      FileData moved = draft.build();
-      FileData.Builder data = file.getData().toBuilder().clearExtents();
-      data.addAllExtents(moved.getExtentsList()).addAllReceipts(moved.getReceiptsList());
-      rewritten.add(file.toBuilder().setData(data).build());
-    }
-    return rewritten;
-  }
-
-  private List<Draft> copy(List<FileRange> ranges) throws IOException {
-    ReadScope scope = new ReadScope(writer.reader, List.of(), new ReadMeter());
-    List<Draft> copies = new ArrayList<>();
-    try (RangeScan scan = scope.scan(ranges);
-        Lane lane = lane(null)) {
-      for (int i = 0; i < ranges.size(); i++) {
-        scan.reader(i).transferTo(0, ranges.get(i).end(), lane);
-        copies.add(lane.endFile());
-      }
-      lane.sync();
-    }
-    return copies;
   }
 }

@@ -26,7 +26,7 @@ public final class Draft {
   }
 
   /** A session's later receipt covers its earlier ones. */
-  private void keep(WriteReceipt receipt) {
+  void keep(WriteReceipt receipt) {
     int last = data.getReceiptsCount() - 1;
     WriteReceipt before = last < 0 ? WriteReceipt.getDefaultInstance() : data.getReceipts(last);
     if (before.getBlock() != receipt.getBlock() || before.getStart() != receipt.getStart()) {
@@ -52,7 +52,9 @@ public final class Draft {
   }
 
   void append(Extent extent) {
-    append(extent.getBlock(), extent.getOffset(), extent.getLength());
+    if (extent.getLength() > 0) {
+      append(extent.getBlock(), extent.getOffset(), extent.getLength());
+    }
   }
 
   public FileData build() {

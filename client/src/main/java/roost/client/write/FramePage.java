@@ -5,13 +5,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import roost.client.read.PagePool;
 import roost.wire.Frames;
-import roost.wire.proto.WriteReceipt;
 
 /**
  * A page of frames on their way to a block. A frame gets its address and its checksum when it is
  * sent, so after a failure the same page can go to another block.
  */
 final class FramePage {
+  /** Takes each frame once it is synced. */
+  interface Sink {
+    void accept(Draft file, long offset, int length);
+  }
+
   private final ByteBuffer page = PagePool.take();
 
   /** The file of each frame that is not synced yet. */
@@ -60,16 +64,16 @@ final class FramePage {
   }
 
   /**
-   * Gives synced frames to their files.
+   * Hands over the frames that are synced.
    *
    * @param offset where this page's first frame that was not yet synced lies in the block
    * @return where the next such frame lies
    */
-  long settle(long offset, WriteReceipt receipt) {
+  long settle(long offset, long syncedEnd, Sink sink) {
     long at = offset;
-    while (synced < sent && at + Frames.HEADER_BYTES + page.getInt(synced) <= receipt.getEnd()) {
+    while (synced < sent && at + Frames.HEADER_BYTES + page.getInt(synced) <= syncedEnd) {
       int length = page.getInt(synced);
-      owners.removeFirst().append(receipt, at, length);
+      sink.accept(owners.removeFirst(), at, length);
       synced += Frames.HEADER_BYTES + length;
       at += Frames.HEADER_BYTES + length;
     }

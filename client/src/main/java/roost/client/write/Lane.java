@@ -41,8 +41,7 @@ public final class Lane implements WritableByteChannel {
     if (page != null && !page.hasRoomForFrame()) {
       FramePage full = page;
       page = null;
-      window.add(full);
-      window.send();
+      window.send(full);
     }
     if (page == null) {
       page = new FramePage();
@@ -74,11 +73,9 @@ public final class Lane implements WritableByteChannel {
 
   /** Waits until all ended files are synced on three machines, and gives the block back. */
   public void sync() throws IOException {
-    if (page != null) {
-      window.add(page);
-      page = null;
-    }
-    window.sync();
+    FramePage last = page;
+    page = null;
+    window.sync(last);
   }
 
   @Override

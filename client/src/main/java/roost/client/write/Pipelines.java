@@ -49,6 +49,10 @@ final class Pipelines {
     this.throttle = throttle;
   }
 
+  Suspects suspects() {
+    return suspects;
+  }
+
   void blame(String worker) {
     suspects.add(worker);
   }

@@ -35,7 +35,11 @@ public final class StreamUpload implements Upload {
   }
 
   @Override
-  public synchronized List<NamedFile> finish() throws IOException {
+  public List<NamedFile> finish() throws IOException {
+    return batch.handOver(sync());
+  }
+
+  private synchronized List<NamedFile> sync() throws IOException {
     checkSound();
     for (Stream stream : streams) {
       if (!stream.ended) {
@@ -61,7 +65,7 @@ public final class StreamUpload implements Upload {
 
   @Override
   public Reply commit(Function<List<NamedFile>, Command.Builder> command) throws IOException {
-    return batch.commit(finish(), command);
+    return batch.commit(sync(), command);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package roost.client.write;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -27,6 +28,10 @@ final class Ticker<T> {
 
   void remove(T member) {
     members.remove(member);
+  }
+
+  List<T> members() {
+    return List.copyOf(members);
   }
 
   void clear() {

@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
 import roost.client.read.PagePool;
@@ -18,7 +20,7 @@ import roost.wire.proto.WriteRequest;
 /**
  * A lane's pages that are not synced yet. It sends them through one session after another: the next
  * begins when a block is full, or when a pipeline breaks, and then with the first frame that was
- * not acknowledged.
+ * not acknowledged. The lane's thread drives it, and the lock lets {@link #leaveIfStranded} in.
  */
 final class Window {
   private static final int MOST_PAGES = 16;
@@ -33,8 +35,10 @@ final class Window {
   private final Batch batch;
   private final Pipelines pipelines;
   private final Deque<FramePage> pages = new ArrayDeque<>();
+  private final ReentrantLock lock = new ReentrantLock();
   private @Nullable WorkerInfo head;
-  private @Nullable WriteSession session;
+  private volatile @Nullable WriteSession session;
+  private Holdings.@Nullable Piece lastPiece;
 
   /** Where the oldest frame that is not synced lies in the session's block. */
   private long settledOffset;
@@ -51,7 +55,12 @@ final class Window {
 
   /** Borrows this window's first block, and has the others start in its group. */
   void shareGroupWith(List<Window> others) throws IOException {
-    startSession();
+    lock.lock();
+    try {
+      startSession();
+    } finally {
+      lock.unlock();
+    }
     blocksInGroup = BLOCKS_PER_GROUP - BLOCKS_PER_GROUP / (1 + others.size());
     for (Window other : others) {
       other.head = head;
@@ -60,51 +69,101 @@ final class Window {
     }
   }
 
-  void add(FramePage page) {
-    if (page.allSynced()) {
-      page.release();
-    } else {
-      pages.addLast(page);
-    }
-  }
-
-  /** Sends all pages, and waits until there is room for another. */
-  void send() throws IOException {
-    drive(false);
+  /** Sends this page and all before it, and waits until there is room for another. */
+  void send(FramePage page) throws IOException {
+    drive(page, false);
   }
 
   /** Sends all pages, waits for their syncs and gives the block back. */
-  void sync() throws IOException {
-    drive(true);
+  void sync(@Nullable FramePage last) throws IOException {
+    drive(last, true);
+  }
+
+  /** The block that is on loan, if any. Any thread may ask. */
+  Optional<Long> block() {
+    return Optional.ofNullable(session).map(WriteSession::block);
+  }
+
+  /** For a lane whose source has nothing to give. One that is being driven sees to it itself. */
+  void leaveIfStranded() {
+    if (lock.tryLock()) {
+      try {
+        if (isStranded()) {
+          leave();
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
   void close() {
-    if (session != null) {
-      session.leave();
-      session = null;
+    lock.lock();
+    try {
+      leave();
+      pages.forEach(FramePage::release);
+      pages.clear();
+    } finally {
+      lock.unlock();
     }
-    pages.forEach(FramePage::release);
-    pages.clear();
+    batch.forget(this);
   }
 
-  private void drive(boolean toTheEnd) throws IOException {
-    while (true) {
-      try {
-        FramePage unsent = firstUnsent();
-        if (unsent != null) {
-          sendFrom(unsent, toTheEnd && unsent == pages.getLast());
-        } else if (session != null && toTheEnd) {
-          endSession(session, ByteBuffer.allocate(0));
-        } else if (session != null && isFull()) {
-          session.awaitSyncPast(settledOffset);
-          settle(session);
-        } else {
-          return;
-        }
-      } catch (BrokenPipeline e) {
-        recover(e);
-      }
+  private boolean isStranded() {
+    return block().filter(batch::isStranded).isPresent();
+  }
+
+  /** What the session has acknowledged since the last look is sent again, not read back. */
+  private void leave() {
+    WriteSession left = session;
+    if (left != null) {
+      left.leave();
+      session = null;
+      pages.forEach(FramePage::rewind);
     }
+  }
+
+  private void drive(@Nullable FramePage page, boolean toTheEnd) throws IOException {
+    lock.lock();
+    try {
+      if (page != null && page.allSynced()) {
+        page.release();
+      } else if (page != null) {
+        pages.addLast(page);
+      }
+      boolean done = false;
+      while (!done) {
+        try {
+          done = !step(toTheEnd);
+        } catch (BrokenPipeline e) {
+          recover(e);
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns false if there was nothing to do. */
+  private boolean step(boolean toTheEnd) throws IOException, BrokenPipeline {
+    WriteSession current = session;
+    FramePage unsent = firstUnsent();
+    if (isStranded()) {
+      leave();
+    } else if (unsent != null) {
+      sendFrom(
+          current == null ? startSession() : current,
+          unsent,
+          toTheEnd && unsent == pages.getLast());
+    } else if (current != null && toTheEnd) {
+      endSession(current, ByteBuffer.allocate(0));
+    } else if (current != null && isFull()) {
+      current.awaitSyncPast(settledOffset);
+      settle(current);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   private boolean isFull() {
@@ -120,8 +179,8 @@ final class Window {
     return null;
   }
 
-  private void sendFrom(FramePage page, boolean isLast) throws IOException, BrokenPipeline {
-    WriteSession current = session == null ? startSession() : session;
+  private void sendFrom(WriteSession current, FramePage page, boolean isLast)
+      throws IOException, BrokenPipeline {
     ByteBuffer frames = page.sealFor(current.block(), current.sentOffset(), current.capacity());
     batch.countCrossRack((long) frames.remaining() * current.rackCrossings());
     if (isLast || !page.allSent()) {
@@ -136,13 +195,13 @@ final class Window {
     WriteRequest wish =
         WriteRequest.newBuilder()
             .setPreferGroup(blocksInGroup < BLOCKS_PER_GROUP ? group : 0)
-            .addAllSealedBlocks(batch.sealedBlocks())
+            .addAllSealedBlocks(batch.strandedBlocks())
             .build();
     WriteSession started = pipelines.open(head, wish);
     session = started;
     head = started.head();
     settledOffset = started.sentOffset();
-    batch.keep(started.block());
+    batch.keep(this);
     boolean sameRun = Frames.group(started.block()) == group && blocksInGroup < BLOCKS_PER_GROUP;
     blocksInGroup = sameRun ? blocksInGroup + 1 : 1;
     group = Frames.group(started.block());
@@ -159,8 +218,13 @@ final class Window {
   private void settle(WriteSession current) {
     long before = settledOffset;
     WriteReceipt synced = current.receipt();
+    FramePage.Sink toFiles =
+        (file, offset, length) -> {
+          file.append(synced, offset, length);
+          lastPiece = batch.holdings.add(lastPiece, file, synced.getBlock(), offset, length);
+        };
     while (!pages.isEmpty()) {
-      settledOffset = pages.getFirst().settle(settledOffset, synced);
+      settledOffset = pages.getFirst().settle(settledOffset, synced.getEnd(), toFiles);
       if (!pages.getFirst().allSynced()) {
         break;
       }
@@ -172,9 +236,10 @@ final class Window {
   }
 
   private void recover(BrokenPipeline broken) throws IOException {
-    if (session != null) {
-      session.breakOff(broken);
-      settle(session);
+    WriteSession current = session;
+    if (current != null) {
+      current.breakOff(broken);
+      settle(current);
       session = null;
     }
     pages.forEach(FramePage::rewind);

@@ -4,6 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import roost.consensus.Transaction;
 import roost.meta.stored.BlockRecord;
 import roost.meta.stored.GroupRecord;
@@ -11,6 +15,7 @@ import roost.meta.tables.Table;
 import roost.meta.tables.Values;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.proto.CommandOrBuilder;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Extent;
 import roost.wire.proto.Failure;
@@ -30,11 +35,33 @@ public final class Blocks {
 
   private final Transaction store;
   private final Groups groups;
+  private final Set<Long> unsafe;
   private final Map<Long, RangeSet> freed = new TreeMap<>();
 
   public Blocks(Transaction store, Groups groups) {
+    this(store, groups, List.of());
+  }
+
+  /** The {@code unsafe} blocks take no commit, open or not. */
+  public Blocks(Transaction store, Groups groups, List<Long> unsafe) {
+    this.unsafe = Set.copyOf(unsafe);
     this.store = store;
     this.groups = groups;
+  }
+
+  /** The blocks in which a command would make bytes live. */
+  public static Set<Long> namedBy(CommandOrBuilder command) {
+    Stream<NamedFile> results =
+        command.getRecordResults().getResultsList().stream()
+            .flatMap(result -> result.getFilesList().stream());
+    return Stream.of(
+            command.getCreateFiles().getFilesList().stream(),
+            command.getSubmitJob().getAttachmentsList().stream(),
+            results)
+        .flatMap(Function.identity())
+        .flatMap(file -> file.getData().getExtentsList().stream())
+        .map(Extent::getBlock)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Makes the files' bytes live. A BLOCK_SEALED refusal names every block that takes no more. */
@@ -105,13 +132,14 @@ public final class Blocks {
   }
 
   private void requireOpen(Set<Long> blocks) throws RoostException {
-    List<Long> sealed = blocks.stream().filter(block -> !groups.isOpen(block)).toList();
+    List<Long> sealed =
+        blocks.stream().filter(block -> !groups.isOpen(block) || unsafe.contains(block)).toList();
     if (!sealed.isEmpty()) {
       throw new RoostException(
           Failure.newBuilder()
               .setCode(ErrorCode.BLOCK_SEALED)
               .setMessage(
-                  "Block %s was sealed before the commit. Nothing was saved. Write the bytes again"
+                  "Block %s was sealed or lost a worker. Nothing was saved. Write the bytes again"
                       .formatted(Frames.blockName(sealed.getFirst())))
               .addAllBlocks(sealed)
               .build());

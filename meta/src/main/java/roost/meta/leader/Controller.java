@@ -10,9 +10,11 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import roost.meta.blocks.Topology;
+import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Forgetting;
 import roost.meta.liveness.Leases;
+import roost.meta.liveness.OpenWrites;
 import roost.meta.liveness.Roster;
 import roost.meta.liveness.Roster.Status;
 import roost.meta.liveness.StopCheck;
@@ -26,6 +28,8 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Objections;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Upkeep;
@@ -59,6 +63,8 @@ public final class Controller {
   private final Roster roster;
   private final Copies copies;
   private final Leases leases;
+  private final OpenWrites writes;
+  private final CommitCheck commits;
   private final Placement placement;
   private final Moves moves;
 
@@ -73,6 +79,8 @@ public final class Controller {
             topology, 2 * settings.blockSize, settings.repairDelay, monotonicMillis.getAsLong());
     copies = new Copies(topology, roster);
     leases = new Leases(topology, settings.deleteDelay);
+    writes = new OpenWrites(topology, roster, leases.length());
+    commits = new CommitCheck(topology, roster);
     placement = new Placement(topology, roster, random);
     moves = new Moves(topology, roster, settings.repairDelay, settings.blockSize, random);
   }
@@ -80,7 +88,9 @@ public final class Controller {
   /** Fails with FENCED unless the sender is the worker's latest incarnation. */
   public HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {
     topology.requireCurrent(beat.getWorker(), beat.getIncarnation());
-    keep(beat.getOpenBlocksList());
+    readClock();
+    leases.renew(beat.getOpenBlocksList(), roster.nowMillis());
+    writes.lent(beat.getOpenBlocksList());
     List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
     roster.hear(beat, groups);
     HeartbeatReply.Builder reply =
@@ -94,7 +104,7 @@ public final class Controller {
               .setUrgent(moves.isUrgent(group)));
     }
     beat.getOpenBlocksList().stream()
-        .filter(block -> !topology.isOpen(block) || leadsAcrossACut(block))
+        .filter(block -> commits.refuses(block) || leadsAcrossACut(block))
         .forEach(reply::addSealedBlocks);
     if (!roster.cutOff().isEmpty()) {
       List<WorkerInfo> all = List.copyOf(topology.workers());
@@ -124,9 +134,19 @@ public final class Controller {
     return roster.cutOff();
   }
 
-  public void keep(List<Long> blocks) {
+  public KeptBlocks keep(KeepBlocks kept) {
     readClock();
-    leases.renew(blocks, roster.nowMillis());
+    leases.renew(kept.getBlocksList(), roster.nowMillis());
+    writes.hear(kept);
+    return commits.judge(kept);
+  }
+
+  /**
+   * See {@link CommitCheck#unsafeAmong}. A command that names these blocks must carry the answer.
+   */
+  public Optional<List<Long>> unsafeAmong(Set<Long> blocks) {
+    readClock();
+    return commits.unsafeAmong(blocks);
   }
 
   /** False for a moment after a start or an election, when few workers have reported. */
@@ -157,9 +177,11 @@ public final class Controller {
   public Optional<Upkeep> upkeep() {
     readClock();
     roster.findCuts();
+    writes.look();
+    commits.look();
     Upkeep.Builder upkeep = Upkeep.newBuilder();
     leases.expire(roster.nowMillis(), upkeep);
-    upkeep.addAllSteps(moves.plan());
+    moves.plan().stream().filter(step -> !writes.holdUp(step)).forEach(upkeep::addSteps);
     Forgetting.plan(topology, roster, settings.repairDelay, upkeep);
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }
@@ -224,7 +246,8 @@ public final class Controller {
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
               .setFreeBytes(roster.freeBytes(name));
-      list.addWorkers(worker.getDraining() ? state.setDrain(moves.drainOf(name)) : state);
+      list.addWorkers(
+          worker.getDraining() ? state.setDrain(writes.holdUp(name, moves.drainOf(name))) : state);
     }
     return list.build();
   }
@@ -232,7 +255,7 @@ public final class Controller {
   /** Why these workers should not stop now. As for {@link #health}, reports must be fresh. */
   public Objections objectionsToStopping(List<String> workers) throws RoostException {
     readClock();
-    return StopCheck.objections(topology, roster, workers);
+    return new StopCheck(topology, roster, writes).objections(workers);
   }
 
   /** Marks the holders that readers should try last. */

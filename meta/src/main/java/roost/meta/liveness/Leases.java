@@ -28,6 +28,10 @@ public final class Leases {
     this.leaseMillis = Math.max(SHORTEST_MILLIS, deleteDelay.toMillis() / 2);
   }
 
+  public Duration length() {
+    return Duration.ofMillis(leaseMillis);
+  }
+
   /** By when a block that is no longer written to has settled, if its head kept it for a lease. */
   public Duration timeToSettle() {
     return Duration.ofMillis(3 * leaseMillis);

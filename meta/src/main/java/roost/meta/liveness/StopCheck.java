@@ -2,6 +2,7 @@ package roost.meta.liveness;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
@@ -10,36 +11,74 @@ import roost.wire.proto.Objections;
 import roost.wire.proto.WorkerInfo;
 
 /**
- * Says whether some workers may stop: every block must keep two good copies, so that one more
- * failure loses nothing and no repair is urgent.
+ * Says whether some workers may stop: every block, an open write's too, must keep good copies on
+ * two machines, so that one more failure loses nothing and no repair is urgent.
  */
 public final class StopCheck {
   private static final int MOST_REASONS = 10;
 
-  private StopCheck() {}
+  private final Topology topology;
+  private final Roster roster;
+  private final Copies copies;
+  private final OpenWrites writes;
 
-  public static Objections objections(Topology topology, Roster roster, List<String> stopping)
-      throws RoostException {
+  public StopCheck(Topology topology, Roster roster, OpenWrites writes) {
+    this.topology = topology;
+    this.roster = roster;
+    this.writes = writes;
+    copies = new Copies(topology, roster);
+  }
+
+  public Objections objections(List<String> stopping) throws RoostException {
     Set<String> reasons = new LinkedHashSet<>();
     for (String name : stopping) {
       topology.require(name);
       for (GroupRecord group : topology.groupsOf(name)) {
-        List<String> going =
-            group.getHoldersList().stream().filter(stopping::contains).sorted().toList();
-        if (group.getLiveBlocks() > 0 && going.size() > 1) {
-          reasons.add(String.join(" and ", going) + " hold copies of the same data");
+        if (hasBytes(group) && group.getHoldersList().contains(name)) {
+          tooFewLeft(group, stopping).ifPresent(reasons::add);
+          if (writes.areStrandedIn(group)) {
+            reasons.add("an open write has yet to move its bytes off " + name);
+          }
         }
       }
     }
     // Partners or not: a script must not go on past a worker that fails to come back.
     for (WorkerInfo worker : topology.workers()) {
       String name = worker.getName();
-      if (!stopping.contains(name) && !roster.isCaughtUp(name) && roster.holdsData(name)) {
-        reasons.add(name + (roster.isLive(name) ? " is catching up" : " is silent"));
+      if (!stopping.contains(name)) {
+        troubleOf(name)
+            .filter(_ -> topology.groupsOf(name).stream().anyMatch(this::hasBytes))
+            .ifPresent(trouble -> reasons.add(name + " is " + trouble));
       }
     }
     return Objections.newBuilder()
         .addAllReasons(reasons.stream().limit(MOST_REASONS).toList())
         .build();
+  }
+
+  private boolean hasBytes(GroupRecord group) {
+    return group.getLiveBlocks() > 0 || writes.areIn(group);
+  }
+
+  private Optional<String> tooFewLeft(GroupRecord group, List<String> stopping) {
+    List<String> holders = group.getHoldersList().stream().sorted().toList();
+    List<String> going = holders.stream().filter(stopping::contains).toList();
+    List<String> staying = holders.stream().filter(holder -> !going.contains(holder)).toList();
+    if (going.size() > 1) {
+      return Optional.of(String.join(" and ", going) + " hold copies of the same data");
+    }
+    if (copies.machines(staying) < 2) {
+      return Optional.of(
+          "%s share a machine, and hold the only other copies of data on %s"
+              .formatted(String.join(" and ", staying), going.getFirst()));
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> troubleOf(String worker) {
+    if (!roster.isCaughtUp(worker)) {
+      return Optional.of(roster.isLive(worker) ? "catching up" : "silent");
+    }
+    return roster.cutOff().contains(worker) ? Optional.of("cut off") : Optional.empty();
   }
 }

@@ -15,11 +15,11 @@ import roost.wire.access.Credential;
 import roost.wire.access.Role;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.OpenBlock;
@@ -92,7 +92,7 @@ final class LeaderService {
       // Its id must pass those that the workers remember.
       current.await(Controller::isReadyToPlace);
     }
-    return inTurn(complete.setFloor(current.ids().floor()), bulkOf(command));
+    return inTurn(current, complete.setFloor(current.ids().floor()), bulkOf(command));
   }
 
   private static int bulkOf(Command command) {
@@ -100,14 +100,14 @@ final class LeaderService {
     return files <= FEW_FILES ? 0 : Math.min(files, BULK_FILES_IN_LOG);
   }
 
-  private Reply inTurn(Command.Builder command, int bulk)
+  private Reply inTurn(Term current, Command.Builder command, int bulk)
       throws RoostException, InterruptedException {
     if (bulk == 0) {
-      return proposer.await(command);
+      return proposer.await(current.checkHolders(command));
     }
     bulkRoom.acquire(bulk);
     try {
-      return proposer.await(command);
+      return proposer.await(current.checkHolders(command));
     } finally {
       bulkRoom.release(bulk);
     }
@@ -134,14 +134,8 @@ final class LeaderService {
     return current.call(choice);
   }
 
-  private Empty keep(KeepBlocks request) throws RoostException {
-    return leadership
-        .term()
-        .call(
-            leader -> {
-              leader.keep(request.getBlocksList());
-              return Empty.getDefaultInstance();
-            });
+  private KeptBlocks keep(KeepBlocks request) throws RoostException {
+    return leadership.term().call(leader -> leader.keep(request));
   }
 
   private HeartbeatReply heartbeat(Heartbeat beat) throws RoostException {

@@ -81,7 +81,11 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   /** The command gets no id: nothing sends it twice, so its reply need not be remembered. */
   @Override
   public CompletableFuture<Reply> propose(Command.Builder command) {
-    return proposer.propose(command);
+    try {
+      return proposer.propose(leadership.term().checkHolders(command));
+    } catch (RoostException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override

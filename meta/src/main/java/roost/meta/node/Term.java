@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import roost.consensus.View;
 import roost.meta.IdGuard;
 import roost.meta.MetaState;
+import roost.meta.blocks.Blocks;
 import roost.meta.leader.Controller;
 import roost.meta.liveness.Roster;
 import roost.meta.namespace.FolderTotals;
@@ -119,6 +120,16 @@ final class Term implements AutoCloseable {
     if (!await(leader -> leader.hasHeardSince(asked))) {
       throw stillListening();
     }
+  }
+
+  /** Stamps a command with the blocks that must refuse it. Comes just before it is logged. */
+  Command.Builder checkHolders(Command.Builder command) throws RoostException {
+    Set<Long> blocks = Blocks.namedBy(command);
+    command.clearUnsafeBlocks();
+    return blocks.isEmpty()
+        ? command
+        : command.addAllUnsafeBlocks(
+            call(leader -> leader.unsafeAmong(blocks)).orElseThrow(Term::stillListening));
   }
 
   void noteWrite() {

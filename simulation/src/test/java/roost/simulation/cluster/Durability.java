@@ -19,6 +19,9 @@ import roost.wire.proto.FileData;
 
 /** Watches every disk, and holds the product to its promises about stored bytes. */
 final class Durability implements Disk.Watcher {
+  /** Silence takes 3 s to tell. Before that a report may be late, and after it the log slow. */
+  private static final long LONGEST_UNNOTICED_DEATH = 20 * World.SECOND;
+
   private final World world;
   private final Machines machines;
   private final long deleteDelayNanos;
@@ -51,6 +54,13 @@ final class Durability implements Disk.Watcher {
             place,
             holders,
             synced);
+        for (Machine holder : machines.holdersOf(place.group())) {
+          require(
+              holder.downNanos() < LONGEST_UNNOTICED_DEATH,
+              "A commit counts on no machine that is long dead",
+              place,
+              holder.name());
+        }
       }
     }
     needed.forEach(place -> lastNeeded.put(place, world.now()));

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import roost.meta.MetaState;
+import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Drains;
 import roost.meta.jobs.JobRecords;
@@ -21,6 +22,8 @@ import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.JobReport;
+import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Reply;
@@ -81,6 +84,12 @@ public final class Leader {
   }
 
   void propose(Command.Builder command, Consumer<Reply> done) {
+    Optional<List<Long>> unsafe = controller.unsafeAmong(Blocks.namedBy(command));
+    if (unsafe.isEmpty()) {
+      after(0, () -> done.accept(MetaService.unknownOutcome()));
+      return;
+    }
+    command.addAllUnsafeBlocks(unsafe.get());
     service.propose(this, command, reply -> after(0, () -> done.accept(reply)));
   }
 
@@ -137,8 +146,12 @@ public final class Leader {
   }
 
   public void keep(List<Long> blocks, Consumer<Empty> done) {
-    controller.keep(blocks);
+    controller.keep(KeepBlocks.newBuilder().addAllBlocks(blocks).build());
     done.accept(Empty.getDefaultInstance());
+  }
+
+  public void keep(KeepBlocks kept, Consumer<KeptBlocks> done) {
+    done.accept(controller.keep(kept));
   }
 
   public void manifest(int group, Consumer<Manifest> done) {

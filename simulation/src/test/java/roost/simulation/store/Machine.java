@@ -10,6 +10,8 @@ public final class Machine {
   private final Machines machines;
   private Store store;
   private boolean lostForGood;
+  private boolean crashed;
+  private long lastServed;
 
   Machine(Machines machines, WorkerInfo info, Disk disk) {
     this.machines = machines;
@@ -37,6 +39,8 @@ public final class Machine {
   }
 
   public void crash() {
+    lastServed = machines.meta.world.now() - downNanos();
+    crashed = true;
     node().kill();
     disk.losePower();
   }
@@ -54,5 +58,14 @@ public final class Machine {
   /** Whether the leader knows of this process, and so has sealed what an earlier one had open. */
   public boolean isRegistered() {
     return node().isAlive() && store.incarnation != 0;
+  }
+
+  /** For how long it has had no registered process since it crashed. */
+  public long downNanos() {
+    return crashed ? machines.meta.world.now() - lastServed : 0;
+  }
+
+  void registered() {
+    crashed = false;
   }
 }

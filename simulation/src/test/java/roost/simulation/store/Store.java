@@ -65,6 +65,7 @@ final class Store {
   private void serve(Registration registration) {
     incarnation = registration.getIncarnation();
     clusterId = registration.getClusterId();
+    machine.registered();
     scrub();
     node.every(SCRUB_INTERVAL, this::scrub);
     node.every(SECOND, this::hurry);

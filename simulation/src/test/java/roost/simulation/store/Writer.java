@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import roost.simulation.meta.MetaCaller;
 import roost.wire.Frames;
-import roost.wire.proto.Empty;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
+import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.WriteRequest;
 
 /** Writes one file, moving on from broken pipelines, and keeps its blocks until it is closed. */
@@ -22,12 +23,15 @@ public final class Writer {
   private final List<Frame> frames;
   private final WriteRequest.Builder request = WriteRequest.newBuilder();
   private final FileData.Builder data = FileData.newBuilder();
+  private final long id;
+  private List<Long> stranded = List.of();
   private boolean closed;
 
   public Writer(Machines machines, MetaCaller meta, List<Frame> frames) {
     this.machines = machines;
     this.meta = meta;
     this.frames = frames;
+    id = meta.node.world.random.nextLong() | 1;
   }
 
   /**
@@ -44,6 +48,11 @@ public final class Writer {
     data.clear();
     Machine own = machines.get(meta.node.name);
     proceed(own != null ? own : anyMachine(), done);
+  }
+
+  /** Its blocks that would refuse a commit, as of its last renewal. */
+  public List<Long> stranded() {
+    return stranded;
   }
 
   public void close() {
@@ -85,7 +94,10 @@ public final class Writer {
     List<Long> blocks = data.getExtentsList().stream().map(Extent::getBlock).toList();
     if (!closed) {
       if (!blocks.isEmpty()) {
-        meta.<Empty>call((leader, reply) -> leader.keep(blocks, reply), _ -> {});
+        KeepBlocks kept = KeepBlocks.newBuilder().setWriter(id).addAllBlocks(blocks).build();
+        meta.<KeptBlocks>call(
+            (leader, reply) -> leader.keep(kept, reply),
+            answer -> stranded = answer == null ? stranded : answer.getStrandedList());
       }
       meta.node.after(2 * SECOND, this::keepBlocks);
     }

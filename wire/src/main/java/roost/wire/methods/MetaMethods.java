@@ -7,6 +7,7 @@ import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.ListPage;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.LocateRequest;
@@ -54,8 +55,8 @@ public final class MetaMethods {
       new Method<>(17, Role.TASK, Empty::parser, WorkerList::parser);
 
   /** Leader only. */
-  public static final Method<KeepBlocks, Empty> KEEP_BLOCKS =
-      new Method<>(6, Role.TASK, KeepBlocks::parser, Empty::parser);
+  public static final Method<KeepBlocks, KeptBlocks> KEEP_BLOCKS =
+      new Method<>(6, Role.TASK, KeepBlocks::parser, KeptBlocks::parser);
 
   /** Leader only. */
   public static final Method<Heartbeat, HeartbeatReply> HEARTBEAT =

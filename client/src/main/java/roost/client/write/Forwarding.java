@@ -1,0 +1,69 @@
+package roost.client.write;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import roost.wire.Frames;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
+import roost.wire.proto.NamedFile;
+
+/** Points files to the latest copies of their bytes. */
+final class Forwarding {
+  /** By block and offset. */
+  private final Map<Long, NavigableMap<Long, Holdings.Move>> moves = new HashMap<>();
+
+  Forwarding(Collection<Batch> batches) {
+    for (Batch batch : batches) {
+      for (Holdings.Move move : batch.holdings.moves()) {
+        moves
+            .computeIfAbsent(move.from().getBlock(), _ -> new TreeMap<>())
+            .put(move.from().getOffset(), move);
+      }
+    }
+  }
+
+  List<NamedFile> apply(List<NamedFile> files) {
+    return moves.isEmpty() ? files : files.stream().map(this::apply).toList();
+  }
+
+  private NamedFile apply(NamedFile file) {
+    Draft draft = new Draft();
+    append(file.getData(), draft);
+    FileData moved = draft.build();
+    FileData.Builder data = file.getData().toBuilder().clearExtents().clearReceipts();
+    data.addAllExtents(moved.getExtentsList()).addAllReceipts(moved.getReceiptsList());
+    return file.toBuilder().setData(data).build();
+  }
+
+  /** A copy may have been moved in its turn. */
+  private void append(FileData data, Draft draft) {
+    data.getReceiptsList().forEach(draft::keep);
+    for (Extent extent : data.getExtentsList()) {
+      Extent rest = extent;
+      for (Holdings.Move move : movesWithin(extent)) {
+        // Only an extent's last frame is short.
+        long before =
+            (move.from().getOffset() - rest.getOffset()) / Frames.FULL_BYTES * Frames.DATA_BYTES;
+        draft.append(rest.toBuilder().setLength(before).build());
+        append(move.to(), draft);
+        rest =
+            rest.toBuilder()
+                .setOffset(Frames.storedEnd(move.from()))
+                .setLength(rest.getLength() - before - move.from().getLength())
+                .build();
+      }
+      draft.append(rest);
+    }
+  }
+
+  private Collection<Holdings.Move> movesWithin(Extent extent) {
+    NavigableMap<Long, Holdings.Move> inBlock = moves.get(extent.getBlock());
+    return inBlock == null
+        ? List.of()
+        : inBlock.subMap(extent.getOffset(), Frames.storedEnd(extent)).values();
+  }
+}

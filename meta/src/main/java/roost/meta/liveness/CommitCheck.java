@@ -1,0 +1,88 @@
+package roost.meta.liveness;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import roost.meta.blocks.Groups;
+import roost.meta.blocks.Topology;
+import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
+import roost.wire.proto.KeepBlocks;
+import roost.wire.proto.KeptBlocks;
+import roost.wire.proto.WorkerInfo;
+
+/**
+ * Says which blocks may take a commit now. A receipt shows only that three workers once synced the
+ * bytes, and a write may stay open for longer than they live. Not thread-safe.
+ *
+ * <p>Nothing is sealed for it, so a holder that comes back costs only what was moved meanwhile.
+ */
+public final class CommitCheck {
+  private final Topology topology;
+  private final Roster roster;
+  private final Copies copies;
+  private Set<String> liveRacks = Set.of();
+
+  public CommitCheck(Topology topology, Roster roster) {
+    this.topology = topology;
+    this.roster = roster;
+    copies = new Copies(topology, roster);
+  }
+
+  /** Call it at each tick. */
+  public void look() {
+    liveRacks =
+        topology.workers().stream()
+            .filter(worker -> roster.isLive(worker.getName()) && !worker.getDraining())
+            .map(WorkerInfo::getRack)
+            .collect(Collectors.toSet());
+  }
+
+  /** Whether a block is sealed, or lacks three live machines or a second rack. */
+  public boolean refuses(long block) {
+    GroupRecord group = topology.findGroup(Frames.group(block));
+    if (group == null || !group.getOpenList().contains(block)) {
+      return true;
+    }
+    List<String> holders = group.getHoldersList();
+    return holders.stream().anyMatch(this::isLost)
+        || copies.machines(holders) < Groups.COPIES
+        || (copies.racks(holders) == 1 && liveRacks.size() > 1);
+  }
+
+  /** The open blocks that must refuse a command. Empty until their holders' fate is known. */
+  public Optional<List<Long>> unsafeAmong(Set<Long> blocks) {
+    List<Long> open = blocks.stream().filter(topology::isOpen).toList();
+    if (holdersOf(open).anyMatch(holder -> roster.status(holder) == Roster.Status.AWAITED)) {
+      return Optional.empty();
+    }
+    return Optional.of(open.stream().filter(this::refuses).toList());
+  }
+
+  public KeptBlocks judge(KeepBlocks kept) {
+    boolean inDoubt =
+        holdersOf(kept.getBlocksList())
+            .filter(kept.getSuspectsList()::contains)
+            .anyMatch(
+                holder ->
+                    !isLost(holder) && roster.quietMillis(holder) > kept.getSuspectsAgeMillis());
+    return KeptBlocks.newBuilder()
+        .addAllStranded(kept.getBlocksList().stream().filter(this::refuses).toList())
+        .setInDoubt(inDoubt)
+        .build();
+  }
+
+  private boolean isLost(String holder) {
+    return roster.status(holder) == Roster.Status.SILENT || roster.isHung(holder);
+  }
+
+  private Stream<String> holdersOf(List<Long> blocks) {
+    return blocks.stream()
+        .map(Frames::group)
+        .distinct()
+        .map(topology::findGroup)
+        .flatMap(group -> group == null ? Stream.empty() : group.getHoldersList().stream());
+  }
+}
