@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -54,7 +55,9 @@ public final class BlockStore implements AutoCloseable {
   private final WriteService writes;
   private final ReadService reads;
   private final FetchService fetches;
-  private final ExecutorService chores = Executors.newVirtualThreadPerTaskExecutor();
+  private final ThreadFactory loops =
+      Thread.ofVirtual().uncaughtExceptionHandler(this::onDeathOfLoop).factory();
+  private final ExecutorService chores = Executors.newThreadPerTaskExecutor(loops);
 
   /** A platform thread, so that busy connections can't make this worker look dead. */
   private final Thread heartbeatThread;
@@ -74,11 +77,17 @@ public final class BlockStore implements AutoCloseable {
     HolderReader holders = new HolderReader(meta.rpc(), localWorker.throttle());
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
-        new Reconciler(localWorker, registration.getClusterId(), meta, holders, heartbeats::hurry);
+        new Reconciler(
+            localWorker, registration.getClusterId(), meta, holders, heartbeats::hurry, loops);
     writes = new WriteService(localWorker, meta, incarnation, ids, reconciler::written);
     reads = new ReadService(localWorker, reconciler::suspect);
     fetches = new FetchService(localWorker, meta, reads, holders);
-    heartbeatThread = Thread.ofPlatform().daemon().name("heartbeat").unstarted(heartbeats::run);
+    heartbeatThread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("heartbeat")
+            .uncaughtExceptionHandler(this::onDeathOfLoop)
+            .unstarted(heartbeats::run);
   }
 
   /** Waits for the metadata service, however long that takes, and adds handlers to the server. */
@@ -109,8 +118,8 @@ public final class BlockStore implements AutoCloseable {
   }
 
   /**
-   * Completes if another process takes this worker's name, or new files take the ids of its bytes.
-   * The node must then stop.
+   * Completes if one of the store's loops dies, another process takes this worker's name, or new
+   * files take the ids of its bytes. The node must then stop.
    */
   public CompletableFuture<RoostException> fenced() {
     return heartbeats.fenced();
@@ -200,8 +209,16 @@ public final class BlockStore implements AutoCloseable {
       fenced().complete(clash);
       return;
     }
-    reconciler.assign(reply.getAssignmentsList());
+    reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
+  }
+
+  /** Without that loop the worker would live on, and seem to look after its copies. */
+  private void onDeathOfLoop(Thread thread, Throwable error) {
+    fenced()
+        .complete(
+            new RoostException(ErrorCode.INTERNAL, "The block store has failed: " + error, error));
+    LOG.error("Thread {} failed", thread, error);
   }
 
   private void repeat(Duration first, Duration pause, Chore chore) {

@@ -5,14 +5,15 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
@@ -31,10 +32,12 @@ public final class DiskSet implements Closeable {
 
   private final List<FolderClaim> claims = new ArrayList<>();
   private final Map<Path, String> lost;
-  private final Map<Path, String> mounts = new HashMap<>();
+  private final Map<Path, String> mounts = new ConcurrentHashMap<>();
+  private final Duration patience;
   private final DiskWatch watch = new DiskWatch();
 
-  private DiskSet(Map<Path, String> lost) {
+  private DiskSet(Map<Path, String> lost, Duration patience) {
+    this.patience = patience;
     this.lost = new TreeMap<>(lost);
   }
 
@@ -46,8 +49,13 @@ public final class DiskSet implements Closeable {
    */
   public static DiskSet acquire(List<Path> folders, String name, Map<Path, String> lost)
       throws IOException {
+    return acquire(folders, name, lost, DiskWatch.PATIENCE);
+  }
+
+  static DiskSet acquire(List<Path> folders, String name, Map<Path, String> lost, Duration patience)
+      throws IOException {
     requireApart(folders);
-    DiskSet disks = new DiskSet(lost);
+    DiskSet disks = new DiskSet(lost, patience);
     try {
       disks.claim(folders, name);
       return disks;
@@ -106,11 +114,10 @@ public final class DiskSet implements Closeable {
   }
 
   private void claim(List<Path> folders, String name) throws IOException {
-    for (Path folder : folders) {
-      if (!lost.containsKey(folder)) {
-        survive(folder, _ -> claims.add(new FolderClaim(folder, name)));
-      }
-    }
+    folders.stream()
+        .filter(folder -> !lost.containsKey(folder))
+        .forEach(folder -> claims.add(new FolderClaim(folder, name)));
+    onEach(claim -> claim.identity().read());
     // A folder that never joined may be a bare mount point, so the others' word comes last.
     identities().stream()
         .sorted(Comparator.comparing(FolderIdentity::clusterId))
@@ -119,6 +126,8 @@ public final class DiskSet implements Closeable {
     onEach(claim -> claim.requireUsable(mounts.get(claim.root())));
     onEach(claim -> claim.identity().requireCluster(clusterId()));
     onEach(FolderClaim::lock);
+    onEach(FolderClaim::identify);
+    clearScratch();
     onEach(FolderClaim::prepare);
     onEach(claim -> mounts.put(claim.root(), claim.mount()));
     onEach(claim -> claim.identity().remember(mounts));
@@ -136,23 +145,32 @@ public final class DiskSet implements Closeable {
     return claims.stream().map(FolderClaim::identity).toList();
   }
 
-  private void onEach(IOConsumer<FolderClaim> step) throws IOException {
-    for (FolderClaim claim : List.copyOf(claims)) {
-      survive(claim.root(), _ -> step.accept(claim));
-      if (lost.containsKey(claim.root())) {
-        claims.remove(claim);
-        IOUtils.closeQuietly(claim);
-      }
+  /** This may take long on a sound disk, so probes tell whether it hangs. */
+  private void clearScratch() throws RoostException {
+    DiskSteps clearing = new DiskSteps(claims, FolderClaim::clearScratch);
+    while (!clearing.await(claims, patience)) {
+      onEach(claim -> DiskProbe.check(claim.root(), true));
     }
+    dropFailed(clearing);
   }
 
-  private void survive(Path folder, IOConsumer<Path> step) throws RoostException {
-    try {
-      step.accept(folder);
-    } catch (RoostException refusal) {
-      throw refusal;
-    } catch (IOException e) {
-      lost.put(folder, cause(e));
+  private void onEach(IOConsumer<FolderClaim> step) throws RoostException {
+    DiskSteps steps = new DiskSteps(claims, step);
+    steps.await(claims, patience);
+    dropFailed(steps);
+  }
+
+  private void dropFailed(DiskSteps steps) throws RoostException {
+    for (FolderClaim claim : List.copyOf(claims)) {
+      try {
+        steps.check(claim);
+      } catch (RoostException refusal) {
+        throw refusal;
+      } catch (IOException e) {
+        lost.put(claim.root(), cause(e));
+        claims.remove(claim);
+        Thread.ofPlatform().daemon().start(() -> IOUtils.closeQuietly(claim));
+      }
     }
   }
 

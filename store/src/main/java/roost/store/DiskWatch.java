@@ -16,11 +16,14 @@ import roost.store.disk.Disk;
  * don't count: a bad sector or a full disk is no reason to give up the rest.
  */
 final class DiskWatch {
+  static final Duration PATIENCE = Duration.ofMinutes(1);
+  static final String HUNG = "it hung for a minute";
+
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
   private static final int LOOKS_PER_WRITE = 20;
 
   /** Counted in another disk's looks, so that neither a pause nor a stall of all disks counts. */
-  private static final int HUNG_AFTER_LOOKS = 120;
+  private static final int HUNG_AFTER_LOOKS = (int) PATIENCE.dividedBy(BETWEEN_LOOKS);
 
   record Failure(Path folder, String cause) {}
 
@@ -58,7 +61,7 @@ final class DiskWatch {
         unchanged[other] = seen == lastSeen[other] ? unchanged[other] + 1 : 0;
         lastSeen[other] = seen;
         if (unchanged[other] == HUNG_AFTER_LOOKS) {
-          fail(disks.get(other), "it hung for a minute");
+          fail(disks.get(other), HUNG);
         }
       }
     }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
@@ -43,10 +44,9 @@ final class FolderClaim implements Closeable {
 
   private final Path root;
   private final FolderIdentity identity;
-  private @Nullable FileChannel lock;
+  private volatile @Nullable FileChannel lock;
 
-  /** Reads a new folder or this worker's own, and changes nothing. Any other is refused. */
-  FolderClaim(Path root, String name) throws IOException {
+  FolderClaim(Path root, String name) {
     this.root = root;
     identity = new FolderIdentity(root, name);
   }
@@ -111,20 +111,27 @@ final class FolderClaim implements Closeable {
     }
   }
 
-  /** Makes a locked folder ready for use. */
-  void prepare() throws IOException {
+  /** Makes a new, locked folder this worker's. */
+  void identify() throws IOException {
     if (identity.isNew()) {
       Syncs.syncWithParents(root);
       identity.save();
     }
-    Files.createDirectories(WorkerFolder.blocks(root));
-    clearScratch();
+  }
+
+  /** Makes the folder ready for use. */
+  void prepare() throws IOException {
+    try (Stream<Path> groups = Files.list(Files.createDirectories(WorkerFolder.blocks(root)))) {
+      var _ = groups.toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
     Syncs.sync(root);
     DiskProbe.check(root, true);
   }
 
   /** What a task left may be impossible to delete, and that is no fault of the disk. */
-  private void clearScratch() throws IOException {
+  void clearScratch() throws IOException {
     Path scratch = WorkerFolder.scratch(root);
     try {
       Trees.delete(scratch);

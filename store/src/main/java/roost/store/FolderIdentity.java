@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
 import roost.folders.Syncs;
 import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
@@ -28,21 +31,37 @@ final class FolderIdentity {
   private static final Set<String> READABLE = Set.of("1", FORMAT);
 
   private static final String MOUNT_OF = "mount.";
+  private static final String CHECKSUM = "checksum";
 
   private final Path root;
+  private final String name;
   private final Properties values = new Properties();
   private boolean found;
 
-  /** Reads it, if there is one. That of another worker or format is refused. */
-  FolderIdentity(Path root, String name) throws IOException {
+  FolderIdentity(Path root, String name) {
     this.root = root;
+    this.name = name;
+  }
+
+  /**
+   * Reads the file, if there is one. That of another worker or format is refused. A damaged one is
+   * the disk's failure, and not the operator's mistake.
+   */
+  void read() throws IOException {
     try (Reader reader = Files.newBufferedReader(root.resolve(WorkerFolder.IDENTITY), UTF_8)) {
       values.load(reader);
       found = true;
     } catch (NoSuchFileException e) {
       values.putAll(Map.of("format", FORMAT, "name", name));
+    } catch (IllegalArgumentException | CharacterCodingException e) {
+      throw new IOException("its " + WorkerFolder.IDENTITY + " is damaged", e);
     }
     String format = values.getProperty("format", "unknown");
+    if (isDamaged()) {
+      throw new IOException(
+          "its %s is damaged, or was edited. It has format %s, and belongs to worker %s"
+              .formatted(WorkerFolder.IDENTITY, format, values.getProperty("name", "unknown")));
+    }
     if (!READABLE.contains(format)) {
       throw refusal(
           "has format " + format + ", and this version reads formats up to " + FORMAT,
@@ -53,6 +72,23 @@ final class FolderIdentity {
           "belongs to worker " + values.getProperty("name") + ", not to " + name,
           "Use that name, or another folder");
     }
+  }
+
+  /** Earlier versions wrote no checksum. */
+  private boolean isDamaged() {
+    return !values.containsKey("format")
+        || (READABLE.contains(values.getProperty("format")) && !values.containsKey("name"))
+        || !values.getProperty(CHECKSUM, checksum()).equals(checksum());
+  }
+
+  private String checksum() {
+    CRC32C crc = new CRC32C();
+    for (String key : new TreeSet<>(values.stringPropertyNames())) {
+      if (!key.equals(CHECKSUM)) {
+        crc.update((key + "=" + values.getProperty(key) + "\n").getBytes(UTF_8));
+      }
+    }
+    return Long.toHexString(crc.getValue());
   }
 
   /** Whether the folder had no such file. */
@@ -86,7 +122,7 @@ final class FolderIdentity {
 
   /** Ties the folder to a cluster, for good. */
   void join(String clusterId) throws IOException {
-    boolean older = !FORMAT.equals(values.getProperty("format"));
+    boolean older = !FORMAT.equals(values.getProperty("format")) || !values.containsKey(CHECKSUM);
     if (clusterId().isEmpty() || (older && !DiskProbe.isFull(root))) {
       values.setProperty("cluster", clusterId);
       save();
@@ -104,6 +140,7 @@ final class FolderIdentity {
   void save() throws IOException {
     Writer text = new StringWriter();
     values.setProperty("format", FORMAT);
+    values.setProperty(CHECKSUM, checksum());
     values.store(text, "Whose blocks this folder holds");
     Syncs.replace(root.resolve(WorkerFolder.IDENTITY), text.toString().getBytes(UTF_8));
   }

@@ -1,12 +1,16 @@
 package roost.store;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -125,6 +129,54 @@ class DiskSetTest {
     Map<Path, String> both = lost;
     assertThatThrownBy(() -> DiskSet.acquire(List.of(first, second), "w1", both))
         .hasMessageContainingAll("no disk that works", "first: it was", "second: ");
+  }
+
+  @Test
+  void noFlippedBitOfAnIdentityIsBelievedOrCostsAnotherDisk() throws IOException {
+    try (DiskSet disks = acquire("w1", first, second)) {
+      disks.join("ours");
+    }
+    Path file = first.resolve("worker.properties");
+    byte[] sound = Files.readAllBytes(file);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= (byte) (1 << at % 8);
+      Files.write(file, flipped);
+      try (DiskSet disks = acquire("w1", first, second)) {
+        assertThat(disks.folder().disks()).contains(second);
+        assertThat(disks.clusterId()).isEqualTo("ours");
+      }
+    }
+    Files.write(file, new byte[sound.length]);
+    try (DiskSet disks = acquire("w1", first, second)) {
+      assertThat(disks.lost()).singleElement().asString().contains("worker.properties is damaged");
+    }
+  }
+
+  @Test
+  void anIdentityWithoutAChecksumIsTakenAndGetsOne() throws IOException {
+    Path file =
+        Files.writeString(root.resolve("worker.properties"), "format=2\nname=w1\ncluster=ours\n");
+    try (DiskSet disks = acquire("w1", root)) {
+      disks.join("ours");
+    }
+    assertThat(file).content().contains("checksum=");
+  }
+
+  @Test
+  void aDiskThatHangsAtTheStartIsLeftOut() throws Exception {
+    acquire("w1", first, second).close();
+    // Opening a named pipe blocks until somebody opens its other end.
+    Path pipe = first.resolve("worker.properties");
+    Files.delete(pipe);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    try (DiskSet disks =
+        DiskSet.acquire(List.of(first, second), "w1", Map.of(), Duration.ofSeconds(1))) {
+      assertThat(disks.lost()).containsExactly(first + ": it hung for a minute");
+    } finally {
+      FileChannel.open(pipe, READ, WRITE).close();
+    }
   }
 
   @Test

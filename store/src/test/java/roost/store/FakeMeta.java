@@ -32,6 +32,7 @@ import roost.wire.rpc.RpcServer;
 final class FakeMeta implements AutoCloseable {
   static final int GROUP = 1;
   static final long CAPACITY = 64 << 20;
+  static final long RESERVE = 1 << 20;
 
   private final RpcServer server = new RpcServer("127.0.0.1:0", TestCluster.SECRET);
   private final Map<String, WorkerInfo> workers = new TreeMap<>();
@@ -146,7 +147,11 @@ final class FakeMeta implements AutoCloseable {
               .setRevision(revision)
               .build());
     }
-    return HeartbeatReply.newBuilder().addAllAssignments(assignments).addAllEras(eras()).build();
+    return HeartbeatReply.newBuilder()
+        .setRepairReserveBytes(RESERVE)
+        .addAllAssignments(assignments)
+        .addAllEras(eras())
+        .build();
   }
 
   private synchronized Manifest manifest() {

@@ -3,8 +3,11 @@ package roost.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,15 +24,22 @@ final class FaultyDisk extends Disk {
   final AtomicLong bytesWritten = new AtomicLong();
   final AtomicInteger syncs = new AtomicInteger();
   final AtomicInteger syncsToFail = new AtomicInteger();
+  final Map<Path, Long> free = new ConcurrentHashMap<>();
   volatile boolean losesWrites;
+  volatile boolean failsReads;
   volatile long syncMillis;
 
   @Override
   protected void read(FileChannel file, ByteBuffer into, long offset) throws IOException {
-    if (!badPagesIn(offset, into.remaining()).isEmpty()) {
+    if (failsReads || !badPagesIn(offset, into.remaining()).isEmpty()) {
       throw new IOException("Input/output error");
     }
     super.read(file, into, offset);
+  }
+
+  @Override
+  public long freeBytes(Path folder) {
+    return free.getOrDefault(folder, super.freeBytes(folder));
   }
 
   private Set<Long> badPagesIn(long offset, int length) {

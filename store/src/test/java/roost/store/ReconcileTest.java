@@ -277,6 +277,27 @@ class ReconcileTest {
   }
 
   @Test
+  void aMendThatCannotBeReadBackHasFailed() throws Exception {
+    cluster.node("a2").disk().failsReads = true;
+    reportDamage("a2", 0);
+
+    await("it fails", () -> failures("a2") > 0);
+    assertThat(cluster.meta.lastBeat("a2").getDamagedBlocksList()).containsExactly(block);
+  }
+
+  @Test
+  void aJoinerLeavesItsReserveFree() throws Exception {
+    FaultyDisk disk = cluster.node("b2").disk();
+    disk.free.put(root.resolve("b2"), whole.length + FakeMeta.RESERVE - 1);
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+    await("it fails", () -> failures("b2") > 0);
+    assertThat(disk.bytesWritten).hasValue(0);
+
+    disk.free.put(root.resolve("b2"), whole.length + FakeMeta.RESERVE);
+    awaitWhole("b2");
+  }
+
+  @Test
   void restartsDeleteAndCopyNothing() throws Exception {
     for (int round = 0; round < 9; round++) {
       String holder = HOLDERS.get(round % 3);

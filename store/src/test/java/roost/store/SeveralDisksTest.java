@@ -1,11 +1,13 @@
 package roost.store;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.store.TestCluster.await;
 import static roost.store.TestCluster.frames;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +77,39 @@ class SeveralDisksTest {
     cluster.startOn("a2", first, second);
     awaitAllReadable();
     assertThat(blocksOn(first) + blocksOn(second)).isEqualTo(4);
+  }
+
+  @Test
+  void twoCopiesOnOneWorkerMendEachOtherWhileTheOtherHoldersAreDown() throws Exception {
+    cluster.startOn("a2", first);
+    awaitAllReadable();
+    cluster.stop("a2");
+    for (Extent extent : extents) {
+      if (Files.exists(WorkerFolder.block(second, extent.getBlock()))) {
+        cluster.flipBit("a2", extent.getBlock(), 100);
+      }
+    }
+    cluster.stop("a1");
+    cluster.stop("b1");
+
+    cluster.startOn("a2", first, second);
+
+    awaitAllReadable();
+  }
+
+  @Test
+  void aBlockThatHasOutgrownItsDiskGoesToAnother() throws Exception {
+    long block = extents.getFirst().getBlock();
+    Path full = cluster.folder("a2").diskOf(block);
+    cluster.node("a2").disk().free.put(full, 0L);
+    try (FileChannel file = FileChannel.open(WorkerFolder.block(full, block), WRITE)) {
+      file.truncate(70_000);
+    }
+
+    cluster.meta.edit(group -> group.setEpoch(group.getEpoch() + 1));
+
+    awaitAllReadable();
+    assertThat(blocksOn(full)).isEqualTo(1);
   }
 
   @Test

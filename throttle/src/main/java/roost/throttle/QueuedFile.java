@@ -64,6 +64,11 @@ public final class QueuedFile {
     threads.run(() -> PageCache.dropWritten(path, start, end));
   }
 
+  /** Frees the file's clean pages, so that the next access meets what the disk really has. */
+  public void dropAll() throws IOException {
+    threads.run(() -> PageCache.drop(path, 0, Long.MAX_VALUE));
+  }
+
   /**
    * Charges a test budget for written bytes that take no turn, and returns when it has had them.
    */

@@ -21,7 +21,8 @@ import roost.throttle.FileWork;
  * carriers that all connections share, and an interrupt would close the file.
  *
  * <p>Every caller waits for its operations, so the queue is no longer than the list of callers.
- * Tests override {@link #read}, {@link #write} and {@link #sync} to inject faults.
+ * Tests override {@link #read}, {@link #write}, {@link #sync} and {@link #freeBytes} to inject
+ * faults.
  */
 public class Disk {
   private static final int THREADS = 32;
@@ -94,6 +95,11 @@ public class Disk {
   /** Ignores interrupts, so that no buffer is reused while an operation still holds it. */
   public static <T> T await(CompletableFuture<T> operation) throws IOException {
     return FileWork.await(operation);
+  }
+
+  /** Asks the disk, so it runs on its threads. */
+  public long freeBytes(Path folder) {
+    return folder.toFile().getUsableSpace();
   }
 
   /** Fills the buffer, unless the file ends first. */

@@ -62,28 +62,30 @@ public final class GroupFolder {
     return localWorker.disk().call(this::listNow);
   }
 
-  /**
-   * Durably, since after a power cut a file may have its full length and lack bytes within.
-   *
-   * @return the file to repair
-   */
-  Path markUnfinished(long block) throws IOException {
-    Path file = localWorker.placeBlock(block);
-    localWorker.disk().run(() -> Files.write(marker(file), new byte[0], CREATE));
+  /** Durably, since after a power cut a file may have its full length and lack bytes within. */
+  void markUnfinished(Path file) throws IOException {
+    localWorker
+        .disk()
+        .run(() -> Files.write(marker(localWorker.makeFolderFor(file)), new byte[0], CREATE));
     syncEntries(file);
-    return file;
   }
 
-  boolean isUnfinished(long block) throws IOException {
-    return localWorker.disk().call(() -> Files.exists(marker(localWorker.folder().block(block))));
+  boolean isUnfinished(Path file) throws IOException {
+    return localWorker.disk().call(() -> Files.exists(marker(file)));
+  }
+
+  /** The block's files on other disks: one that came back, or one that it has outgrown. */
+  List<Path> copiesBeside(long block, Path file) throws IOException {
+    List<Path> others = files(block).stream().filter(other -> !other.equals(file)).toList();
+    return localWorker.disk().call(() -> others.stream().filter(Files::exists).toList());
   }
 
   /**
    * After a failed sync the page cache shows good frames that the disk may lack, also to the next
    * process. The marker's length records that, since a full disk can still change it.
    */
-  void setFailedSync(long block, boolean failed) throws IOException {
-    File marker = marker(localWorker.blockFile(block)).toFile();
+  void setFailedSync(Path blockFile, boolean failed) throws IOException {
+    File marker = marker(blockFile).toFile();
     localWorker
         .disk()
         .run(
@@ -94,13 +96,12 @@ public final class GroupFolder {
             });
   }
 
-  boolean hasFailedSync(long block) throws IOException {
-    return localWorker.disk().call(marker(localWorker.blockFile(block)).toFile()::length) > 0;
+  boolean hasFailedSync(Path file) throws IOException {
+    return localWorker.disk().call(marker(file).toFile()::length) > 0;
   }
 
-  /** The copy that is read is whole, so any other can go, such as one on a disk that came back. */
-  void markFinished(long block) throws IOException {
-    Path whole = localWorker.blockFile(block);
+  /** This copy is whole, so any other can go. */
+  void markFinished(long block, Path whole) throws IOException {
     for (Path file : files(block)) {
       if (!file.equals(whole)) {
         delete(file);

@@ -7,7 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -35,6 +37,7 @@ import roost.wire.proto.Traffic;
  * Repairs a block in place. It writes only verified frames, each at its own offset, so it can't
  * spoil a good one, needs no spare space, and resumes after a crash where it stopped. A marker
  * beside the file, synced before the first write, keeps a half-copied block from passing as whole.
+ * A copy on another of the worker's disks is the first source, and goes once this one is whole.
  */
 final class Mender {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
@@ -47,8 +50,15 @@ final class Mender {
   private final HolderReader holders;
   private final Verifier verifier;
   private final FrameFinder finder;
+  private final RepairRoom room;
 
-  Mender(LocalWorker localWorker, HolderReader holders, Verifier verifier, FrameFinder finder) {
+  Mender(
+      LocalWorker localWorker,
+      HolderReader holders,
+      Verifier verifier,
+      FrameFinder finder,
+      RepairRoom room) {
+    this.room = room;
     this.finder = finder;
     this.localWorker = localWorker;
     this.holders = holders;
@@ -64,7 +74,10 @@ final class Mender {
   void mend(
       Mend mend, GroupLocation location, Traffic traffic, Runnable onDamage, LongConsumer onGain)
       throws IOException, InterruptedException {
-    try (Repair repair = new Repair(mend, localWorker.withoutSelf(location), traffic, onDamage)) {
+    GroupFolder folder = new GroupFolder(localWorker, Frames.group(mend.block()));
+    GroupLocation others = localWorker.withoutSelf(location);
+    try (RepairRoom.Place place = room.find(mend, folder, traffic == Traffic.URGENT_REPAIR);
+        Repair repair = new Repair(mend, folder, place.file, others, traffic, onDamage)) {
       repair.run(onGain);
     }
   }
@@ -81,7 +94,10 @@ final class Mender {
     private final Traffic traffic;
     private final Runnable onDamage;
     private final GroupFolder folder;
+    private final Path path;
+    private final List<Path> spares;
     private final boolean trustsOwnFrames;
+    private final List<Range> rewritten = new ArrayList<>();
     private @Nullable BlockFile file;
     private @Nullable WritePacer pacer;
     private @Nullable RoostException unavailable;
@@ -91,14 +107,23 @@ final class Mender {
     private long fetchedBytes;
     private long crossRackBytes;
 
-    Repair(Mend mend, GroupLocation others, Traffic traffic, Runnable onDamage) throws IOException {
+    Repair(
+        Mend mend,
+        GroupFolder folder,
+        Path path,
+        GroupLocation others,
+        Traffic traffic,
+        Runnable onDamage)
+        throws IOException {
       this.mend = mend;
       this.others = others;
       this.traffic = traffic;
       this.onDamage = onDamage;
       block = mend.block();
-      folder = new GroupFolder(localWorker, Frames.group(block));
-      trustsOwnFrames = !folder.hasFailedSync(block);
+      this.folder = folder;
+      this.path = path;
+      spares = folder.copiesBeside(block, path);
+      trustsOwnFrames = !folder.hasFailedSync(path);
     }
 
     void run(LongConsumer onGain) throws IOException, InterruptedException {
@@ -106,25 +131,26 @@ final class Mender {
         mendRange(range);
       }
       // An earlier run may have written frames and died before it synced them.
-      if (file != null || folder.isUnfinished(block)) {
+      if (file != null || folder.isUnfinished(path) || !spares.isEmpty()) {
         sync(file());
-      }
-      if (trustsOwnFrames && !zeroedNeighbours) {
-        onGain.accept(fetchedBytes);
-      }
-      if (unavailable != null) {
-        throw unavailable;
       }
       if (zeroedNeighbours) {
         // The marker stays, so the next try covers the ranges that shared a page with these.
         throw new IOException("it had bad sectors, so all of it will be checked again");
       }
+      readBack();
+      if (trustsOwnFrames || unavailable == null) {
+        onGain.accept(fetchedBytes);
+      }
+      if (unavailable != null) {
+        throw unavailable;
+      }
       if (!trustsOwnFrames) {
-        folder.setFailedSync(block, false);
+        folder.setFailedSync(path, false);
       }
       // An open block may yet get a commit in a gap that was not copied.
       if (mend.sealed()) {
-        folder.markFinished(block);
+        folder.markFinished(block, path);
       }
       if (fetchedBytes > 0) {
         LOG.info(
@@ -143,7 +169,40 @@ final class Mender {
           position = good;
         } else {
           onDamage.run();
-          fetchOrSkip(range.end());
+          if (!copyFromSpare(range.end())) {
+            fetchOrSkip(range.end());
+          }
+        }
+      }
+    }
+
+    /** Returns whether a copy on another of this worker's disks had the next frames. */
+    private boolean copyFromSpare(long end) throws IOException, InterruptedException {
+      for (Path spare : spares) {
+        long good = verifier.advance(spare, block, position, end, STRIDE_BYTES, traffic);
+        if (good > position) {
+          ByteBuffer frames = ByteBuffer.allocate((int) (good - position));
+          try (BlockFile source = localWorker.disk().open(spare, READ)) {
+            source.readGoodFrames(frames, block, position, good);
+          }
+          if (frames.hasRemaining()) {
+            write(file(), frames);
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    /** Where a disk has lost bytes once, it may take them again and still not give them back. */
+    private void readBack() throws IOException, InterruptedException {
+      if (!rewritten.isEmpty()) {
+        queued().dropAll();
+      }
+      for (Range range : rewritten) {
+        if (verifier.advance(path, block, range.start(), range.end(), Integer.MAX_VALUE, traffic)
+            < range.end()) {
+          throw new IOException("what was written at byte " + range.start() + " can't be read");
         }
       }
     }
@@ -178,11 +237,7 @@ final class Mender {
 
     private void store(BlockFile out, ByteBuffer frames, Locality cameFrom, long end)
         throws IOException {
-      int bytes = frames.remaining();
-      zeroedNeighbours |= out.overwrite(frames, position);
-      pacer().wrote(position, bytes);
-      position += bytes;
-      fetchedBytes += bytes;
+      write(out, frames);
       crossRackBytes += cameFrom.getRemote();
       try {
         if (position < Math.min(end, lengthAtStart)
@@ -195,8 +250,25 @@ final class Mender {
       }
     }
 
+    private void write(BlockFile out, ByteBuffer frames) throws IOException {
+      if (!trustsOwnFrames && fetchedBytes == 0) {
+        // A file system may not write a page again that it takes to be in place already.
+        queued().dropAll();
+      }
+      int bytes = frames.remaining();
+      zeroedNeighbours |= out.overwrite(frames, position);
+      pacer().wrote(position, bytes);
+      if (position < lengthAtStart) {
+        rewritten.add(new Range(position, position + bytes));
+      }
+      position += bytes;
+      fetchedBytes += bytes;
+    }
+
     private long goodUntil(long end, int stride) throws InterruptedException {
-      return trustsOwnFrames ? verifier.advance(block, position, end, stride, traffic) : position;
+      return trustsOwnFrames
+          ? verifier.advance(path, block, position, end, stride, traffic)
+          : position;
     }
 
     /** The sync's own operations take a turn too, which is most of a small block's cost. */
@@ -215,24 +287,27 @@ final class Mender {
       try {
         Disk.await(write);
       } catch (IOException e) {
-        folder.setFailedSync(block, true);
+        folder.setFailedSync(path, true);
         throw e;
       }
     }
 
     private WritePacer pacer() throws IOException {
       if (pacer == null) {
-        FileWork.Threads threads = work -> awaitWritten(localWorker.disk().start(work));
-        pacer =
-            new WritePacer(
-                new QueuedFile(file().path(), block, localWorker.throttle(), threads), traffic);
+        pacer = new WritePacer(queued(), traffic);
       }
       return pacer;
     }
 
+    private QueuedFile queued() {
+      FileWork.Threads threads = work -> awaitWritten(localWorker.disk().start(work));
+      return new QueuedFile(path, block, localWorker.throttle(), threads);
+    }
+
     private BlockFile file() throws IOException {
       if (file == null) {
-        file = localWorker.disk().open(folder.markUnfinished(block), CREATE, READ, WRITE);
+        folder.markUnfinished(path);
+        file = localWorker.disk().open(path, CREATE, READ, WRITE);
         lengthAtStart = file.size();
       }
       return file;

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import roost.client.read.HolderReader;
 import roost.store.disk.LocalWorker;
@@ -29,8 +30,9 @@ public final class Reconciler implements AutoCloseable {
   private final ReconcileContext context;
   private final FrameFinder finder;
   private final Scrubber scrubber;
+  private final RepairRoom room;
   private final Map<Integer, GroupKeeper> keepers = new TreeMap<>();
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads;
 
   /** {@code onNews} runs when {@link #report} has something new to say. */
   public Reconciler(
@@ -38,10 +40,13 @@ public final class Reconciler implements AutoCloseable {
       String clusterId,
       MetaClient meta,
       HolderReader holders,
-      Runnable onNews) {
+      Runnable onNews,
+      ThreadFactory keeperThreads) {
+    threads = Executors.newThreadPerTaskExecutor(keeperThreads);
     Verifier verifier = new Verifier(localWorker);
     finder = new FrameFinder(localWorker, meta.rpc());
-    Mender mender = new Mender(localWorker, holders, verifier, finder);
+    room = new RepairRoom(localWorker);
+    Mender mender = new Mender(localWorker, holders, verifier, finder, room);
     Semaphore lookups = new Semaphore(CONCURRENT_LOOKUPS, true);
     context =
         new ReconcileContext(
@@ -66,7 +71,8 @@ public final class Reconciler implements AutoCloseable {
   }
 
   /** Takes a heartbeat's answer. */
-  public synchronized void assign(List<Assignment> assignments) {
+  public synchronized void assign(List<Assignment> assignments, long reserveBytes) {
+    room.setReserve(reserveBytes);
     Map<Integer, Assignment> byGroup = new HashMap<>();
     for (Assignment assignment : assignments) {
       byGroup.put(assignment.getGroup(), assignment);

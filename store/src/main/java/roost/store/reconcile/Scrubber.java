@@ -83,11 +83,18 @@ final class Scrubber {
     }
   }
 
-  private void scrubRange(long block, Range range) throws InterruptedException {
+  private void scrubRange(long block, Range range) throws IOException, InterruptedException {
     for (long position = range.start(); position < range.end(); ) {
       yieldToOthers();
       long began = System.nanoTime();
-      long good = verifier.advance(block, position, range.end(), STRIDE_BYTES, Traffic.REPAIR);
+      long good =
+          verifier.advance(
+              localWorker.blockFile(block),
+              block,
+              position,
+              range.end(),
+              STRIDE_BYTES,
+              Traffic.REPAIR);
       if (good == position) {
         damage.suspect(block, position);
         return;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.store.disk.BlockFile;
@@ -32,10 +33,10 @@ final class Verifier {
    *
    * @return where the good frames end, which is {@code start} if the first is bad or missing
    */
-  long advance(long block, long start, long end, int stride, Traffic traffic)
+  long advance(Path path, long block, long start, long end, int stride, Traffic traffic)
       throws InterruptedException {
     long position = start;
-    try (BlockFile file = localWorker.disk().open(localWorker.blockFile(block), READ)) {
+    try (BlockFile file = localWorker.disk().open(path, READ)) {
       long limit = Math.clamp(file.size(), start, Math.min(end, start + stride));
       QueuedFile queued =
           new QueuedFile(file.path(), block, localWorker.throttle(), localWorker.disk()::run);

@@ -4,12 +4,15 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.wire.AwakeClock;
 
 /** The process's one thread that times connections and sends pings, and its clock. */
 final class Watchdog {
   static final long TICK_NANOS = 100_000_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
   private static final AwakeClock CLOCK =
       new AwakeClock(Duration.ofNanos(2 * TICK_NANOS), System.nanoTime());
   private static final Set<Watched> WATCHED = ConcurrentHashMap.newKeySet();
@@ -42,7 +45,17 @@ final class Watchdog {
     while (true) {
       LockSupport.parkNanos(TICK_NANOS);
       long now = CLOCK.advance(System.nanoTime());
-      WATCHED.forEach(watched -> watched.look(now));
+      WATCHED.forEach(watched -> look(watched, now));
+    }
+  }
+
+  /** Every time-out in the process rests on this thread, so nothing may end it. */
+  private static void look(Watched watched, long now) {
+    try {
+      watched.look(now);
+    } catch (RuntimeException | Error e) {
+      // The log's disk may hang.
+      Thread.startVirtualThread(() -> LOG.error("Cannot time a connection", e));
     }
   }
 }

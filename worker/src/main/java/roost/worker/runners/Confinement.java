@@ -11,6 +11,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import roost.folders.WorkerFolder;
@@ -26,6 +30,7 @@ import roost.folders.WorkerFolder;
 public record Confinement(
     Level level, List<Path> secrets, List<Path> installation, @Nullable Path uplinkFile) {
 
+  private static final int LOOK_UP_SECONDS = 5;
   private static final List<String> TEMPORARY = List.of("/tmp", "/var/tmp", "/dev/shm");
 
   /** A user's own service manager listens here, and starts whatever it is asked to. */
@@ -61,7 +66,7 @@ public record Confinement(
     needed.addAll(disks);
     needed.addAll(List.of(Path.of("/"), Path.of("/etc")));
     for (Path folder : needed) {
-      if (secrets.contains(real(folder))) {
+      if (secrets.contains(realUnlessHung(folder))) {
         throw new IllegalArgumentException(
             "Jobs need %s, so they can't be kept from the node's file there. Give the file a folder"
                     .formatted(folder)
@@ -125,6 +130,17 @@ public record Confinement(
     line.add("--");
     line.addAll(command);
     return line;
+  }
+
+  /** A disk that hangs is the block store's to give up, and must not hold up the others here. */
+  private static Path realUnlessHung(Path folder) throws InterruptedException {
+    FutureTask<Path> lookUp = new FutureTask<>(() -> real(folder));
+    Thread.ofPlatform().daemon().start(lookUp);
+    try {
+      return lookUp.get(LOOK_UP_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      return folder.toAbsolutePath().normalize();
+    }
   }
 
   private static Path real(Path folder) throws IOException {
