@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.EntryStream;
 import roost.client.cluster.Namespace;
@@ -93,9 +95,11 @@ public final class RoostClient implements AutoCloseable {
 
   public RoostInputStream open(String path, ReadMeter meter) throws IOException {
     StatReply file = namespace.statFile(RoostPaths.normalize(path));
-    FileData data = file.getEntry().getData();
-    return new RoostInputStream(
-        data, new ReadScope(reader, file.getLocationsList(), meter, data, false));
+    return open(file.getEntry().getData(), file.getLocationsList(), meter);
+  }
+
+  private RoostInputStream open(FileData data, List<GroupLocation> locations, ReadMeter meter) {
+    return new RoostInputStream(data, new ReadScope(reader, locations, meter, data, false));
   }
 
   /** Opens a file whose extents are known and that many machines read, through the rack's cache. */
@@ -188,6 +192,27 @@ public final class RoostClient implements AutoCloseable {
         entries.close();
       }
     };
+  }
+
+  /**
+   * The wanted files of one listing, for reading them together. Opening them by name could mix them
+   * with those of a folder that is moved into place meanwhile.
+   *
+   * @param wanted is shown the folders too, which are never in the result
+   */
+  public List<ListedFile> snapshot(String path, boolean recursive, Predicate<FileStatus> wanted)
+      throws IOException {
+    List<ListedFile> files = new ArrayList<>();
+    try (EntryStream entries = namespace.list(RoostPaths.normalize(path), recursive, true)) {
+      List<GroupLocation> locations = entries.locations();
+      for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+        if (wanted.test(status(entry)) && !entry.getFolder()) {
+          FileData data = entry.getData();
+          files.add(new ListedFile(entry.getPath(), () -> open(data, locations, new ReadMeter())));
+        }
+      }
+    }
+    return files;
   }
 
   /** Makes a folder and its parents, or accepts them where they exist. */

@@ -233,4 +233,22 @@ class TreeTest extends ClusterTestBase {
     }
     return hashes;
   }
+
+  @Test
+  void getRefusesANameThatIsTooLongBeforeItCopies() throws IOException {
+    write(client, "/t/a", bytes(1));
+    write(client, "/t/" + "\u4e2d".repeat(86), bytes(1));
+    assertFails(ErrorCode.INTERNAL, "Nothing was copied", () -> client.get("/t", target));
+    assertThat(target).isEmptyDirectory();
+  }
+
+  @Test
+  void aGetThatSavedSomeFilesDoesNotPromiseThatNothingChanged() throws IOException {
+    write(client, "/t/a", bytes(0));
+    write(client, "/t/f", bytes(1000));
+    for (FakeWorker holder : cluster.members(1)) {
+      holder.flipBit(Frames.blockId(1, 1), 500);
+    }
+    assertFails(ErrorCode.INTERNAL, "1 file(s) were saved", () -> client.get("/t", target));
+  }
 }

@@ -47,17 +47,26 @@ public final class CatCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ExecutorService openers = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     try (RoostClient client = connection.open()) {
-      return Stdout.bytes(out -> new Joiner(client, openers).write(paths, out));
+      return Stdout.bytes(out -> new Joiner(client, openers).writePaths(paths, out));
     } finally {
       openers.shutdownNow();
     }
   }
 
   private record Joiner(RoostClient client, ExecutorService openers) {
-    void write(List<String> paths, WritableByteChannel out) throws IOException {
+    private interface Opening<T> {
+      Body<WritableByteChannel> open(T file) throws IOException;
+    }
+
+    void writePaths(List<String> paths, WritableByteChannel out) throws IOException {
+      write(paths, this::open, out);
+    }
+
+    private <T> void write(List<T> files, Opening<T> opening, WritableByteChannel out)
+        throws IOException {
       Deque<Future<Body<WritableByteChannel>>> ahead = new ArrayDeque<>();
-      for (String path : paths) {
-        ahead.addLast(openers.submit(() -> open(path)));
+      for (T file : files) {
+        ahead.addLast(openers.submit(() -> opening.open(file)));
         if (ahead.size() == FILES_AT_ONCE) {
           Pause.until(ahead.removeFirst()).writeTo(out);
         }
@@ -74,7 +83,7 @@ public final class CatCommand implements Callable<Integer> {
         if (e.code() != ErrorCode.INVALID || !client.stat(path).folder()) {
           throw e;
         }
-        return out -> write(Parts.of(client, path), out);
+        return out -> write(Parts.of(client, path), part -> start(part.open()), out);
       }
     }
 

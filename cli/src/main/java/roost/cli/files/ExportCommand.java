@@ -9,7 +9,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -19,6 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cli.Connection;
 import roost.client.RoostClient;
+import roost.client.tree.LocalDraft;
 import roost.scan.export.TableExport;
 import roost.scan.export.TableExport.Part;
 import roost.scan.export.TableExport.Tally;
@@ -69,7 +69,7 @@ public final class ExportCommand implements Callable<Integer> {
       List<Part> parts = parts(client);
       tally = ssf ? TableExport.asSsf(parts, out) : TableExport.asScanned(parts, out);
     }
-    Files.move(draft, file);
+    LocalDraft.publishDurably(draft, file);
     System.err.printf("Wrote %,d rows to %s.%n", tally.rows(), file);
     tally.leftOut().forEach((why, rows) -> System.err.printf("Left out %,d: %s.%n", rows, why));
     return 0;
@@ -80,10 +80,6 @@ public final class ExportCommand implements Callable<Integer> {
       throw new RoostException(
           ErrorCode.INVALID, path + " is a file. Name the folder that holds all of the parts.");
     }
-    List<Part> parts = new ArrayList<>();
-    for (String part : Parts.of(client, path)) {
-      parts.add(() -> client.open(part));
-    }
-    return parts;
+    return Parts.of(client, path).stream().<Part>map(part -> part::open).toList();
   }
 }

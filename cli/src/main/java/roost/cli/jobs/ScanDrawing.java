@@ -1,13 +1,18 @@
 package roost.cli.jobs;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import roost.client.FileStatus;
-import roost.client.Listing;
+import java.util.Map;
+import java.util.TreeMap;
+import roost.cli.files.Parts;
+import roost.client.ListedFile;
 import roost.client.RoostClient;
+import roost.client.cluster.RoostPaths;
 import roost.scan.ScanOptions;
 import roost.scan.plot.ScanPlots;
 import roost.scan.rows.RowWriter;
@@ -27,28 +32,25 @@ final class ScanDrawing {
     if (options.filters().writesPoints()) {
       String points = output + "/" + RowWriter.POINTS_FOLDER;
       drawTables(points, "", ScanPlots.Source.POINTS);
-      client.remove(points, true);
     } else {
       List<String> named = options.table().phenotypes();
       drawTables(output, named.isEmpty() ? "phenotype" : named.getFirst(), ScanPlots.Source.ROWS);
     }
   }
 
-  /** Draws the table of a folder, or those of its folders. */
+  /** Draws the table of a folder, or those of its folders, all from one snapshot. */
   private void drawTables(String path, String name, ScanPlots.Source source) throws IOException {
-    List<String> parts = new ArrayList<>();
-    for (FileStatus entry : list(path)) {
-      String base = entry.path().substring(entry.path().lastIndexOf('/') + 1);
-      if (entry.folder()) {
-        drawTables(entry.path(), base, source);
-      } else if (base.startsWith("part-")) {
-        parts.add(entry.path());
-      }
-    }
-    if (!parts.isEmpty()) {
-      ScanPlots plots = new ScanPlots(name);
-      for (String part : parts.stream().sorted().toList()) {
-        try (InputStream in = client.open(part)) {
+    String top = RoostPaths.normalize(path);
+    Map<String, List<ListedFile>> tables =
+        client.snapshot(top, true, Parts::isPart).stream()
+            .sorted(Parts.ORDER)
+            .collect(groupingBy(ScanDrawing::folderOf, TreeMap::new, toList()));
+    for (Map.Entry<String, List<ListedFile>> table : tables.entrySet()) {
+      String parent = table.getKey();
+      ScanPlots plots =
+          new ScanPlots(parent.equals(top) ? name : parent.substring(parent.lastIndexOf('/') + 1));
+      for (ListedFile part : table.getValue()) {
+        try (InputStream in = part.open()) {
           plots.addPart(in, source);
         }
       }
@@ -56,13 +58,7 @@ final class ScanDrawing {
     }
   }
 
-  private List<FileStatus> list(String path) throws IOException {
-    List<FileStatus> entries = new ArrayList<>();
-    try (Listing listing = client.list(path, false)) {
-      for (FileStatus entry = listing.next(); entry != null; entry = listing.next()) {
-        entries.add(entry);
-      }
-    }
-    return entries;
+  private static String folderOf(ListedFile part) {
+    return part.path().substring(0, part.path().lastIndexOf('/'));
   }
 }

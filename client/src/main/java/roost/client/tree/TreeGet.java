@@ -1,5 +1,6 @@
 package roost.client.tree;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import roost.client.FileRange;
 import roost.client.FileReader;
 import roost.client.Progress;
@@ -45,6 +47,9 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
   private static final long RUN_BYTES = 32 << 20;
   private static final int RUN_FILES = 1024;
   private static final long PROGRESS_BYTES = 4 << 20;
+  private static final int LONGEST_LOCAL_NAME = 255;
+  private static final int LONGEST_LOCAL_PATH = 4095;
+  private static final String DRAFT_PREFIX = ".roost-";
 
   private record Wanted(Path target, FileData data) {
     Extent start() {
@@ -53,10 +58,32 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
   }
 
   public void get(String path, Path local) throws IOException {
+    long savedBefore = progress.filesSaved();
+    try {
+      checkAndCopy(path, local);
+    } catch (RoostException e) {
+      long saved = progress.filesSaved() - savedBefore;
+      if (saved == 0) {
+        throw e;
+      }
+      // The other codes promise that nothing changed.
+      ErrorCode code =
+          e.code() == ErrorCode.ALREADY_EXISTS || e.code() == ErrorCode.CORRUPT
+              ? e.code()
+              : ErrorCode.INTERNAL;
+      throw new RoostException(
+          code,
+          "%s\n%d file(s) were saved in %s, each whole.".formatted(e.getMessage(), saved, local),
+          e);
+    }
+  }
+
+  private void checkAndCopy(String path, Path local) throws IOException {
     try (EntryStream entries = namespace.list(path, true, true)) {
       Entry first = entries.next();
       if (first != null && first.getPath().equals(path)) {
         checkFree(local, false);
+        checkLength(local, first);
         Files.createDirectories(local.toAbsolutePath().resolveSibling(""));
         progress.addFound(1, first.getData().getSize());
         copy(List.of(new Wanted(local, first.getData())), scope(entries));
@@ -72,6 +99,7 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
         OutputStream out = new BufferedOutputStream(Channels.newOutputStream(spool));
         for (Entry entry = first; entry != null; entry = entries.next()) {
           Path target = target(local, path, entry);
+          checkLength(target, entry);
           if (merging) {
             checkFree(target, entry.getFolder());
           }
@@ -102,6 +130,23 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
     throw new RoostException(
         ErrorCode.INTERNAL,
         entry.getPath() + " can't be a local name. Rename it first. Nothing was copied.");
+  }
+
+  /** Roost's names and paths may be longer than Linux's. */
+  private static void checkLength(Path target, Entry entry) throws RoostException {
+    Path draft = target.resolveSibling(DRAFT_PREFIX + Long.toHexString(-1));
+    if (bytes(target.getFileName()) > LONGEST_LOCAL_NAME
+        || bytes(target) > LONGEST_LOCAL_PATH
+        || (!entry.getFolder() && bytes(draft) > LONGEST_LOCAL_PATH)) {
+      throw new RoostException(
+          ErrorCode.INTERNAL,
+          "%s is too long for a local disk, where a name has up to %d bytes and a path %d. Rename it first. Nothing was copied."
+              .formatted(entry.getPath(), LONGEST_LOCAL_NAME, LONGEST_LOCAL_PATH));
+    }
+  }
+
+  private static int bytes(@Nullable Path path) {
+    return String.valueOf(path).getBytes(UTF_8).length;
   }
 
   /** A link is in the way even if it leads to a folder, since that lies outside the target. */
@@ -166,7 +211,7 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
     for (Wanted file : run) {
       ranges.add(FileRange.whole(file.data()));
     }
-    String draftName = ".roost-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    String draftName = DRAFT_PREFIX + Long.toHexString(ThreadLocalRandom.current().nextLong());
     try (RangeScan scan = scope.scan(ranges)) {
       for (int i = 0; i < run.size(); i++) {
         Path target = run.get(i).target();
@@ -185,7 +230,7 @@ public record TreeGet(Namespace namespace, BlockReader reader, Progress progress
           progress.addCopied(end - at);
         }
       }
-      Files.move(draft, target);
+      LocalDraft.publish(draft, target);
       progress.addSaved(1);
     } catch (IOException e) {
       Files.deleteIfExists(draft);

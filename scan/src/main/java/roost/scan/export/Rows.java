@@ -2,17 +2,16 @@ package roost.scan.export;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.scan.export.TableExport.Part;
+import roost.scan.text.ResultLines;
 
 /** The lines of a table's parts, with a character for each byte so that any text stays as it is. */
 final class Rows implements AutoCloseable {
   private List<Part> left;
-  private @Nullable BufferedReader lines;
+  private @Nullable ResultLines lines;
 
   Rows(List<Part> parts) {
     left = parts;
@@ -22,10 +21,9 @@ final class Rows implements AutoCloseable {
   @Nullable String next() throws IOException {
     while (!left.isEmpty()) {
       if (lines == null) {
-        lines =
-            new BufferedReader(new InputStreamReader(left.getFirst().open(), ISO_8859_1), 1 << 16);
+        lines = new ResultLines(left.getFirst().open(), ISO_8859_1);
       }
-      String line = lines.readLine();
+      String line = lines.next();
       if (line != null) {
         return line;
       }

@@ -2,14 +2,13 @@ package roost.scan.plot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.List;
 import org.jfree.chart.ChartUtils;
 import roost.scan.text.PValues;
+import roost.scan.text.ResultLines;
 
 /** Draws one phenotype's table. Memory doesn't grow with the number of rows. */
 public final class ScanPlots {
@@ -37,8 +36,8 @@ public final class ScanPlots {
 
   /** Takes the table's parts, in name order. */
   public void addPart(InputStream part, Source source) throws IOException {
-    BufferedReader lines = new BufferedReader(new InputStreamReader(part, UTF_8), 1 << 16);
-    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+    ResultLines lines = new ResultLines(part, UTF_8);
+    for (String line = lines.next(); line != null; line = lines.next()) {
       String[] cells = line.split("\t", source.pColumn + 2);
       if (!line.startsWith("#") && !cells[source.pColumn].equals("NA")) {
         double score = PValues.minusLog10(cells[source.pColumn]);

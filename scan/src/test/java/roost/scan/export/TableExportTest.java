@@ -34,6 +34,14 @@ class TableExportTest {
   }
 
   @Test
+  void aCarriageReturnInAnIdEndsNoRow() throws IOException {
+    String rows = "1 10 rs7\r A G G 90 0.5 0.25 2 0.01 0.125 22 .\n";
+    assertThat(TableExport.asScanned(parts(HEADER + rows), out).rows()).isEqualTo(1);
+    assertThat(text()).isEqualTo(HEADER + rows);
+    assertThat(TableExport.asSsf(parts(HEADER + rows), out).rows()).isEqualTo(1);
+  }
+
+  @Test
   void ssfHasItsColumnsAndCountsWhatItCannotHold() throws IOException {
     String rows =
         """

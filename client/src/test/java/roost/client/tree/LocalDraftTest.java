@@ -1,0 +1,46 @@
+package roost.client.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalDraftTest {
+  @TempDir Path folder;
+  private final CyclicBarrier together = new CyclicBarrier(2);
+
+  @Test
+  void ofTwoDraftsForOneNameExactlyOneGetsIt() throws Exception {
+    try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+      for (int round = 0; round < 2000; round++) {
+        Path target = folder.resolve("f" + round);
+        Future<Boolean> first = threads.submit(publishing("first", target));
+        Future<Boolean> second = threads.submit(publishing("second", target));
+        assertThat(first.get()).isNotEqualTo(second.get());
+        assertThat(target).hasContent(first.get() ? "first" : "second");
+      }
+    }
+  }
+
+  private Callable<Boolean> publishing(String text, Path target) throws IOException {
+    Path draft = Files.writeString(folder.resolve(text), text);
+    return () -> {
+      together.await();
+      try {
+        LocalDraft.publish(draft, target);
+        return true;
+      } catch (FileAlreadyExistsException e) {
+        return false;
+      }
+    };
+  }
+}
