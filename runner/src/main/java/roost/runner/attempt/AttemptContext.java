@@ -97,18 +97,24 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public <T> T shared(Class<T> type, Builder<T> builder) throws IOException {
-    return attempt
-        .job()
-        .shared(
-            type,
-            () -> {
-              try {
-                return builder.build();
-              } finally {
-                // What came of a failed read, a value or an error, must not reach other attempts.
-                attempt.faults().check();
-              }
-            });
+    // While another attempt builds the value, that one answers for the time.
+    attempt.progress().beginWait();
+    try {
+      return attempt.job().shared(type, () -> build(builder));
+    } finally {
+      attempt.progress().endWait();
+    }
+  }
+
+  private <T> T build(Builder<T> builder) throws IOException {
+    attempt.progress().endWait();
+    try {
+      return builder.build();
+    } finally {
+      attempt.progress().beginWait();
+      // What came of a failed read, a value or an error, must not reach other attempts.
+      attempt.faults().check();
+    }
   }
 
   @Override

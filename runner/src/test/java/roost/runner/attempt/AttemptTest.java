@@ -17,6 +17,7 @@ import roost.api.BadInputException;
 import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Pipeline;
+import roost.api.TaskContext;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -89,6 +90,32 @@ class AttemptTest {
                       });
       assertThat(attempt().run(work).getFailure().getMessage()).isEqualTo("first");
     }
+  }
+
+  @Test
+  void waitingForAnothersSharedValueIsNotStallingButBuildingItCanBe() throws Exception {
+    Attempt builder = attempt();
+    Attempt waiter = attempt();
+    Thread waiting =
+        Thread.ofPlatform()
+            .unstarted(() -> waiter.run((a, _) -> a.context().shared(String.class, () -> "no")));
+    List<Boolean> moving = new ArrayList<>();
+    TaskContext.Builder<String> slow =
+        () -> {
+          waiting.start();
+          while (waiting.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+          for (Attempt attempt : List.of(builder, waiter)) {
+            var _ = attempt.progress().takeIfAdvanced();
+            moving.add(attempt.progress().takeIfAdvanced() != null);
+          }
+          return "built";
+        };
+    builder.run((a, _) -> a.context().shared(String.class, slow));
+    waiting.join();
+    assertThat(moving).containsExactly(false, true);
+    assertThat(waiter.progress().takeIfAdvanced()).isNull();
   }
 
   @Test
