@@ -118,6 +118,8 @@ final class CaseControlFit implements Reference {
     }
     return methods
         .build()
+        // An exact chance can be too small for a double.
+        .filter(Double::isFinite)
         .flatMap(log -> DoubleStream.of(1.03 * log - 0.15, 0.97 * log + 0.15))
         .summaryStatistics();
   }

@@ -47,9 +47,25 @@ record LinearFit(double beta, double error, double log10P) implements Reference 
     double residual = products.getEntry(trait, trait) - betas.dotProduct(withTrait);
     double beta = betas.getEntry(variant);
     double error = Math.sqrt(residual / freedom * inverse.getEntry(variant, variant));
-    double t = beta / error;
-    double p = Beta.regularizedBeta(freedom / (freedom + t * t), freedom / 2.0, 0.5);
-    return new LinearFit(beta, error, Math.log10(p));
+    return new LinearFit(beta, error, log10P(beta / error, freedom));
+  }
+
+  static double log10P(double t, int freedom) {
+    double x = freedom / (freedom + t * t);
+    double a = freedom / 2.0;
+    double p = Beta.regularizedBeta(x, a, 0.5);
+    if (p > Tails.TINY) {
+      return Math.log10(p);
+    }
+    // The incomplete beta function's power series, with its factor in logarithms.
+    double series = 0;
+    double term = 1;
+    for (int n = 0; term > 1e-15 * series; n++) {
+      series += term;
+      term *= x * (a + 0.5 + n) / (a + 1 + n);
+    }
+    double factor = a * Math.log(x) + Math.log1p(-x) / 2 - Math.log(a) - Beta.logBeta(a, 0.5);
+    return factor / Math.log(10) + Math.log10(series);
   }
 
   @Override

@@ -12,10 +12,20 @@ import org.apache.commons.math3.special.Erf;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Tails(double[] weights, double[] means) {
+  /** Smaller chances are worked out in logarithms. */
+  static final double TINY = 1e-280;
+
   private static final double FURTHEST_TILT = 1 << 14;
 
   static double normal(double z) {
-    return Math.log10(Erf.erfc(Math.abs(z) / Math.sqrt(2)));
+    return above(Math.abs(z)) + Math.log10(2);
+  }
+
+  private static double above(double z) {
+    double chance = Erf.erfc(z / Math.sqrt(2)) / 2;
+    return chance > TINY
+        ? Math.log10(chance)
+        : Math.log10((1 - 1 / (z * z)) / z / Math.sqrt(2 * Math.PI)) - z * z / 2 / Math.log(10);
   }
 
   /** For whole weights. The tails start at the distances {@code below} and {@code above}. */
@@ -39,7 +49,11 @@ record Tails(double[] weights, double[] means) {
 
   /** Barndorff-Nielsen's saddlepoint, for the score plus a normal term of the given variance. */
   double saddlepoint(double distance, double variance) {
-    return Math.log10(tail(distance, variance) + tail(-distance, variance));
+    double up = tail(distance, variance);
+    double down = tail(-distance, variance);
+    return up == down
+        ? up + Math.log10(2)
+        : Math.max(up, down) + Math.log10(1 + Math.pow(10, -Math.abs(up - down)));
   }
 
   private double tail(double score, double variance) {
@@ -49,7 +63,7 @@ record Tails(double[] weights, double[] means) {
     while (slope.value(far) * score < 0) {
       far *= 2;
       if (Math.abs(far) > FURTHEST_TILT) {
-        return 0;
+        return Double.NEGATIVE_INFINITY;
       }
     }
     double t = new BrentSolver(1e-7, 1e-10).solve(200, slope, Math.min(0, far), Math.max(0, far));
@@ -58,7 +72,7 @@ record Tails(double[] weights, double[] means) {
         variance + sum(i -> weights[i] * weights[i] * tilted(i, t) * (1 - tilted(i, t)));
     double w = Math.sqrt(2 * (t * score - cumulant));
     double z = w + Math.log(Math.abs(t) * Math.sqrt(curvature) / w) / w;
-    return Erf.erfc(z / Math.sqrt(2)) / 2;
+    return above(z);
   }
 
   private double tilted(int i, double t) {

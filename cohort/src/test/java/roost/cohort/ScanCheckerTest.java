@@ -88,6 +88,16 @@ class ScanCheckerTest {
     assertThat(tails.saddlepoint(15.5, 0)).isCloseTo(tails.exact(16, 16) + excess, within(0.01));
   }
 
+  @Test
+  void aPThatIsTooSmallForADoubleIsStillChecked() {
+    // With two degrees of freedom, P is 1 / t² in the tails.
+    assertThat(LinearFit.log10P(1e150, 2)).isCloseTo(-300, within(1e-6));
+    // With very many it is the normal one.
+    assertThat(Tails.normal(50)).isCloseTo(-544.6653, within(1e-3));
+    assertThat(LinearFit.log10P(50, 100_000_000)).isCloseTo(-544.6653, within(0.02));
+    assertThat(twoByTwo(600, 10, 10, 3000).allowedLog10P().getMin()).isBetween(-800.0, -400.0);
+  }
+
   private static CaseControlFit twoByTwo(int... cells) {
     int samples = Arrays.stream(cells).sum();
     Called called = new Called(new double[samples][], new double[samples], new double[samples]);
