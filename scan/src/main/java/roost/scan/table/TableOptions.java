@@ -1,5 +1,7 @@
 package roost.scan.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,9 @@ public record TableOptions(
     ZeroOneTwo zeroOneTwo,
     boolean minusNineIsNumber) {
   private static final int FIXED_ARGS = 6;
+
+  /** Of a name in a job's output. */
+  private static final int MOST_FOLDER_BYTES = 255;
 
   /** What a phenotype with exactly the values 0, 1 and 2 is. */
   public enum ZeroOneTwo {
@@ -57,8 +62,10 @@ public record TableOptions(
   }
 
   /** The summary's files lie beside the phenotypes' folders. */
-  static boolean isFolderName(String name) {
+  public static boolean isFolderName(String name) {
     return !name.contains("/")
+        && name.getBytes(UTF_8).length <= MOST_FOLDER_BYTES
+        && !name.matches("part-[0-9]{5,}")
         && !name.startsWith("_summary.")
         && !List.of("", ".", "..").contains(name)
         && name.chars().noneMatch(Character::isISOControl);

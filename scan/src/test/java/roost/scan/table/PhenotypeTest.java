@@ -126,6 +126,14 @@ class PhenotypeTest extends TableFixture {
     assertFails("no column can be tested", "T has the text 'a'");
   }
 
+  @Test
+  void skipsAColumnWhoseNameIsTooLongForAFolderOrThatOfAPart() throws IOException {
+    phenotypes = List.of();
+    String longest = "é".repeat(127) + "a";
+    columns(longest + " 1 5 4", longest + "b 1 5 4", "part-00000 1 5 4", "part-1 1 5 4");
+    assertThat(read().phenotypes()).map(Phenotype::name).containsExactly(longest, "part-1");
+  }
+
   @ParameterizedTest
   @CsvSource({"Y Y, X", "Y, Y", "Y kg/m2, X", "Y .., X", "Y _summary.txt, X"})
   void refusesNamesThatCannotWork(String phenotypeNames, String covariate) {
