@@ -52,13 +52,13 @@ final class BlockTester {
   private final Runnable progress;
 
   /** Takes what to call while it works, since a block may write no row for hours. */
-  BlockTester(Study study, Runnable progress) {
+  BlockTester(Study study, RowFilters filters, Runnable progress) {
     this.progress = progress;
     groups = study.groups();
     design = study.design();
     Layout layout = design.layout();
     linear = new LinearTest(study.covariates(), progress);
-    caseControl = new CaseControlTest(study.covariates(), progress);
+    caseControl = new CaseControlTest(study.covariates(), filters.maxLog10P(), progress);
     groups.forEach(group -> sumsByKind.computeIfAbsent(Kind.of(group), this::newSums));
     samples = Layout.allocate(layout.sampleSums());
     carriers = Layout.allocate(layout.carrierSums());

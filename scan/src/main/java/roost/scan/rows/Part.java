@@ -31,7 +31,7 @@ final class Part {
     this.text = text;
     this.out = out;
     this.points = points;
-    maxLog10P = StrictMath.log10(filters.maxP());
+    maxLog10P = filters.maxLog10P();
   }
 
   Trait trait() {

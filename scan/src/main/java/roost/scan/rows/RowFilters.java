@@ -21,6 +21,10 @@ public record RowFilters(
     return plotted && maxP < 1;
   }
 
+  double maxLog10P() {
+    return StrictMath.log10(maxP);
+  }
+
   private static void require(boolean met, String flag, String range, double value) {
     if (!met) {
       throw new IllegalArgumentException("%s must be %s, not %s.".formatted(flag, range, value));

@@ -1,12 +1,15 @@
 package roost.scan.rows;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.TaskContext;
 import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
+import roost.scan.table.TableOptions;
 import roost.scan.text.ByteReader;
 
 /**
@@ -22,6 +25,7 @@ public final class RowWriter {
 
   private static final int MAX_BLOCK_VARIANTS = 4096;
 
+  private final TaskContext context;
   private final RowTally tally;
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
@@ -32,10 +36,10 @@ public final class RowWriter {
   private final int maxBlockVariants;
   private long blockBytes;
   private long tested;
-  private String status = "Testing variants";
 
   /** Opens the parts. The first reducer's get the headers. */
   public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
+    this.context = context;
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
@@ -47,8 +51,7 @@ public final class RowWriter {
             .max()
             .orElseThrow();
     maxBlockVariants = Math.clamp(budget.sums() / sumBytes, 1, MAX_BLOCK_VARIANTS);
-    // A status counts as progress.
-    tester = new BlockTester(study, () -> context.status(status));
+    tester = new BlockTester(study, filters, () -> progress(context));
     RowText text = new RowText();
     for (Trait trait : traits) {
       Part part =
@@ -58,14 +61,25 @@ public final class RowWriter {
               tally,
               text,
               traits.size() == 1 ? context.output() : context.output(trait.name()),
-              filters.writesPoints()
-                  ? context.output(POINTS_FOLDER + "/" + trait.name().replace('/', '_'))
-                  : null);
+              filters.writesPoints() ? context.output(pointsFolder(trait)) : null);
       if (context.task() == 0) {
         part.writeHeader();
       }
       parts.add(part);
     }
+  }
+
+  /** A phenotype that is scanned alone may have any name. */
+  private static String pointsFolder(Trait trait) {
+    String name = trait.name().replace('/', '_');
+    return POINTS_FOLDER + "/" + (TableOptions.isFolderName(name) ? name : "phenotype");
+  }
+
+  private static void progress(TaskContext context) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new UncheckedIOException(new InterruptedIOException("The task has been stopped"));
+    }
+    context.progress();
   }
 
   /**
@@ -109,7 +123,7 @@ public final class RowWriter {
   private void testBlock() throws IOException {
     tester.test(block, buffer, parts);
     tested += block.size();
-    status = "Tested " + tested + " variants";
+    context.status("Tested " + tested + " variants");
     block.clear();
     calls.release();
     blockBytes = 0;

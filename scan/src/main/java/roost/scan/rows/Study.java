@@ -49,7 +49,7 @@ public final class Study {
     long spare = budget.phenotypes() - table.phenotypes().size() * Limits.bytesPerPhenotype(table);
     store = new PanelStore(context, spare / 2);
     listSumsRoom = new AtomicLong(spare / 2);
-    design = slots.design(() -> context.status("Making the covariates orthogonal"));
+    design = slots.design(context::progress);
     covariates = new RawCovariates(design, lists, slots.columns(), budget.design(), budget.ranks());
     List<Phenotype> phenotypes = table.phenotypes();
     boolean onHeap =
@@ -61,9 +61,7 @@ public final class Study {
               .filter(i -> Method.of(phenotypes.get(i), slots.rowSet()) == method)
               .toArray();
       for (int from = 0; from < ofKind.length; from += width) {
-        String status = "Fitting the model of " + phenotypes.get(ofKind[from]).name();
-        Runnable progress = () -> context.status(status);
-        progress.run();
+        context.status("Fitting the model of " + phenotypes.get(ofKind[from]).name());
         addGroups(
             IntStream.range(from, Math.min(from + width, ofKind.length))
                 .parallel()
@@ -74,7 +72,7 @@ public final class Study {
                             phenotypes.get(ofKind[i]),
                             slots.rows(),
                             covariates,
-                            progress))
+                            context::progress))
                 .toList(),
             method);
       }

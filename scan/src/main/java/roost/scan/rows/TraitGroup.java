@@ -19,6 +19,6 @@ record TraitGroup(
 
   /** Valid until the buffer's next use. */
   Panel panel(PanelStore.Buffer buffer) {
-    return new Panel(design, traits.getFirst().linear(), width(), residuals.fetch(buffer));
+    return new Panel(design, width(), residuals.fetch(buffer));
   }
 }

@@ -2,7 +2,6 @@ package roost.scan.stats;
 
 import roost.scan.stats.Result.Outcome;
 import roost.scan.sums.CarrierLister;
-import roost.scan.sums.Layout;
 
 /**
  * The score test on a variant's called samples, with a saddlepoint or exact P in the tails, and
@@ -10,25 +9,35 @@ import roost.scan.sums.Layout;
  */
 public final class CaseControlTest {
   private final RawCovariates covariates;
+  private final double maxLog10P;
   private final Runnable progress;
   private final CarrierLister lister = new CarrierLister();
 
-  /** Takes what to call between passes over the samples. */
-  public CaseControlTest(RawCovariates covariates, Runnable progress) {
+  /**
+   * @param maxLog10P above it a row is not written, and gets no effect
+   * @param progress to call between passes over the samples
+   */
+  public CaseControlTest(RawCovariates covariates, double maxLog10P, Runnable progress) {
+    this.maxLog10P = maxLog10P;
     this.covariates = covariates;
     this.progress = progress;
   }
 
   /** Tests a subject whose residuals are from the fit on all of the phenotype's samples. */
   public Outcome test(Subject subject, Result result) {
-    double cases = subject.samples()[Layout.OUTCOME];
-    if (cases == 0 || cases == subject.count()) {
+    Called called = new Called(subject, covariates.lists, lister);
+    boolean[] cases = new boolean[called.slots.length];
+    int count = 0;
+    for (int i = 0; i < cases.length; i++) {
+      cases[i] = subject.residual(called.slots[i]) > 0;
+      count += cases[i] ? 1 : 0;
+    }
+    if (count == 0 || count == cases.length) {
       return Outcome.NO_CASE_OR_CONTROL;
     }
     if (subject.isPlainlyMonomorphic()) {
       return Outcome.MONOMORPHIC;
     }
-    Called called = new Called(subject, covariates.lists, lister);
-    return new FullTest(subject, called, result).run(covariates, progress);
+    return new FullTest(subject, called, cases, maxLog10P, result).run(covariates, progress);
   }
 }

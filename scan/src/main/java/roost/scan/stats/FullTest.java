@@ -7,7 +7,7 @@ import roost.scan.stats.SummedRegression.DigitsLost;
 /** One case/control row, from fits on all of its called samples. It approximates nothing. */
 final class FullTest {
   /** From here on P is not the normal one. */
-  static final double TAIL = 2;
+  private static final double TAIL = 2;
 
   /** A model whose residuals add up to less than this predicts every sample for certain. */
   private static final double SEPARATED = 1e-3;
@@ -20,6 +20,7 @@ final class FullTest {
 
   private final Subject subject;
   private final Called called;
+  private final double maxLog10P;
   private final Result result;
   private final LogisticModel model;
   private boolean settled;
@@ -28,14 +29,11 @@ final class FullTest {
   /** Σwg². */
   private double squares;
 
-  FullTest(Subject subject, Called called, Result result) {
+  FullTest(Subject subject, Called called, boolean[] cases, double maxLog10P, Result result) {
+    this.maxLog10P = maxLog10P;
     this.subject = subject;
     this.called = called;
     this.result = result;
-    boolean[] cases = new boolean[called.slots.length];
-    for (int i = 0; i < cases.length; i++) {
-      cases[i] = subject.residual(called.slots[i]) > 0;
-    }
     model = new LogisticModel(cases);
   }
 
@@ -106,11 +104,17 @@ final class FullTest {
             ? PValues.log10Normal(z)
             : FewCarriers.log10P(called.copies, model)
                 .orElseGet(() -> new Saddlepoint(adjusted, model, variance).log10P(score));
+    if (result.log10P <= maxLog10P || maxLog10P == 0) {
+      setEffect(regression);
+    }
+    return Outcome.TESTED;
+  }
+
+  private void setEffect(Regression regression) {
     if (!settled) {
       model.startLevel();
     }
     new Firth(model, regression, called.copies).fit(result);
     result.beta *= called.sign;
-    return Outcome.TESTED;
   }
 }

@@ -16,7 +16,7 @@ public record Layout(int slopes, int levels) {
   /** Over samples: their number. */
   public static final int COUNT = 0;
 
-  /** Over samples: Σr² for a linear phenotype, or else the cases. */
+  /** Over samples: Σr². */
   public static final int OUTCOME = 1;
 
   /** Over samples: the lower triangle of the covariates' weighted products, row after row. */

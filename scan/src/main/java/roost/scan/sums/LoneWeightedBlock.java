@@ -41,7 +41,7 @@ public final class LoneWeightedBlock implements BlockSums {
 
   @Override
   public void pick(Panel panel, int variant, int lane, double[] uncalled, double[] carriers) {
-    summer.copy(panel, uncalledSums, variant * summer.length(), uncalled);
+    summer.copy(uncalledSums, variant * summer.length(), uncalled);
     System.arraycopy(
         carrierSums, variant * layout.carrierSums(), carriers, 0, layout.carrierSums());
   }

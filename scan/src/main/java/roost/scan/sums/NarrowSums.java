@@ -27,14 +27,12 @@ public final class NarrowSums implements WeightedSums {
   public void sumSamples(Panel panel, Listed samples, double[] sums) {
     Arrays.fill(own, 0);
     addSamples(panel, samples, samples.from(), samples.to(), own, 0);
-    copy(panel, own, 0, sums);
+    copy(own, 0, sums);
   }
 
-  /**
-   * How many sums its own form has: those of {@link Moments}, the usable samples, and the cases.
-   */
+  /** How many sums its own form has: those of {@link Moments}, and the usable samples. */
   int length() {
-    return moments.length() + 2;
+    return moments.length() + 1;
   }
 
   /** Adds to sums of its own form. */
@@ -42,7 +40,6 @@ public final class NarrowSums implements WeightedSums {
     int[] slots = samples.slots();
     double[] values = panel.residuals();
     int usable = 0;
-    int cases = 0;
     for (int start = from, end; start < to; start = end) {
       end = design.endOfLevel(slots, start, Math.min(to, start + CHUNK));
       // In so short a loop, many are fetched at once.
@@ -52,22 +49,17 @@ public final class NarrowSums implements WeightedSums {
       for (int i = 0; i < end - start; i++) {
         int has = Panel.has(residuals[i]);
         usable += has;
-        cases += residuals[i] > 0 ? 1 : 0;
-        weights[i] = panel.linear() ? has : Panel.weight(residuals[i]);
+        weights[i] = has;
       }
       moments.addWeighted(slots, start, end - start, weights, residuals, own, first);
     }
     own[first + moments.length()] += usable;
-    own[first + moments.length() + 1] += cases;
   }
 
   /** Sets the usual layout from its own form. */
-  void copy(Panel panel, double[] own, int first, double[] sums) {
+  void copy(double[] own, int first, double[] sums) {
     copyMoments(own, first, sums);
     sums[Layout.COUNT] = own[first + moments.length()];
-    if (!panel.linear()) {
-      sums[Layout.OUTCOME] = own[first + moments.length() + 1];
-    }
   }
 
   private void copyMoments(double[] own, int first, double[] sums) {
@@ -127,7 +119,7 @@ public final class NarrowSums implements WeightedSums {
       double r = values[slots[from + i]];
       double g = units[from + i];
       int usable = units[from + i] & -Panel.has(r);
-      weights[i] = panel.linear() ? usable : g * Panel.weight(r);
+      weights[i] = usable;
       copies += usable;
       score = Math.fma(g, r, score);
       squares = Math.fma(g, weights[i], squares);

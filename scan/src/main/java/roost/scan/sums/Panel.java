@@ -4,14 +4,15 @@ import java.util.List;
 
 /**
  * Phenotypes of one kind, side by side. One number describes a sample: its residual, which is 0
- * only if it lacks the phenotype. In a linear panel it lies on the {@link Grid}, and its weight is
- * 1. In the other kind the residual is y − μ, which gives y by its sign, and the weight μ(1 − μ).
+ * only if it lacks the phenotype. Its weight is then 0, and otherwise 1. A linear residual lies on
+ * the {@link Grid}. For case/control it is y − μ, which gives y by its sign, and the sums serve
+ * only to count.
  *
  * @param width 1, or what {@link #widthFor} gives
  * @param residuals slot after slot, as {@link #interleave} lays them out
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Panel(Design design, boolean linear, int width, double[] residuals) {
+public record Panel(Design design, int width, double[] residuals) {
   /** One for each bit of {@link #lackingLanes}. Wider panels would share little more. */
   public static final int MAX_WIDTH = Integer.SIZE;
 
@@ -56,30 +57,5 @@ public record Panel(Design design, boolean linear, int width, double[] residuals
 
   public double residual(int slot, int lane) {
     return residuals[slot * width + lane];
-  }
-
-  /** Reads some slots' residuals and covariates. In so short a loop, many are fetched at once. */
-  public double prefetch(int[] slots, int from, int to, int lane) {
-    int columns = design.layout().columns();
-    double sum = 0;
-    for (int i = from; i < to; i++) {
-      int row = slots[i] * columns;
-      sum +=
-          residual(slots[i], lane)
-              + design.rows[row]
-              + design.rows[row + columns / 2]
-              + design.rows[row + columns - 1];
-    }
-    return sum;
-  }
-
-  /** For case/control. */
-  public static double weight(double residual) {
-    return Math.abs(residual) * (1 - Math.abs(residual));
-  }
-
-  /** For case/control: μ. */
-  public static double chance(double residual) {
-    return residual > 0 ? 1 - residual : -residual;
   }
 }

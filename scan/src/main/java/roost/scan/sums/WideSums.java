@@ -53,7 +53,7 @@ final class WideSums implements WeightedSums {
         rows.take(design.rows, layout.columns(), slots, start, count);
         residuals.take(panel.residuals(), width, slots, start, count);
         for (int lane = 0; lane < width; lane += STRIP) {
-          addStrip(panel.linear(), lane, level, count, sums);
+          addStrip(lane, level, count, sums);
         }
       }
       for (int a = 0; a < layout.columns(); a++) {
@@ -66,9 +66,9 @@ final class WideSums implements WeightedSums {
     }
   }
 
-  private void addStrip(boolean linear, int lane, int level, int count, double[] sums) {
-    weighSamples(linear, lane, count, sums);
-    weighSamples(linear, lane + LANES, count, sums);
+  private void addStrip(int lane, int level, int count, double[] sums) {
+    weighSamples(lane, count, sums);
+    weighSamples(lane + LANES, count, sums);
     int at = layout.residuals(level) * width + lane;
     rows.multiplyAll(layout.columns(), residuals, lane, count, sums, at, width);
     for (int a = 0; a < layout.columns(); a++) {
@@ -77,12 +77,11 @@ final class WideSums implements WeightedSums {
     }
   }
 
-  private void weighSamples(boolean linear, int lane, int count, double[] sums) {
+  private void weighSamples(int lane, int count, double[] sums) {
     DoubleVector zero = DoubleVector.zero(DOUBLES);
     DoubleVector one = DoubleVector.broadcast(DOUBLES, 1.0);
     DoubleVector usable = load(sums, Layout.COUNT * width + lane);
     DoubleVector squares = load(sums, Layout.OUTCOME * width + lane);
-    DoubleVector cases = squares;
     int from = Packed.start(lane);
     int to = lane % STRIP;
     for (int i = 0; i < count * STRIP; i += STRIP) {
@@ -90,19 +89,10 @@ final class WideSums implements WeightedSums {
       DoubleVector has = one.blend(zero, r.compare(VectorOperators.EQ, zero));
       usable = usable.add(has);
       squares = r.fma(r, squares);
-      cases = cases.add(zero.blend(one, r.compare(VectorOperators.GT, zero)));
-      if (linear) {
-        has.intoArray(weights.values, to + i);
-      } else {
-        r.abs().mul(one.sub(r.abs())).intoArray(weights.values, to + i);
-      }
+      has.intoArray(weights.values, to + i);
     }
     usable.intoArray(sums, Layout.COUNT * width + lane);
-    if (linear) {
-      squares.intoArray(sums, Layout.OUTCOME * width + lane);
-    } else {
-      cases.intoArray(sums, Layout.OUTCOME * width + lane);
-    }
+    squares.intoArray(sums, Layout.OUTCOME * width + lane);
   }
 
   @Override
@@ -118,18 +108,14 @@ final class WideSums implements WeightedSums {
       int first = at + layout.carriers(design.level(slots[start])) * width;
       for (int strip = 0; strip < width; strip += STRIP) {
         for (int lane = strip; lane < strip + STRIP; lane += LANES) {
-          if (panel.linear()) {
-            weighLinearCarriers(panel, slots, start, count, lane, sums, at + lane);
-          } else {
-            weighCaseControlCarriers(panel, slots, start, count, lane, sums, at + lane);
-          }
+          weighCarriers(panel, slots, start, count, lane, sums, at + lane);
         }
         rows.multiplyAll(layout.columns(), weights, 0, count, sums, first + strip, width);
       }
     }
   }
 
-  private void weighLinearCarriers(
+  private void weighCarriers(
       Panel panel, int[] slots, int from, int count, int lane, double[] sums, int at) {
     DoubleVector zero = DoubleVector.zero(DOUBLES);
     DoubleVector total = load(sums, at + Layout.COPIES * width);
@@ -144,28 +130,6 @@ final class WideSums implements WeightedSums {
       score = g.fma(r, score);
       squares = g.fma(usable, squares);
       usable.intoArray(weights.values, to + i * STRIP);
-    }
-    total.intoArray(sums, at + Layout.COPIES * width);
-    score.intoArray(sums, at + Layout.SCORE * width);
-    squares.intoArray(sums, at + Layout.SQUARES * width);
-  }
-
-  private void weighCaseControlCarriers(
-      Panel panel, int[] slots, int from, int count, int lane, double[] sums, int at) {
-    DoubleVector zero = DoubleVector.zero(DOUBLES);
-    DoubleVector one = DoubleVector.broadcast(DOUBLES, 1.0);
-    DoubleVector total = load(sums, at + Layout.COPIES * width);
-    DoubleVector score = load(sums, at + Layout.SCORE * width);
-    DoubleVector squares = load(sums, at + Layout.SQUARES * width);
-    int to = lane % STRIP;
-    for (int i = 0; i < count; i++) {
-      DoubleVector g = DoubleVector.broadcast(DOUBLES, copies[i]);
-      DoubleVector r = load(panel.residuals(), slots[from + i] * width + lane);
-      DoubleVector weighted = g.mul(r.abs().mul(one.sub(r.abs())));
-      total = total.add(g.blend(zero, r.compare(VectorOperators.EQ, zero)));
-      score = g.fma(r, score);
-      squares = g.fma(weighted, squares);
-      weighted.intoArray(weights.values, to + i * STRIP);
     }
     total.intoArray(sums, at + Layout.COPIES * width);
     score.intoArray(sums, at + Layout.SCORE * width);

@@ -13,8 +13,10 @@ import roost.api.TaskContext;
 final class MemoryTask {
   private final Map<String, ByteArrayOutputStream> parts = new TreeMap<>();
   private final Path folder;
+  private final Runnable progress;
 
-  MemoryTask(Path folder) {
+  MemoryTask(Path folder, Runnable progress) {
+    this.progress = progress;
     this.folder = folder;
   }
 
@@ -28,7 +30,10 @@ final class MemoryTask {
                   case "task" -> task;
 
                   case "workFolder" -> folder;
-                  case "status" -> null;
+                  case "status", "progress" -> {
+                    progress.run();
+                    yield null;
+                  }
                   case "output" ->
                       parts.computeIfAbsent(
                           args == null ? "" : (String) args[0], _ -> new ByteArrayOutputStream());

@@ -54,6 +54,7 @@ final class Reduction {
   int reducers = 1;
   long seed;
   boolean halved;
+  Runnable progress = () -> {};
 
   private final Cohort cohort;
   private final Path folder;
@@ -71,7 +72,7 @@ final class Reduction {
     List<int[]> lists =
         new ArrayList<>(cohort.batchesOf.stream().flatMap(List::stream).distinct().toList());
     Collections.shuffle(lists, random);
-    task = new MemoryTask(folder);
+    task = new MemoryTask(folder, progress);
     Table table = cohort.table(folder, phenotypes);
     Budget budget = new Budget(memory, 2 * memory);
     Limits.check(table, budget);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,5 +145,42 @@ class RowChoiceTest {
     assertThatThrownBy(() -> new RowFilters(0, 0.6, 1, 1, false)).hasMessageContaining("--min-maf");
     assertThatThrownBy(() -> new RowFilters(0, 0, 1, Double.NaN, false))
         .hasMessageContaining("--max-p");
+  }
+
+  @Test
+  void theFitsOfRowsThatAreNotWrittenCountAsProgress() throws IOException {
+    Reduction reduction = reduction("1212211212", "0110.10210", "01.0010210", "0110010.12");
+    reduction.filters = new RowFilters(0, 0, 1, 1e-8, false);
+    AtomicInteger steps = new AtomicInteger();
+    reduction.progress = steps::incrementAndGet;
+    reduction.run();
+    int withThree = steps.getAndSet(0);
+    cohort.variant(i -> i == 0 ? Double.NaN : i % 3);
+    assertThat(reduction.run().rows("Y")).isEmpty();
+    assertThat(steps.get() - withThree).isGreaterThan(1);
+  }
+
+  @Test
+  void aKilledTaskStopsThoughItWritesNoRow() {
+    Reduction reduction = reduction("1212211212", "0110.10210");
+    reduction.filters = new RowFilters(0, 0, 1, 1e-8, false);
+    Thread task = Thread.currentThread();
+    reduction.progress = task::interrupt;
+    try {
+      assertThatThrownBy(reduction::run).hasCauseInstanceOf(InterruptedIOException.class);
+    } finally {
+      Thread.interrupted();
+    }
+  }
+
+  @Test
+  void aLonePhenotypeWhoseNameIsTooLongForAFolderHasPoints() throws IOException {
+    reduction("357946", "012010");
+    String name = "Y".repeat(300);
+    cohort.phenotype(name, i -> i * i);
+    Reduction reduction = new Reduction(cohort, folder);
+    reduction.phenotypes = List.of(name);
+    reduction.filters = new RowFilters(0, 0, 1, 1e-8, true);
+    assertThat(reduction.run().text(RowWriter.POINTS_FOLDER + "/phenotype")).startsWith("1\t0\t");
   }
 }
