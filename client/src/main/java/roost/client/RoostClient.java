@@ -225,7 +225,7 @@ public final class RoostClient implements AutoCloseable {
    * recursive}. Fails with DENIED if any of it is somebody else's.
    */
   public void remove(String path, boolean recursive) throws IOException {
-    trash().remove(path, recursive, true);
+    trash().remove(path, recursive);
   }
 
   /** Removes for good what is at the path, and all that the trash holds from there. */

@@ -8,6 +8,7 @@ import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Purge;
+import roost.wire.proto.Purged;
 import roost.wire.proto.Remove;
 import roost.wire.proto.Removed;
 import roost.wire.proto.RemovedPage;
@@ -17,8 +18,6 @@ import roost.wire.proto.Restore;
 
 /** What has been removed and can still be brought back, by the paths that it had. Thread-safe. */
 public final class Trash {
-  private static final int PURGED_PER_COMMAND = 200;
-
   /** Receives a listing. */
   public interface Visitor {
     void visit(Removed removed) throws IOException;
@@ -70,28 +69,49 @@ public final class Trash {
     meta.mutate(Command.newBuilder().setRestore(restore));
   }
 
-  void remove(String path, boolean recursive, boolean toTrash) throws IOException {
-    Remove.Builder remove = Remove.newBuilder().setPath(RoostPaths.normalize(path));
-    meta.mutate(Command.newBuilder().setRemove(remove.setRecursive(recursive).setToTrash(toTrash)));
-  }
-
-  void purge(String path, boolean recursive) throws IOException {
-    Purging purging = new Purging(RoostPaths.normalize(path), recursive);
-    try {
-      remove(path, recursive, false);
-      purging.changed = true;
-    } catch (RoostException e) {
-      if (e.code() != ErrorCode.NOT_FOUND) {
-        throw e;
+  /** The same for what last went from this path, even if others remove and restore meanwhile. */
+  public void restoreLatest(String path, String to) throws IOException {
+    Restore.Builder restore = Restore.newBuilder().setTo(RoostPaths.normalize(to)).setOrLater(true);
+    while (true) {
+      restore.setPart(latest(path));
+      try {
+        meta.mutate(Command.newBuilder().setRestore(restore));
+        return;
+      } catch (RoostException e) {
+        if (e.code() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
       }
     }
-    try {
-      list(path, purging);
-      purging.send();
-    } catch (RoostException e) {
-      throw purging.changed ? unfinished(path, e) : e;
-    }
-    if (!purging.changed) {
+  }
+
+  void remove(String path, boolean recursive) throws IOException {
+    Remove.Builder remove = Remove.newBuilder().setPath(RoostPaths.normalize(path));
+    meta.mutate(Command.newBuilder().setRemove(remove.setRecursive(recursive).setToTrash(true)));
+  }
+
+  /** One step, unless the trash holds many thousands of removals. */
+  void purge(String path, boolean recursive) throws IOException {
+    Purge.Builder purge =
+        Purge.newBuilder().setPath(RoostPaths.normalize(path)).setRecursive(recursive);
+    boolean changed = false;
+    do {
+      Purged purged;
+      try {
+        purged = meta.mutate(Command.newBuilder().setPurge(purge)).getPurged();
+      } catch (RoostException e) {
+        throw changed ? unfinished(path, e) : e;
+      }
+      if (!purged.getRefusal().isEmpty()) {
+        throw new RoostException(
+            ErrorCode.INTERNAL,
+            "%s is gone, but the trash keeps what was removed from there earlier. %s"
+                .formatted(path, purged.getRefusal()));
+      }
+      changed |= purged.getAny();
+      purge.setFromId(purged.getNextId());
+    } while (purge.getFromId() != 0);
+    if (!changed) {
       throw new RoostException(
           ErrorCode.NOT_FOUND, path + " does not exist, and is not in the trash");
     }
@@ -102,38 +122,7 @@ public final class Trash {
     boolean refused = cause.code() == ErrorCode.DENIED || cause.code() == ErrorCode.INVALID;
     return new RoostException(
         refused ? ErrorCode.INTERNAL : ErrorCode.OUTCOME_UNKNOWN,
-        "%s is gone, but what was removed from there earlier may still be in the trash. %s"
-            .formatted(path, cause.getMessage()),
+        "Only a part of %s is known to be purged. %s".formatted(path, cause.getMessage()),
         cause);
-  }
-
-  /** Purges what it is shown, in log entries of a bounded size. */
-  private final class Purging implements Visitor {
-    private final String path;
-    private final Purge.Builder next;
-    boolean changed;
-
-    Purging(String path, boolean recursive) {
-      this.path = path;
-      next = Purge.newBuilder().setRecursive(recursive);
-    }
-
-    @Override
-    public void visit(Removed removed) throws IOException {
-      if (next.getRecursive() || removed.getPart().getPath().equals(path)) {
-        next.addParts(removed.getPart());
-      }
-      if (next.getPartsCount() == PURGED_PER_COMMAND) {
-        send();
-      }
-    }
-
-    void send() throws IOException {
-      if (next.getPartsCount() > 0) {
-        meta.mutate(Command.newBuilder().setPurge(next));
-        changed = true;
-        next.clearParts();
-      }
-    }
   }
 }

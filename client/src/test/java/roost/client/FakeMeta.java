@@ -65,6 +65,7 @@ final class FakeMeta {
   FakeMeta(FakeCluster cluster) throws IOException {
     this.cluster = cluster;
     addFolder("/");
+    server.handle(MetaMethods.LOG_CLOCK, _ -> Reply.getDefaultInstance());
     server.handle(MetaMethods.MUTATE, command -> create(command.getCreateFiles()));
     server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
     server.stream(MetaMethods.LIST, this::list);

@@ -21,6 +21,7 @@ import roost.meta.namespace.FilePath;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Reaper;
+import roost.meta.namespace.TrashClock;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
@@ -40,7 +41,7 @@ import roost.wire.proto.Upkeep;
  * only in {@link #applied}.
  */
 public final class MetaState implements StateMachine {
-  static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   /** The most that one entry ages the remembered replies, however far a clock has jumped. */
   private static final long LONGEST_STEP_MILLIS = 1000;
@@ -65,6 +66,11 @@ public final class MetaState implements StateMachine {
     return cluster.getLastIndex();
   }
 
+  /** Time as the log has seen it pass. */
+  public long logMillis() {
+    return cluster.getLogMillis();
+  }
+
   /** The epoch of the scheduler that leads in this term of Raft's. It can rise within the term. */
   public long epoch(long term) {
     return term + cluster.getTermOffset();
@@ -78,7 +84,7 @@ public final class MetaState implements StateMachine {
   /** Whether an {@link Upkeep} that reaps would free anything. */
   public static boolean hasGarbage(View view) {
     JobRecords jobs = new JobRecords(view);
-    return jobs.hasLeftovers() || Reaper.hasWork(view, jobs.oldestPin());
+    return jobs.hasLeftovers() || Reaper.hasWork(view, jobs.pinning());
   }
 
   @Override
@@ -88,6 +94,9 @@ public final class MetaState implements StateMachine {
     byte[] reply = repeatable ? Replies.find(store, command.getId()) : null;
     if (reply != null) {
       return reply;
+    }
+    if (Replies.isOutdated(command, cluster(store).getLogMillis())) {
+      return Reply.newBuilder().setOutdated(true).build().toByteArray();
     }
     cluster = advance(cluster(store), command, term, index);
     try {
@@ -141,7 +150,14 @@ public final class MetaState implements StateMachine {
     switch (command.getKindCase()) {
       case CREATE_FILES -> create(command.getCreateFiles(), store, index, actor, blocks);
       case REMOVE -> new Pins(store, index, actor).remove(command.getRemove());
-      case PURGE -> new Pins(store, index, actor).purge(command.getPurge());
+      case PURGE -> {
+        Pins pins = new Pins(store, index, actor);
+        if (command.getPurge().getPath().isEmpty()) {
+          pins.purgeParts(command.getPurge());
+        } else {
+          reply.setPurged(pins.purgePath(command.getPurge()));
+        }
+      }
       case RESTORE -> new Pins(store, index, actor).restore(command.getRestore());
       case CHOWN ->
           new Namespace(store, index, Tree.ROOT, actor)
@@ -167,7 +183,8 @@ public final class MetaState implements StateMachine {
         upkeep.getStepsList().forEach(groups::step);
         upkeep.getForgetGroupsList().forEach(groups::forgetGroup);
         upkeep.getForgetWorkersMap().forEach(groups::forgetWorker);
-        new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).oldestPin());
+        new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).pinning());
+        TrashClock.advance(store, upkeep.getTrashMillis());
         jobs.sweep(upkeep.getReap());
         new FolderTotals(store, index).count(upkeep.getCount());
       }

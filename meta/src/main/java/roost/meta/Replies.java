@@ -8,6 +8,7 @@ import roost.consensus.View;
 import roost.meta.stored.ReplyAge;
 import roost.meta.tables.Fifo;
 import roost.meta.tables.Table;
+import roost.wire.proto.Command;
 
 /** The replies to recent commands, refusals included, so that a repeat changes nothing. */
 final class Replies {
@@ -23,6 +24,15 @@ final class Replies {
 
   static byte @Nullable [] find(View view, ByteString command) {
     return view.get(key(command));
+  }
+
+  /**
+   * Whether its reply may have been forgotten. A date in the future is from a history that was
+   * lost, and would stay good for too long.
+   */
+  static boolean isOutdated(Command command, long logMillis) {
+    long age = logMillis - command.getLogMillis();
+    return command.hasLogMillis() && (age < 0 || age > RETENTION.toMillis());
   }
 
   static void remember(Transaction store, ByteString command, byte[] reply, long logMillis) {

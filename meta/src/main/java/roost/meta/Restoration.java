@@ -55,7 +55,8 @@ public final class Restoration {
     Topology topology = Topology.load(state);
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(state, groups);
-    Jobs jobs = new Jobs(state, 0, index, blocks, new Actor("", true, cluster.getStampMillis()));
+    Jobs jobs =
+        new Jobs(state, 0, index, blocks, new Actor("", true, cluster.getStampMillis(), false));
     for (JobRecord job : new JobRecords(state).list()) {
       EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setState(JobState.CANCELLED);
       end.getReportBuilder()

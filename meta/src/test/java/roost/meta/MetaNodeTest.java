@@ -45,6 +45,7 @@ import roost.wire.proto.Reply;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.SubmitJob;
+import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteReceipt;
@@ -151,6 +152,22 @@ class MetaNodeTest {
         TestLog.createFiles(
             with(file, RECEIPTS.issue(block, 12, 18), RECEIPTS.issue(block, 9, 12))));
     assertThat(stat(file.getPath()).getEntry().getData()).isEqualTo(file.getData());
+  }
+
+  @Test
+  void aCommitOfTooManyFoldersIsNeverLogged() throws IOException {
+    Command.Builder files = Command.newBuilder();
+    Command.Builder task = Command.newBuilder();
+    TaskResult.Builder result = task.getRecordResultsBuilder().addResultsBuilder();
+    for (int i = 0; i <= EntryLimits.MOST_NAMES / 8000; i++) {
+      NamedFile file = NamedFile.newBuilder().setPath("/" + i + "/d".repeat(8000)).build();
+      files.getCreateFilesBuilder().addFiles(file);
+      result.addFiles(file);
+    }
+
+    assertRefused(ErrorCode.INVALID, "Use fewer folders", () -> meta.mutate(files));
+    assertRefused(ErrorCode.INVALID, "Use fewer folders", () -> meta.mutate(task));
+    assertRefused(ErrorCode.NOT_FOUND, "does not exist", () -> stat("/0"));
   }
 
   @Test

@@ -125,7 +125,9 @@ class OwnersModelTest {
   }
 
   private void remove(String path, boolean toTrash) throws IOException {
-    if (send(toTrash ? toTrash(path) : TestLog.remove(path, true), mayChange(model, path))) {
+    if (send(
+        toTrash ? toTrash(path) : TestLog.remove(path, true),
+        mayChange(model, path) && (toTrash || mayPurge(model, path)))) {
       NavigableMap<String, Item> items = cut(model, path);
       if (toTrash) {
         bins.add(new Bin(log.trash(path).getLast().getId(), items));
@@ -143,7 +145,7 @@ class OwnersModelTest {
     assertThat(log.trash(from)).contains(part);
     String to = random.nextBoolean() ? from : path();
     if (random.nextInt(3) == 0) {
-      if (send(purge(part), mayChange(bin.items, from))) {
+      if (send(purge(part), mayChange(bin.items, from) && mayPurge(bin.items, from))) {
         cut(bin.items, from);
       }
     } else if (send(restore(part, to), mayChange(bin.items, from) && isFree(to))) {
@@ -207,6 +209,11 @@ class OwnersModelTest {
             || ((top.file != null || FolderTotals.areComplete(log.store))
                 && subtree(items, path).values().stream()
                     .allMatch(item -> item.owner.isEmpty() || item.owner.equals(who))));
+  }
+
+  private boolean mayPurge(NavigableMap<String, Item> items, String path) {
+    return who.equals("admin")
+        || subtree(items, path).values().stream().noneMatch(item -> item.owner.isEmpty());
   }
 
   private boolean send(Command.Builder builder, boolean allowed) {

@@ -66,6 +66,29 @@ class RepliesTest {
   }
 
   @Test
+  void aCopyThatComesAfterItsReplyWasForgottenIsRefused() throws IOException {
+    log.put("/x");
+    Command purge = log.stamp(remove("/x", false).setLogMillis(log.state.logMillis()));
+    log.apply(purge);
+    log.put("/x");
+    for (int i = 0; i < Replies.RETENTION.toSeconds() + 5; i++) {
+      assertThat(log.apply(purge).hasFailure()).isFalse();
+      log.timeMillis += 1000;
+      log.run(makeFolder("/other"));
+    }
+
+    assertThat(log.apply(purge).getOutdated()).isTrue();
+    assertThat(log.paths()).contains("/x");
+  }
+
+  @Test
+  void aDateFromALostHistoryIsRefused() {
+    Command early = log.stamp(makeFolder("/x").setLogMillis(log.state.logMillis() + 5000));
+
+    assertThat(log.apply(early).getOutdated()).isTrue();
+  }
+
+  @Test
   void refusesANewerFormatAndAnUnknownCommand() {
     assertThatIllegalStateException()
         .isThrownBy(() -> log.run(Command.newBuilder()))

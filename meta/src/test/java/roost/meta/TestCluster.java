@@ -50,6 +50,7 @@ final class TestCluster {
 
     long failures;
     long gainedBytes;
+    long keptInUseBytes;
     long freeBytes = 1L << 40;
 
     /** Without one it has no share, so nothing is rebalanced. */
@@ -173,6 +174,7 @@ final class TestCluster {
             .setWorker(worker.name)
             .setIncarnation(log.incarnation(worker.name))
             .setFreeBytes(worker.freeBytes)
+            .setKeptInUseBytes(worker.keptInUseBytes)
             .setHung(worker.hung)
             .setCapacityBytes(worker.capacityBytes)
             .addAllOpenBlocks(worker.open)

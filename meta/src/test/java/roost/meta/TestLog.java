@@ -56,6 +56,7 @@ final class TestLog {
   final List<JobRecord> jobChanges = new ArrayList<>();
   MetaState state = new MetaState(jobChanges::add);
   WalkMemory walks = new WalkMemory(1 << 20);
+  int format = MetaState.FORMAT;
   long term = 1;
   long timeMillis = 1_800_000_000_000L;
   long block;
@@ -77,6 +78,7 @@ final class TestLog {
     return command
         .setId(ByteString.copyFrom(ByteBuffer.allocate(16).putLong(++ids).array()))
         .setTimeMillis(timeMillis)
+        .setFormat(format)
         .build();
   }
 
@@ -155,6 +157,10 @@ final class TestLog {
 
   static Command.Builder purge(RemovedPart part) {
     return Command.newBuilder().setPurge(Purge.newBuilder().addParts(part).setRecursive(true));
+  }
+
+  static Command.Builder purge(String path) {
+    return Command.newBuilder().setPurge(Purge.newBuilder().setPath(path).setRecursive(true));
   }
 
   static Command.Builder restore(RemovedPart part, String to) {

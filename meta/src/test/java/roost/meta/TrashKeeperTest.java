@@ -7,9 +7,12 @@ import static roost.meta.TestLog.toTrash;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
 import roost.wire.Frames;
@@ -18,6 +21,7 @@ import roost.wire.proto.Command;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Purge;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Upkeep;
 
 /** When the trash is emptied. */
 class TrashKeeperTest {
@@ -25,7 +29,8 @@ class TrashKeeperTest {
   private static final Duration TIME_TO_FREE = Duration.ofMinutes(3);
 
   private final TestLog log = TestLog.withBlock();
-  private final TrashKeeper keeper = new TrashKeeper();
+  private TrashKeeper keeper = new TrashKeeper();
+  private long inOfficeMillis;
 
   TrashKeeperTest() throws IOException {}
 
@@ -37,39 +42,32 @@ class TrashKeeperTest {
 
   @Test
   void aRemovalIsKeptForADayAndThenFreed() throws IOException {
-    long start = log.timeMillis;
     discard("/a", "/b");
-    log.timeMillis += 1000;
+    assertThat(pass(Duration.ofMinutes(10))).isEmpty();
     discard("/c");
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(4 * Frames.storedLength(100));
 
-    assertThat(expired(start + DAY - 1, 0)).isEmpty();
-    assertThat(expired(start + DAY, 0)).containsExactly("/a", "/b");
-    assertThat(expired(start + DAY + 1000, 0)).containsExactly("/c");
+    assertThat(pass(TrashKeeper.KEPT_FOR.minusMinutes(10))).isEmpty();
+    assertThat(pass(Duration.ofMinutes(3))).containsExactly("/a", "/b");
+    assertThat(pass(Duration.ofMinutes(7))).isEmpty();
+    assertThat(pass(Duration.ofMinutes(3))).containsExactly("/c");
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(Frames.storedLength(100));
   }
 
-  @Test
-  void aRemovalUnderAWrongClockHoldsNoOthersBack() throws IOException {
-    log.timeMillis += 1000 * DAY;
+  @ParameterizedTest
+  @ValueSource(ints = {1000, -1000})
+  void noClockAndNoChangeOfLeaderShortensOrLengthensTheDay(int leapDays) throws IOException {
     discard("/a");
-    log.timeMillis -= 1000 * DAY;
-    discard("/b");
+    log.timeMillis += leapDays * DAY;
+    assertThat(pass(Duration.ofHours(12))).isEmpty();
+    log.failOver();
+    keeper = new TrashKeeper();
+    inOfficeMillis = 5 * DAY;
 
-    assertThat(expired(log.timeMillis + DAY, DAY - 1)).containsExactly("/b");
-    assertThat(expired(log.timeMillis + DAY + 1, DAY)).containsExactly("/a");
-  }
-
-  @Test
-  void aLeaderWhoseClockIsBehindKeepsTheTrashForADay() throws IOException {
-    log.timeMillis += 1000 * DAY;
-    discard("/a", "/b");
-
-    assertThat(expired(0, 0)).isEmpty();
-    assertThat(expired(DAY - 1, DAY - 1)).isEmpty();
-    assertThat(expired(DAY, DAY)).containsExactly("/a", "/b");
+    assertThat(pass(Duration.ofHours(12))).isEmpty();
+    assertThat(pass(Duration.ofMinutes(3))).containsExactly("/a");
   }
 
   @Test
@@ -115,6 +113,35 @@ class TrashKeeperTest {
     assertThat(lackingWithFull(true, "r1w1", "r1w2", "r2w1", "r2w2")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"r1w2 r1w3 r2w1 r2w2 r2w3", "r1w3 r2w2 r2w3"})
+  void oneFullWorkerThatStartsBeforeTheOthersIsNoShortage(String late) throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    cluster.workers.get("r1w1").freeBytes = 0;
+    cluster.stop(late.split(" ", -1));
+    cluster.failOver();
+
+    cluster.run(10);
+    assertThat(cluster.leader.shortage().bytes()).isZero();
+    cluster.run(3 * TestCluster.REPAIR_SECONDS);
+    assertThat(cluster.leader.shortage().movesNeedRoom()).isFalse();
+  }
+
+  @Test
+  void keptOutputInUseCountsAsFreeUntilWritesAreRefused() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    for (TestCluster.Worker worker : cluster.workers.values()) {
+      worker.freeBytes = 3 * TestCluster.BLOCK_BYTES;
+      worker.keptInUseBytes = 1L << 30;
+    }
+    cluster.run(2);
+    assertThat(cluster.leader.shortage().bytes()).isZero();
+
+    cluster.workers.values().forEach(worker -> worker.freeBytes = 0);
+    cluster.run(2);
+    assertThat(cluster.leader.shortage().bytes()).isPositive();
+  }
+
   private static long lackingWithFull(boolean hung, String... names) throws RoostException {
     TestCluster cluster = new TestCluster(2, 3, 1);
     for (String name : names) {
@@ -132,8 +159,16 @@ class TrashKeeperTest {
     }
   }
 
-  private List<String> expired(long wallMillis, long inOfficeMillis) throws RoostException {
-    return run(keeper.expired(log.store, wallMillis, inOfficeMillis));
+  /** Returns what expires meanwhile. */
+  private List<String> pass(Duration time) throws RoostException {
+    List<String> expired = new ArrayList<>();
+    for (long end = inOfficeMillis + time.toMillis(); inOfficeMillis < end; ) {
+      inOfficeMillis += 10_000;
+      Purge due = keeper.expired(log.store);
+      expired.addAll(due.getPartsCount() > 0 ? run(due) : List.of());
+      log.upkeep(Upkeep.newBuilder().setTrashMillis(keeper.tick(inOfficeMillis)));
+    }
+    return expired;
   }
 
   private List<String> forSpace(long lacking, boolean writing, long millis) throws RoostException {

@@ -140,6 +140,10 @@ public final class Shuffle implements Closeable {
     return services.kept().evictableBytes();
   }
 
+  public long keptBytesInUse() {
+    return services.kept().bytesInUse();
+  }
+
   private void put(PutMapOutput request, Exchange runner) throws IOException, InterruptedException {
     runner.timeout(TASK_TIMEOUT);
     job(request.getJob()).put(request.getOutput(), runner);

@@ -46,6 +46,7 @@ final class FakeMeta implements AutoCloseable {
   private boolean announcesEra = true;
 
   FakeMeta() throws IOException {
+    server.handle(MetaMethods.LOG_CLOCK, _ -> Reply.getDefaultInstance());
     server.handle(MetaMethods.MUTATE, this::apply);
     server.handle(MetaMethods.HEARTBEAT, this::hear);
     server.handle(MetaMethods.MANIFEST, _ -> manifest());

@@ -1,6 +1,5 @@
 package roost.wire;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -10,12 +9,10 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
-import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Reply;
 import roost.wire.rpc.Method;
-import roost.wire.rpc.Nonces;
 import roost.wire.rpc.Rpc;
 
 /**
@@ -41,6 +38,7 @@ public final class MetaClient {
   private final Rpc rpc;
   private final List<String> members;
   private final Duration patience;
+  private final CommandDates dates;
   private volatile Target current;
 
   public MetaClient(Rpc rpc, List<String> members) {
@@ -52,6 +50,7 @@ public final class MetaClient {
     this.rpc = rpc;
     this.members = List.copyOf(members);
     this.patience = patience;
+    this.dates = new CommandDates(rpc);
     this.current = new Target(members.getFirst(), true);
   }
 
@@ -72,11 +71,7 @@ public final class MetaClient {
    *     or with OUTCOME_UNKNOWN
    */
   public Reply mutate(Command.Builder command) throws IOException {
-    Command once = command.setId(ByteString.copyFrom(Nonces.next())).build();
-    Reply reply =
-        retry(
-            address -> rpc.call(address, MetaMethods.MUTATE, once, MEMBER_TIMEOUT),
-            ErrorCode.OUTCOME_UNKNOWN);
+    Reply reply = retry(dates.tries(command), ErrorCode.OUTCOME_UNKNOWN);
     if (reply.hasFailure()) {
       throw new RoostException(reply.getFailure());
     }

@@ -12,6 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import roost.wire.methods.MetaMethods;
@@ -58,6 +61,35 @@ class MetaClientTest {
   }
 
   @Test
+  void anOutdatedCommandIsSentAfreshOnlyIfNoTryOfItWasLost() throws IOException {
+    AtomicLong clock = new AtomicLong(7);
+    AtomicBoolean loseReply = new AtomicBoolean();
+    AtomicInteger applied = new AtomicInteger();
+    String leader =
+        member(
+            command -> {
+              boolean outdated = command.getLogMillis() != clock.get();
+              applied.addAndGet(outdated ? 0 : 1);
+              if (loseReply.getAndSet(false)) {
+                clock.incrementAndGet();
+                throw new RoostException(ErrorCode.OUTCOME_UNKNOWN, "lost");
+              }
+              return Reply.newBuilder().setOutdated(outdated).setLogMillis(clock.get()).build();
+            });
+    MetaClient client = new MetaClient(rpc, List.of(leader));
+    client.mutate(Command.newBuilder());
+    clock.incrementAndGet();
+    client.mutate(Command.newBuilder());
+    loseReply.set(true);
+
+    assertThat(
+            catchThrowableOfType(RoostException.class, () -> client.mutate(Command.newBuilder()))
+                .code())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(applied).hasValue(3);
+  }
+
+  @Test
   void silentMembersDoNotUseUpACallsPatience() throws IOException {
     String leader = member(_ -> Reply.getDefaultInstance());
     try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
@@ -100,6 +132,7 @@ class MetaClientTest {
   private String member(RpcServer.Handler<Command, Reply> handler) throws IOException {
     RpcServer server = new RpcServer("127.0.0.1:0", "secret");
     servers.add(server);
+    server.handle(MetaMethods.LOG_CLOCK, _ -> Reply.getDefaultInstance());
     server.handle(
         MetaMethods.MUTATE,
         command -> {

@@ -37,11 +37,12 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (RoostClient client = connection.open()) {
-      RemovedPart part =
-          id == null
-              ? client.trash().latest(path)
-              : RemovedPart.newBuilder().setId(id).setPath(path).build();
-      client.trash().restore(part, to == null ? path : to);
+      String target = to == null ? path : to;
+      if (id == null) {
+        client.trash().restoreLatest(path, target);
+      } else {
+        client.trash().restore(RemovedPart.newBuilder().setId(id).setPath(path).build(), target);
+      }
     }
     return 0;
   }

@@ -1,8 +1,11 @@
 package roost.meta.jobs;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -96,18 +99,19 @@ public final class JobRecords {
     }
   }
 
-  /** The earliest log index whose files a running job may read, or the largest number if none. */
-  public long oldestPin() {
+  /**
+   * The running jobs that read stored files. Each id is the log index whose files that job sees.
+   */
+  public SortedSet<Long> pinning() {
     return index().getRunningList().stream()
         .filter(RunningJob::getPins)
-        .mapToLong(RunningJob::getId)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .map(RunningJob::getId)
+        .collect(toCollection(TreeSet::new));
   }
 
   /** Whether a running job may read this, so that purging it would free nothing yet. */
   public boolean pins(RemovedPart part) throws RoostException {
-    return Pins.holds(index(), part);
+    return !Pins.readers(index(), part).isEmpty();
   }
 
   public boolean hasLeftovers() {

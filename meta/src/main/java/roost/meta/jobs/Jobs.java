@@ -3,7 +3,10 @@ package roost.meta.jobs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import roost.consensus.Transaction;
 import roost.meta.blocks.Blocks;
 import roost.meta.namespace.Actor;
@@ -85,21 +88,21 @@ public final class Jobs {
   }
 
   private void requireInputs(JobSpec spec) throws RoostException {
-    Set<FilePath> inputs = new HashSet<>();
+    // With a slash at their ends, the paths within one follow it directly.
+    NavigableMap<String, FilePath> inputs = new TreeMap<>();
     for (String text : JobInputs.of(spec)) {
       FilePath input = FilePath.parse(text);
       names.get(input);
-      if (!inputs.add(input)) {
+      if (inputs.put(Pins.withSlash(input), input) != null) {
         throw invalid("The input " + input + " is given twice. Its files would be read twice");
       }
     }
-    for (String text : JobInputs.of(spec)) {
-      for (FilePath above = FilePath.parse(text); !above.isRoot(); ) {
-        above = above.parent();
-        if (inputs.contains(above)) {
-          throw invalid(
-              "The input %s lies within the input %s. Leave one out".formatted(text, above));
-        }
+    for (Map.Entry<String, FilePath> outer : inputs.entrySet()) {
+      Map.Entry<String, FilePath> next = inputs.higherEntry(outer.getKey());
+      if (next != null && next.getKey().startsWith(outer.getKey())) {
+        throw invalid(
+            "The input %s lies within the input %s. Leave one out"
+                .formatted(next.getValue(), outer.getValue()));
       }
     }
   }

@@ -8,6 +8,8 @@ import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Trash;
+import roost.meta.namespace.TrashListing;
+import roost.meta.namespace.TrashSearch;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.RunningJob;
@@ -17,6 +19,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Move;
 import roost.wire.proto.Purge;
+import roost.wire.proto.Purged;
 import roost.wire.proto.Remove;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Restore;
@@ -53,32 +56,74 @@ public final class Pins {
     return String.join("", paths).length() > MOST_CHARS_FOR_A_JOB ? List.of() : paths;
   }
 
-  /** Whether a running job may read something that is in the trash. */
-  static boolean holds(JobIndex jobs, RemovedPart part) throws RoostException {
-    FilePath path = FilePath.parse(part.getPath());
-    return jobs.getRunningList().stream().anyMatch(job -> maySee(job, path, part.getId()));
+  /** The running jobs that may read something that is in the trash. */
+  static List<Long> readers(JobIndex jobs, RemovedPart part) throws RoostException {
+    return readers(jobs, FilePath.parse(part.getPath()), part.getId());
+  }
+
+  private static List<Long> readers(JobIndex jobs, FilePath path, long removedAt) {
+    return jobs.getRunningList().stream()
+        .filter(job -> maySee(job, path, removedAt))
+        .map(RunningJob::getId)
+        .toList();
   }
 
   public void remove(Remove request) throws RoostException {
     FilePath path = FilePath.parse(request.getPath());
-    names.requireRemovable(path, path, request.getRecursive());
     if (request.getToTrash()) {
+      names.requireRemovable(path, path, request.getRecursive());
       trash.add(path);
     } else {
-      names.purge(path, jobs.getRunningList().stream().anyMatch(job -> maySee(job, path)));
+      names.requirePurgeable(path, path, request.getRecursive());
+      names.purge(path, readers(jobs, path, Long.MAX_VALUE));
     }
   }
 
-  public void purge(Purge request) throws RoostException {
+  public void purgeParts(Purge request) throws RoostException {
     for (RemovedPart part : request.getPartsList()) {
-      trash.purge(part, request.getRecursive(), holds(jobs, part));
+      trash.requirePurgeable(part, request.getRecursive());
+      trash.purge(part, readers(jobs, part));
     }
+  }
+
+  /** The path itself goes last, so that nothing that is restored meanwhile can outlast it. */
+  public Purged purgePath(Purge request) throws RoostException {
+    FilePath path = FilePath.parse(request.getPath());
+    boolean recursive = request.getRecursive();
+    boolean exists = Tree.current(store).find(path) != null;
+    if (exists) {
+      names.requirePurgeable(path, path, recursive);
+    }
+    TrashSearch found = TrashSearch.of(store, path, recursive, request.getFromId());
+    Purged.Builder purged = Purged.newBuilder();
+    try {
+      for (RemovedPart part : found.parts()) {
+        trash.requirePurgeable(part, recursive);
+      }
+      purged.setNextId(found.nextId());
+    } catch (RoostException refusal) {
+      if (!exists) {
+        throw refusal;
+      }
+      purged.setRefusal(refusal.failure().getMessage());
+    }
+    if (purged.getRefusal().isEmpty()) {
+      for (RemovedPart part : found.parts()) {
+        trash.purge(part, readers(jobs, part));
+      }
+    }
+    if (exists && purged.getNextId() == 0) {
+      names.purge(path, readers(jobs, path, Long.MAX_VALUE));
+    }
+    return purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0)).build();
   }
 
   public void restore(Restore request) throws RoostException {
-    FilePath from = FilePath.parse(request.getPart().getPath());
-    trash.restore(request.getPart(), FilePath.parseNew(request.getTo()));
-    widen(job -> maySee(job, from, request.getPart().getId()));
+    RemovedPart part =
+        request.getOrLater() ? TrashListing.latest(store, request.getPart()) : request.getPart();
+    FilePath from = FilePath.parse(part.getPath());
+    trash.restore(part, FilePath.parseNew(request.getTo()));
+    widen(job -> maySee(job, from, part.getId()));
   }
 
   public void move(Move request) throws RoostException {
@@ -109,7 +154,7 @@ public final class Pins {
                 .anyMatch(pinned -> pinned.startsWith(name) || name.startsWith(pinned)));
   }
 
-  private static String withSlash(FilePath path) {
+  static String withSlash(FilePath path) {
     return path.isRoot() ? "/" : path + "/";
   }
 }

@@ -2,9 +2,11 @@ package roost.meta.jobs;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
@@ -12,6 +14,7 @@ import roost.meta.blocks.Blocks;
 import roost.meta.namespace.Actor;
 import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
+import roost.meta.stored.JobIndex;
 import roost.meta.stored.Leftovers;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Fifo;
@@ -36,6 +39,15 @@ final class Results {
     static Task of(TaskResult result) {
       return new Task(result.getAttempt().getPhaseValue(), result.getAttempt().getTask());
     }
+
+    static Task at(byte[] key) {
+      ByteBuffer suffix = ByteBuffer.wrap(key).position(Table.SUFFIX_AT);
+      return new Task(suffix.getInt(), suffix.getInt());
+    }
+
+    boolean isAmong(int tasks) {
+      return 0 <= number && number < tasks;
+    }
   }
 
   private static final Task FINISHER = new Task(Phase.FINISH_VALUE, 0);
@@ -44,13 +56,17 @@ final class Results {
   private final Transaction store;
   private final Blocks blocks;
   private final long job;
-  private final Namespace output;
+  private final long index;
+  private final Actor actor;
+  private Namespace output;
 
   Results(Transaction store, long index, RunningJob job, Blocks blocks, Actor actor) {
     this.blocks = blocks;
     this.store = store;
     this.job = job.getId();
-    this.output = new Namespace(store, index, job.getFolder(), actor.as(job.getOwner()));
+    this.index = index;
+    this.actor = actor.as(job.getOwner());
+    this.output = new Namespace(store, index, job.getFolder(), this.actor);
   }
 
   void record(List<TaskResult> results) throws RoostException {
@@ -60,9 +76,7 @@ final class Results {
     fresh.values().removeIf(this::isRecorded);
     if (fresh.containsKey(GATHERER) && find(GATHERER) != null) {
       // Every other task read what was gathered before.
-      for (TaskResult reader : new JobRecords(store).results(job)) {
-        withdraw(Task.of(reader));
-      }
+      withdrawAll();
     }
     for (TaskResult result : fresh.values()) {
       TaskResult earlier = withdraw(Task.of(result));
@@ -86,25 +100,33 @@ final class Results {
   void requireWhole(JobSpec spec, JobReport report) throws RoostException {
     Phase last = report.getReduces() > 0 ? Phase.REDUCE : Phase.MAP;
     int tasks = report.getReduces() > 0 ? report.getReduces() : report.getMaps();
-    List<TaskResult> parts =
-        new JobRecords(store)
-            .results(job).stream().filter(part -> part.getAttempt().getPhase() == last).toList();
-    long planned =
-        parts.stream()
-            .map(Task::of)
-            .filter(task -> 0 <= task.number && task.number < tasks)
-            .count();
-    if (planned != tasks || parts.size() != tasks) {
+    int planned = 0;
+    int stray = 0;
+    Set<Long> digests = new HashSet<>();
+    // One at a time: together they may name more files than a heap holds.
+    try (View.Cursor results = Table.RESULTS.scan(store, job, new byte[0])) {
+      while (results.next()) {
+        Task task = Task.at(results.key());
+        if (task.phase == last.getNumber()) {
+          planned += task.isAmong(tasks) ? 1 : 0;
+          stray += task.isAmong(tasks) ? 0 : 1;
+          if (last == Phase.REDUCE) {
+            digests.add(Values.parse(TaskResult.parser(), results.value()).getDigest());
+          }
+        }
+      }
+    }
+    if (planned != tasks || stray > 0) {
       throw notWhole(
           "%d of its %d %s tasks have results, and so do %d others"
-              .formatted(planned, tasks, last, parts.size() - planned));
+              .formatted(planned, tasks, last, stray));
     }
-    if (last == Phase.REDUCE && parts.stream().map(TaskResult::getDigest).distinct().count() > 1) {
+    if (digests.size() > 1) {
       throw notWhole("its reduces read different map outputs");
     }
     if (last == Phase.REDUCE && spec.getHasGatherer()) {
       TaskResult gathered = find(GATHERER);
-      if (gathered == null || gathered.getDigest() != parts.getFirst().getDigest()) {
+      if (gathered == null || !digests.contains(gathered.getDigest())) {
         throw notWhole("its gatherer has not read the map outputs that its reduces did");
       }
     }
@@ -134,6 +156,31 @@ final class Results {
       budget -= keys.size() + 1;
       leftovers = LEFTOVERS.first(store);
     }
+  }
+
+  /** Gives the job a new folder, since one entry can't afford to take each file out of the old. */
+  private void withdrawAll() throws RoostException {
+    List<Task> tasks = new ArrayList<>();
+    try (View.Cursor results = Table.RESULTS.scan(store, job, new byte[0])) {
+      while (results.next()) {
+        tasks.add(Task.at(results.key()));
+      }
+    }
+    if (actor.legacy()) {
+      for (Task task : tasks) {
+        withdraw(task);
+      }
+      return;
+    }
+    withdraw(GATHERER);
+    tasks.forEach(task -> store.delete(key(task)));
+    JobIndex jobs = new JobRecords(store).index();
+    RunningJob before = new JobRecords(store).requireRunning(job);
+    RunningJob after = before.toBuilder().setFolder(output.newHiddenFolder()).build();
+    int at = jobs.getRunningList().indexOf(before);
+    store.put(Table.JOB_INDEX.key(), jobs.toBuilder().setRunning(at, after).build().toByteArray());
+    output.discard(before.getFolder());
+    output = new Namespace(store, index, after.getFolder(), actor);
   }
 
   private boolean isRecorded(TaskResult result) {

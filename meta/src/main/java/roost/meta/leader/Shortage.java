@@ -1,8 +1,12 @@
 package roost.meta.leader;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
+import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
 import roost.wire.proto.WorkerInfo;
 
@@ -17,27 +21,45 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
   /** What a busy worker writes while purged files are being freed. */
   private static final long LOW_BYTES = 16L << 30;
 
-  /** A few full workers only sit out, unless writes are {@code refused} without them. */
+  /**
+   * A few full workers only sit out, unless writes are {@code refused} without them. A worker that
+   * is away may have room, so it never adds to a shortage.
+   */
   static Shortage of(Topology topology, Roster roster, boolean refused, Duration timeToFree) {
-    int serving = 0;
-    int low = 0;
-    long lacking = 0;
-    boolean moves = false;
-    for (WorkerInfo worker : topology.workers()) {
-      String name = worker.getName();
-      moves |= worker.getDraining() || roster.status(name) == Roster.Status.SILENT;
-      if (roster.isLive(name) && !worker.getDraining() && !roster.isHung(name)) {
-        serving++;
-        long capacity = roster.capacityBytes(name);
-        long lowBytes = Math.max(2 * roster.reserveBytes(), Math.min(LOW_BYTES, capacity / 20));
-        if (roster.freeBytes(name) < lowBytes) {
-          low++;
-          lacking += Math.max(2 * lowBytes, capacity / 10) - roster.freeBytes(name);
-        }
+    List<String> all = topology.workers().stream().map(WorkerInfo::getName).toList();
+    List<String> staying =
+        all.stream().filter(name -> !topology.draining().contains(name)).toList();
+    List<String> working = staying.stream().filter(roster::isWorking).toList();
+    List<Long> soon = lacking(roster, working, roster::keptInUseBytes);
+    List<Long> now = lacking(roster, working, _ -> 0);
+    boolean mostAreLow = 2 * soon.size() > staying.size();
+    boolean onlySpaceHelps =
+        refused
+            && new Copies(topology, roster).machines(working) >= Groups.COPIES
+            && (2 * now.size() > staying.size()
+                || staying.stream().noneMatch(roster::mayBeBackSoon));
+    List<Long> lacking = onlySpaceHelps ? now : mostAreLow ? soon : List.of();
+    boolean moves =
+        staying.size() < all.size()
+            || (mostAreLow
+                && all.stream().anyMatch(name -> roster.status(name) == Roster.Status.SILENT));
+    long bytes = lacking.stream().mapToLong(Long::longValue).sum() / Groups.COPIES;
+    return new Shortage(
+        roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS) ? 0 : bytes, moves, timeToFree);
+  }
+
+  /** What each low worker lacks of a tenth of its disks. */
+  private static List<Long> lacking(
+      Roster roster, List<String> workers, ToLongFunction<String> alsoFree) {
+    List<Long> lacking = new ArrayList<>();
+    for (String name : workers) {
+      long capacity = roster.capacityBytes(name);
+      long free = roster.freeBytes(name) + alsoFree.applyAsLong(name);
+      long lowBytes = Math.max(2 * roster.reserveBytes(), Math.min(LOW_BYTES, capacity / 20));
+      if (free < lowBytes) {
+        lacking.add(Math.max(2 * lowBytes, capacity / 10) - free);
       }
     }
-    boolean tight =
-        (refused || 2 * low > serving) && !roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS);
-    return new Shortage(tight ? lacking / Groups.COPIES : 0, moves, timeToFree);
+    return lacking;
   }
 }

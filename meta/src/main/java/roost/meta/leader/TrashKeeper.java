@@ -19,6 +19,10 @@ import roost.wire.proto.RemovedRequest;
  */
 public final class TrashKeeper {
   public static final Duration KEPT_FOR = Duration.ofDays(1);
+
+  /** The most that one entry adds to the trash's clock. */
+  private static final Duration TICK = Duration.ofMinutes(1);
+
   private static final int LOOKED_AT_PER_ENTRY = 200;
 
   /**
@@ -26,26 +30,32 @@ public final class TrashKeeper {
    */
   private long oldestId;
 
+  private boolean timing;
+  private long tickedMillis;
   private long bytesToTake;
   private long nextToTake;
   private long freedByMillis;
 
-  /**
-   * What has had its day. A removal from a later day may mean that this leader's clock is behind,
-   * so it stays until this leader has been in office for a day.
-   */
-  public Purge expired(View view, long wallMillis, long monotonicMillis) throws RoostException {
+  /** How far the trash's clock should go on now, mostly 0. Call it after {@link #expired}. */
+  public long tick(long monotonicMillis) {
+    long elapsed = monotonicMillis - tickedMillis;
+    if (!timing || elapsed < TICK.toMillis() / 2) {
+      return 0;
+    }
+    tickedMillis = monotonicMillis;
+    return Math.min(elapsed, TICK.toMillis());
+  }
+
+  /** What has had its day. */
+  public Purge expired(View view) throws RoostException {
     List<Removed> oldest = page(view, oldestId, 1).getRemovedList();
     Purge.Builder purge = Purge.newBuilder().setRecursive(true);
-    if (!oldest.isEmpty()) {
+    timing = !oldest.isEmpty();
+    if (timing) {
       oldestId = oldest.getFirst().getPart().getId();
-      if (isADayAway(oldest.getFirst(), wallMillis)) {
+      if (hasHadItsDay(oldest.getFirst())) {
         page(view, oldestId, LOOKED_AT_PER_ENTRY).getRemovedList().stream()
-            .filter(removed -> isADayAway(removed, wallMillis))
-            .filter(
-                removed ->
-                    removed.getRemovedMillis() < wallMillis
-                        || monotonicMillis >= KEPT_FOR.toMillis())
+            .takeWhile(TrashKeeper::hasHadItsDay)
             .forEach(removed -> purge.addParts(removed.getPart()));
       }
     }
@@ -90,8 +100,9 @@ public final class TrashKeeper {
     return monotonicMillis < freedByMillis;
   }
 
-  private static boolean isADayAway(Removed removed, long wallMillis) {
-    return Math.abs(wallMillis - removed.getRemovedMillis()) >= KEPT_FOR.toMillis();
+  private static boolean hasHadItsDay(Removed removed) {
+    // The tick on its way to the log at the removal, and the next, began before it.
+    return removed.getAgeMillis() >= KEPT_FOR.plus(TICK.multipliedBy(2)).toMillis();
   }
 
   private static RemovedPage page(View view, long fromId, int most) throws RoostException {

@@ -72,6 +72,7 @@ public final class Roster {
     List<String> outOfReach = List.of();
     long usedBytes;
     long freeBytes;
+    long keptInUseBytes;
     long capacityBytes;
     boolean hung;
     List<String> lostDisks = List.of();
@@ -137,6 +138,7 @@ public final class Roster {
     contact.outOfReach = beat.getOutOfReachList();
     contact.usedBytes = beat.getUsedBytes();
     contact.freeBytes = beat.getFreeBytes();
+    contact.keptInUseBytes = beat.getKeptInUseBytes();
     contact.capacityBytes = beat.getCapacityBytes();
     contact.hung = beat.getHung();
     contact.lostDisks = beat.getLostDisksList();
@@ -239,6 +241,11 @@ public final class Roster {
     return contact(worker).absence.millis(nowMillis);
   }
 
+  /** Whether it isn't working, and the repair delay is not over for it. */
+  public boolean mayBeBackSoon(String worker) {
+    return !isWorking(worker) && absentMillis(worker) < delayMillis;
+  }
+
   /** Whether it has come and gone for the repair delay. It may be working at this moment. */
   public boolean isUnsteady(String worker) {
     return contact(worker).absence.isLoop(nowMillis);
@@ -290,6 +297,11 @@ public final class Roster {
 
   public long usedBytes(String worker) {
     return contact(worker).usedBytes;
+  }
+
+  /** Kept output that will count as free once the jobs that use it have ended. */
+  public long keptInUseBytes(String worker) {
+    return contact(worker).keptInUseBytes;
   }
 
   public long freeBytes(String worker) {

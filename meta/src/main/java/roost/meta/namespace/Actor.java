@@ -10,12 +10,17 @@ import roost.wire.proto.Sender;
  * @param owner empty for the leader's own commands and those of earlier formats. What these make
  *     has no owner and no time, so that a member that replays an old entry stores what the others
  *     did
+ * @param legacy whether the entry was logged before format 4. Some members may have applied it
+ *     under the rules of that time, so all must
  */
-public record Actor(String owner, boolean admin, long millis) {
+public record Actor(String owner, boolean admin, long millis, boolean legacy) {
   public static Actor of(Command command) {
     Sender sender = command.getSender();
     return new Actor(
-        sender.getOwner(), sender.getAdmin() || !command.hasSender(), command.getTimeMillis());
+        sender.getOwner(),
+        sender.getAdmin() || !command.hasSender(),
+        command.getTimeMillis(),
+        command.getFormat() < 4);
   }
 
   public boolean isTask() {
@@ -24,10 +29,10 @@ public record Actor(String owner, boolean admin, long millis) {
 
   /** The same moment, for the owner of a job. */
   public Actor as(String jobOwner) {
-    return new Actor(jobOwner, admin, millis);
+    return new Actor(jobOwner, admin, millis, legacy);
   }
 
-  /** What has no owner is anybody's. */
+  /** Anybody may move or remove what has no owner. */
   public boolean mayChangeWhatIsOwnedBy(String other) {
     return admin || other.isEmpty() || other.equals(owner);
   }

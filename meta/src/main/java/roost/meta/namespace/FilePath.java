@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
@@ -60,6 +61,16 @@ public record FilePath(List<String> names) {
     return parseNew("/" + text);
   }
 
+  /** Refuses the path of an entry that moves have buried where no command can name it. */
+  static void requireWithinReach(byte[] path) throws RoostException {
+    if (path.length > MOST_BURIED_PATH_BYTES) {
+      throw invalid(
+          new String(path, UTF_8),
+          "moves have made it longer than %d bytes. Move a folder of it up, or remove one"
+              .formatted(MOST_BURIED_PATH_BYTES));
+    }
+  }
+
   public boolean isRoot() {
     return names.isEmpty();
   }
@@ -78,6 +89,10 @@ public record FilePath(List<String> names) {
 
   public boolean isAtOrBelow(FilePath other) {
     return equals(other) || isBelow(other);
+  }
+
+  FilePath plus(List<String> more) {
+    return new FilePath(Stream.concat(names.stream(), more.stream()).toList());
   }
 
   boolean isBelow(FilePath other) {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import roost.meta.stored.Link;
 import roost.scheduler.plan.FileSink;
+import roost.wire.RoostException;
 import roost.wire.proto.NamedFile;
 
 /**
@@ -22,7 +23,7 @@ import roost.wire.proto.NamedFile;
  * and cuts what is left of it into spans for the others.
  */
 public final class FileScan {
-  private static final int STRETCH_LINKS = 4096;
+  private static final Walk.Limit STRETCH = new Walk.Limit(4096, 1 << 20);
   private static final int SPANS_AHEAD = 64;
 
   private record Read(Runnable handOver, List<Span> rest) {}
@@ -59,11 +60,11 @@ public final class FileScan {
     if (top.hasFile()) {
       files.accept(named(start.toString(), top));
     } else {
-      new FileScan(tree, readers, memory, files).scan(Span.all(top.getFolder(), start.toString()));
+      new FileScan(tree, readers, memory, files).scan(Span.all(top.getFolder(), Route.of(start)));
     }
   }
 
-  private void scan(Span all) {
+  private void scan(Span all) throws RoostException {
     queue.add(new Step(all));
     try {
       while (!queue.isEmpty()) {
@@ -73,6 +74,10 @@ public final class FileScan {
         first.handOver.run();
       }
     } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failed
+          && failed.getCause() instanceof RoostException refusal) {
+        throw refusal;
+      }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     } finally {
       // The caller closes the view next.
@@ -142,7 +147,7 @@ public final class FileScan {
             found.add(named(new String(path, UTF_8), link.parse()));
           }
         };
-    List<Span> rest = new Walk(tree, true, collect, STRETCH_LINKS).run(span);
+    List<Span> rest = new Walk(tree, true, collect, STRETCH).run(span);
     found.endRun();
     return new WalkMemory.Stretch(changed, found, rest);
   }

@@ -28,6 +28,7 @@ import roost.wire.proto.Totals;
  * their keys, and a change counts only if that pass has left its key behind.
  */
 public final class FolderTotals {
+  private static final int MOST_WAITING = 50_000;
   private static final byte[] PAST_ALL_LINKS = {(byte) (Table.LINKS.key()[0] + 1)};
 
   /** What lies below a folder, or a change to that. */
@@ -48,6 +49,7 @@ public final class FolderTotals {
   private static final class Folder {
     final Tally below = new Tally();
     @Nullable Long parent;
+    long removal;
 
     Folder(FolderRecord stored) {
       below.files = stored.getTotals().getFiles();
@@ -55,12 +57,16 @@ public final class FolderTotals {
       below.bytes = stored.getTotals().getBytes();
       below.owned.putAll(stored.getOwnedMap());
       parent = stored.hasParent() ? stored.getParent() : null;
+      removal = stored.getRemoval();
     }
 
     FolderRecord stored(long changed) {
       below.owned.values().removeIf(entries -> entries == 0);
       FolderRecord.Builder stored =
-          FolderRecord.newBuilder().setChanged(changed).putAllOwned(below.owned);
+          FolderRecord.newBuilder()
+              .setChanged(changed)
+              .setRemoval(removal)
+              .putAllOwned(below.owned);
       stored
           .getTotalsBuilder()
           .setFiles(below.files)
@@ -112,6 +118,12 @@ public final class FolderTotals {
     return new TreeMap<>(read(view, folder).getOwnedMap());
   }
 
+  static long unowned(View view, long folder) throws RoostException {
+    long owned = owners(view, folder).values().stream().mapToLong(Long::longValue).sum();
+    Totals totals = read(view, folder).getTotals();
+    return totals.getFiles() + totals.getFolders() - owned;
+  }
+
   static void requireComplete(View view) throws RoostException {
     if (!areComplete(view)) {
       throw new RoostException(
@@ -157,6 +169,17 @@ public final class FolderTotals {
     Tally below = edit(id).below;
     below.owned.clear();
     below.owned.put(owner, below.files + below.folders);
+  }
+
+  void noteRemoval(long folder, long removal) {
+    edit(folder).removal = removal;
+  }
+
+  /** Saves early, which changes no result, if much is waiting in memory. */
+  void saveIfMuch() {
+    if (changed.size() + pending.size() > MOST_WAITING) {
+      save();
+    }
   }
 
   void save() {
@@ -209,7 +232,7 @@ public final class FolderTotals {
     return changed.computeIfAbsent(id, _ -> new Folder(read(store, id)));
   }
 
-  private static FolderRecord read(View view, long folder) {
+  static FolderRecord read(View view, long folder) {
     return Values.orEmpty(view, Table.FOLDERS.key(folder), FolderRecord.parser());
   }
 

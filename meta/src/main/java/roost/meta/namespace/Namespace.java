@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,10 @@ import roost.wire.proto.NamedFile;
  * After a refusal, the caller rolls the transaction back.
  */
 public final class Namespace {
+  private static final int MOST_KNOWN_FOLDERS = 100_000;
+
+  private record Name(long folder, String name) {}
+
   /** A link, with its true owner, and the folder that it is in. */
   private record Place(long folder, String name, Link link) {
     byte[] key() {
@@ -39,7 +44,7 @@ public final class Namespace {
   private final Actor actor;
   private final Tree tree;
   private final FolderTotals totals;
-  private final Map<FilePath, Long> knownFolders = new HashMap<>();
+  private final Map<Name, Link> knownFolders = new HashMap<>();
 
   public Namespace(Transaction store, long index, long root, Actor actor) {
     this.store = store;
@@ -97,34 +102,49 @@ public final class Namespace {
     requireOwn(path, "remove " + shown);
   }
 
+  /** As {@link #requireRemovable}, for a removal that can't be undone. */
+  public void requirePurgeable(FilePath path, FilePath shown, boolean recursive)
+      throws RoostException {
+    requireRemovable(path, shown, recursive);
+    if (actor.admin() || actor.legacy()) {
+      return;
+    }
+    Link link = find(path).link;
+    if (link.getOwner().isEmpty()
+        || (link.hasFolder() && FolderTotals.unowned(store, link.getFolder()) > 0)) {
+      throw denied("purge " + shown, "only an admin purges what has no owner");
+    }
+  }
+
   /**
    * Frees an entry for good, whoever owns it.
    *
-   * @param pinned whether a running job may see it. If not, it needs no history and waits for no
-   *     job
+   * @param readers the running jobs that may see it. Without any, it needs no history
    */
-  public void purge(FilePath path, boolean pinned) throws RoostException {
+  public void purge(FilePath path, List<Long> readers) throws RoostException {
     Place place = find(path);
     unlink(place);
-    if (pinned) {
+    totals.save();
+    if (readers.isEmpty()) {
+      discard(place.link.hasFolder() ? place.link.getFolder() : binFor(place));
+    } else if (actor.legacy()) {
       keepInHistory(place, true);
-    } else if (place.link.hasFolder()) {
-      discard(place.link.getFolder());
     } else {
-      long bin = newHiddenFolder();
-      store.put(key(bin, path.name()), place.link.toByteArray());
-      discard(bin);
+      keepInHistory(place, false);
+      Held.add(store, binFor(place), readers);
     }
   }
 
   /** Purges a file, and the folders that held nothing else. */
   public void purgeAndPrune(FilePath file) throws RoostException {
-    purge(file, true);
-    for (FilePath folder = file.parent();
-        !folder.isRoot() && tree.isEmpty(tree.get(folder).getFolder());
-        folder = folder.parent()) {
-      purge(folder, true);
+    for (Place place : placesDownTo(file).reversed()) {
+      if (place.link.hasFolder() && !tree.isEmpty(place.link.getFolder())) {
+        break;
+      }
+      unlink(place);
+      keepInHistory(place, true);
     }
+    totals.save();
   }
 
   public void move(FilePath from, FilePath to) throws RoostException {
@@ -155,6 +175,7 @@ public final class Namespace {
     totals.went(place.key(), place.link);
     storeGranted(place.key(), granted);
     totals.came(place.key(), granted);
+    knownFolders.clear();
     totals.save();
   }
 
@@ -197,12 +218,16 @@ public final class Namespace {
   Link.Builder take(FilePath path) throws RoostException {
     Place place = find(path);
     unlink(place);
+    totals.save();
     keepInHistory(place, false);
     return place.link.toBuilder();
   }
 
   void put(FilePath path, Link.Builder link) throws RoostException {
     link(path, link);
+    if (link.hasFolder() && link.getRemoval().hasFolder()) {
+      totals.noteRemoval(link.getFolder(), index);
+    }
     totals.save();
   }
 
@@ -211,13 +236,30 @@ public final class Namespace {
   }
 
   private Place find(FilePath path) throws RoostException {
+    return path.isRoot() ? new Place(root, "", rootLink()) : placesDownTo(path).getLast();
+  }
+
+  private List<Place> placesDownTo(FilePath path) throws RoostException {
     var _ = tree.get(path);
-    Place place = new Place(root, "", Link.newBuilder().setFolder(root).build());
+    List<Place> places = new ArrayList<>();
+    Link link = rootLink();
     for (String name : path.names()) {
-      place = new Place(place.link.getFolder(), name, requireNonNull(descend(place.link, name)));
+      places.add(new Place(link.getFolder(), name, requireNonNull(descend(link, name))));
+      link = places.getLast().link;
     }
     totals.save();
-    return place;
+    return places;
+  }
+
+  private Link rootLink() {
+    return Link.newBuilder().setFolder(root).build();
+  }
+
+  /** A hidden folder with only this entry. */
+  private long binFor(Place place) {
+    long bin = newHiddenFolder();
+    store.put(key(bin, place.name), place.link.toByteArray());
+    return bin;
   }
 
   /** Stores a grant on its way down, so that the totals are true wherever something changes. */
@@ -241,23 +283,29 @@ public final class Namespace {
   }
 
   private long makeFolder(FilePath path) throws RoostException {
-    Long known = knownFolders.get(path);
-    if (known != null) {
-      return known;
+    totals.saveIfMuch();
+    if (knownFolders.size() > MOST_KNOWN_FOLDERS) {
+      knownFolders.clear();
     }
-    Link folder = Link.newBuilder().setFolder(root).build();
+    Link folder = rootLink();
     for (int depth = 0; depth < path.names().size(); depth++) {
-      String name = path.names().get(depth);
-      Link link = descend(folder, name);
-      if (link == null) {
-        link = add(key(folder.getFolder(), name), actor.newLink().setFolder(newHiddenFolder()));
-      } else if (link.hasFile()) {
+      Link parent = folder;
+      folder =
+          knownFolders.computeIfAbsent(
+              new Name(parent.getFolder(), path.names().get(depth)),
+              next -> descendOrMake(parent, next.name));
+      if (folder.hasFile()) {
         throw fileInTheWay(path.prefix(depth + 1));
       }
-      folder = link;
     }
-    knownFolders.put(path, folder.getFolder());
     return folder.getFolder();
+  }
+
+  private Link descendOrMake(Link parent, String name) {
+    Link link = descend(parent, name);
+    return link != null
+        ? link
+        : add(key(parent.getFolder(), name), actor.newLink().setFolder(newHiddenFolder()));
   }
 
   private void link(FilePath path, Link.Builder target) throws RoostException {
@@ -281,7 +329,6 @@ public final class Namespace {
   private void unlink(Place place) {
     store.delete(place.key());
     totals.went(place.key(), place.link);
-    totals.save();
     knownFolders.clear();
   }
 

@@ -2,12 +2,14 @@ package roost.meta.namespace;
 
 import com.google.protobuf.ByteString;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.namespace.Children.Child;
 import roost.meta.stored.Departure;
+import roost.meta.stored.Hold;
 import roost.meta.stored.Link;
 import roost.meta.stored.Orphan;
 import roost.meta.tables.Fifo;
@@ -19,7 +21,8 @@ import roost.wire.proto.FileData;
  * Frees what has been removed, a bounded amount in each log entry.
  *
  * <p>A link stays in history while any job that is older than its departure runs. The link's own
- * age is no guide: an old file may have been moved into a new folder that was then removed.
+ * age is no guide: an old file may have been moved into a new folder that was then removed. What a
+ * purged link led to is {@link Held} only for the jobs that may read it.
  */
 public final class Reaper {
   static final Fifo<Departure> DEPARTURES = new Fifo<>(Table.DEPARTURES, Departure.parser());
@@ -43,13 +46,23 @@ public final class Reaper {
     this.budget = budget;
   }
 
-  public static boolean hasWork(View view, long oldestPin) {
-    return ORPHANS.first(view) != null || firstUnpinned(view, oldestPin) != null;
+  public static boolean hasWork(View view, SortedSet<Long> pins) {
+    return ORPHANS.first(view) != null
+        || firstUnpinned(view, pins) != null
+        || Held.firstDue(view, pins) != null;
   }
 
-  public void reap(long oldestPin) {
+  /** Takes the ids of the running jobs that read stored files. */
+  public void reap(SortedSet<Long> pins) {
     while (budget > 0) {
-      Departure departure = firstUnpinned(store, oldestPin);
+      Hold hold = Held.takeDue(store, pins);
+      if (hold == null) {
+        break;
+      }
+      handOn(hold, pins.size());
+    }
+    while (budget > 0) {
+      Departure departure = firstUnpinned(store, pins);
       if (departure == null) {
         break;
       }
@@ -64,9 +77,18 @@ public final class Reaper {
     }
   }
 
-  private static @Nullable Departure firstUnpinned(View view, long oldestPin) {
+  private static @Nullable Departure firstUnpinned(View view, SortedSet<Long> pins) {
     Departure first = DEPARTURES.first(view);
-    return first != null && first.getGone() <= oldestPin ? first : null;
+    return first != null && pins.headSet(first.getGone()).isEmpty() ? first : null;
+  }
+
+  private void handOn(Hold hold, int lookUps) {
+    if (hold.getJobsCount() > 0) {
+      Held.add(store, hold.getBin(), hold.getJobsList());
+    } else {
+      ORPHANS.add(store, Orphan.newBuilder().setFolder(hold.getBin()).build());
+    }
+    budget -= QUEUE_COST + lookUps;
   }
 
   private void forget(Departure departure) {

@@ -1,7 +1,5 @@
 package roost.meta.namespace;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,32 +11,19 @@ final class Span {
   private static final int MOST_PARTS = 64;
 
   final long folder;
-
-  /** The folder's path, with no slash at its end. */
-  final String path;
-
-  private final byte[] prefix;
-
+  final Route route;
   final byte[] from;
   private final byte @Nullable [] until;
 
-  Span(long folder, String path, byte[] from, byte @Nullable [] until) {
+  Span(long folder, Route route, byte[] from, byte @Nullable [] until) {
     this.folder = folder;
-    this.path = path;
-    this.prefix = (path + "/").getBytes(UTF_8);
+    this.route = route;
     this.from = from;
     this.until = until;
   }
 
-  static Span all(long folder, String path) {
-    return new Span(folder, path.equals("/") ? "" : path, Tree.FIRST_NAME, null);
-  }
-
-  /** In UTF-8. */
-  byte[] pathOf(Child child) {
-    byte[] whole = Arrays.copyOf(prefix, prefix.length + child.name.length);
-    System.arraycopy(child.name, 0, whole, prefix.length, child.name.length);
-    return whole;
+  static Span all(long folder, Route route) {
+    return new Span(folder, route, Tree.FIRST_NAME, null);
   }
 
   boolean endsBefore(byte[] name) {
@@ -60,10 +45,10 @@ final class Span {
       }
       byte[] end = afterPrefix(first.name, prefixBytes);
       if (endsBefore(end) || parts.size() == MOST_PARTS) {
-        parts.add(new Span(folder, path, start, until));
+        parts.add(new Span(folder, route, start, until));
         return parts;
       }
-      parts.add(new Span(folder, path, start, end));
+      parts.add(new Span(folder, route, start, end));
       start = end;
     }
   }
@@ -82,9 +67,9 @@ final class Span {
   public boolean equals(@Nullable Object other) {
     return other instanceof Span span
         && folder == span.folder
-        && path.equals(span.path)
         && Arrays.equals(from, span.from)
-        && Arrays.equals(until, span.until);
+        && Arrays.equals(until, span.until)
+        && route.spellsSameAs(span.route);
   }
 
   @Override
@@ -93,6 +78,6 @@ final class Span {
   }
 
   Span resumed(byte[] next) {
-    return new Span(folder, path, next, until);
+    return new Span(folder, route, next, until);
   }
 }

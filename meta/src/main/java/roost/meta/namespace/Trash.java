@@ -1,5 +1,7 @@
 package roost.meta.namespace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,6 +39,10 @@ public final class Trash {
     return HexFormat.of().toHexDigits(id);
   }
 
+  static long id(byte[] name) {
+    return HexFormat.fromHexDigitsToLong(new String(name, UTF_8));
+  }
+
   /** Where something lies in the trash that had this path, at or below that of the removal. */
   static FilePath place(long id, FilePath removal, FilePath path) {
     List<String> place = new ArrayList<>(List.of(name(id)));
@@ -50,6 +56,11 @@ public final class Trash {
             .setPath(path.toString())
             .setBy(actor.owner())
             .setMillis(actor.millis());
+    if (!actor.legacy()) {
+      removal
+          .setFolder(names.get(path.parent()).getFolder())
+          .setClockMillis(TrashClock.millis(store));
+    }
     removed.put(place(index, path, path), names.take(path).setRemoval(removal));
   }
 
@@ -64,12 +75,18 @@ public final class Trash {
     names.put(to, removed.take(place).clearRemoval());
   }
 
-  /** Does nothing if it has gone. {@code pinned} is as for {@link Namespace#purge}. */
-  public void purge(RemovedPart part, boolean recursive, boolean pinned) throws RoostException {
+  public void requirePurgeable(RemovedPart part, boolean recursive) throws RoostException {
     FilePath place = find(part);
     if (place != null) {
-      removed.requireRemovable(place, FilePath.parse(part.getPath()), recursive);
-      removed.purge(place, pinned);
+      removed.requirePurgeable(place, FilePath.parse(part.getPath()), recursive);
+    }
+  }
+
+  /** Does nothing if it has gone. {@code readers} are as for {@link Namespace#purge}. */
+  public void purge(RemovedPart part, List<Long> readers) throws RoostException {
+    FilePath place = find(part);
+    if (place != null) {
+      removed.purge(place, readers);
     }
   }
 

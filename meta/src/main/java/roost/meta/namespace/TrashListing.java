@@ -2,7 +2,6 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HexFormat;
 import java.util.Optional;
 import roost.consensus.View;
 import roost.meta.stored.Link;
@@ -26,6 +25,16 @@ public final class TrashListing {
     return FolderTotals.of(view, Link.newBuilder().setFolder(Trash.FOLDER).build());
   }
 
+  /** What last went from the path of this part, among the removals on the page that it begins. */
+  public static RemovedPart latest(View view, RemovedPart known) throws RoostException {
+    RemovedRequest.Builder since =
+        RemovedRequest.newBuilder().setPath(known.getPath()).setFromId(known.getId());
+    return page(view, since.build()).getRemovedList().stream()
+        .map(Removed::getPart)
+        .filter(part -> part.getPath().equals(known.getPath()))
+        .reduce(known, (_, later) -> later);
+  }
+
   /** The work for a page is bounded, so one may be empty though more follow. */
   public static RemovedPage page(View view, RemovedRequest request) throws RoostException {
     return page(view, request, MOST_LOOKED_AT);
@@ -36,12 +45,13 @@ public final class TrashListing {
     FilePath wanted = FilePath.parse(request.getPath());
     Tree tree = Tree.current(view, Trash.FOLDER);
     RemovedPage.Builder page = RemovedPage.newBuilder();
+    long clock = TrashClock.millis(view);
     int lookedAt = 0;
     long bytes = 0;
     try (Children all =
         tree.children(Trash.FOLDER, Trash.name(request.getFromId()).getBytes(UTF_8))) {
       for (Children.Child child = all.next(); child != null; child = all.next()) {
-        long id = HexFormat.fromHexDigitsToLong(new String(child.name, UTF_8));
+        long id = Trash.id(child.name);
         if (lookedAt++ == mostLookedAt || bytes > PAGE_BYTES) {
           return page.setNextId(id).build();
         }
@@ -57,6 +67,7 @@ public final class TrashListing {
               page.addRemovedBuilder()
                   .setPart(RemovedPart.newBuilder().setId(id).setPath(path.toString()))
                   .setRemovedMillis(removal.getMillis())
+                  .setAgeMillis(clock - removal.getClockMillis())
                   .setRemovedBy(removal.getBy())
                   .setFolder(link.hasFolder());
           FolderTotals.of(view, link).ifPresent(removed::setTotals);

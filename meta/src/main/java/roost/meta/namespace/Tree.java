@@ -73,8 +73,8 @@ public final class Tree {
     if (top.hasFile()) {
       visitor.visit(start.toString(), top);
     } else {
-      new Walk(this, recursive, Walk.telling(Grants.below(top, visitor)), Long.MAX_VALUE)
-          .run(Span.all(top.getFolder(), start.toString()));
+      new Walk(this, recursive, Walk.telling(Grants.below(top, visitor)), Walk.Limit.NONE)
+          .run(Span.all(top.getFolder(), Route.of(start)));
     }
   }
 
@@ -84,11 +84,15 @@ public final class Tree {
     if (top.hasFile()) {
       throw new RoostException(ErrorCode.INVALID, folder + " is a file, not a folder");
     }
-    new Walk(this, false, Walk.telling(Grants.below(top, visitor)), most)
-        .run(Span.all(top.getFolder(), folder.toString()).resumed(from.getBytes(UTF_8)));
+    new Walk(
+            this,
+            false,
+            Walk.telling(Grants.below(top, visitor)),
+            new Walk.Limit(most, Long.MAX_VALUE))
+        .run(Span.all(top.getFolder(), Route.of(folder)).resumed(from.getBytes(UTF_8)));
   }
 
-  @Nullable Link find(FilePath path) {
+  public @Nullable Link find(FilePath path) {
     Link link = Link.newBuilder().setFolder(root).build();
     for (String name : path.names()) {
       link = link == null || link.hasFile() ? null : child(link, name);

@@ -21,18 +21,27 @@ final class Walk {
     void visit(byte[] path, StoredLink link) throws IOException;
   }
 
+  /** A walk stops after this many links, or this many bytes of their paths. */
+  record Limit(long links, long pathBytes) {
+    static final Limit NONE = new Limit(Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
   private final Tree tree;
   private final boolean recursive;
   private final Visitor visitor;
   private final Deque<Level> levels = new ArrayDeque<>();
-  private final long mostLinks;
+  private final Limit limit;
   private long links;
+  private long pathBytes;
 
-  Walk(Tree tree, boolean recursive, Visitor visitor, long mostLinks) {
+  /** Every level's route is a start of this, but for its last slash. */
+  private byte[] lastPath = {};
+
+  Walk(Tree tree, boolean recursive, Visitor visitor, Limit limit) {
     this.tree = tree;
     this.recursive = recursive;
     this.visitor = visitor;
-    this.mostLinks = mostLinks;
+    this.limit = limit;
   }
 
   static Visitor telling(Tree.Visitor visitor) {
@@ -43,7 +52,7 @@ final class Walk {
   List<Span> run(Span span) throws IOException {
     levels.push(new Level(span));
     try {
-      while (!levels.isEmpty() && links < mostLinks) {
+      while (!levels.isEmpty() && links < limit.links && pathBytes < limit.pathBytes) {
         Level level = levels.element();
         Child child = level.next();
         if (child == null) {
@@ -61,14 +70,21 @@ final class Walk {
   }
 
   private void visit(Level level, Child child) throws IOException {
-    byte[] path = level.span.pathOf(child);
+    Route route = level.span.route;
+    byte[] path =
+        Arrays.copyOf(links == 0 ? route.bytes() : lastPath, route.length + child.name.length);
+    path[route.length - 1] = '/';
+    System.arraycopy(child.name, 0, path, route.length, child.name.length);
+    FilePath.requireWithinReach(path);
     visitor.visit(path, child.link);
+    lastPath = path;
     links++;
+    pathBytes += path.length;
     if (recursive && child.link.isFolder) {
       if (levels.size() > MOST_OPEN_LEVELS) {
         level.close();
       }
-      levels.push(new Level(Span.all(child.link.parse().getFolder(), new String(path, UTF_8))));
+      levels.push(new Level(Span.all(child.link.parse().getFolder(), route.into(child.name))));
     }
   }
 
@@ -107,7 +123,7 @@ final class Walk {
         return List.of(span);
       }
       Span rest = span.resumed(Children.after(lastName));
-      if (links - linksBefore < mostLinks / 2) {
+      if (links - linksBefore < links / 2) {
         return List.of(rest);
       }
       int shared = Arrays.mismatch(firstName, lastName);

@@ -20,7 +20,7 @@ public final class WalkMemory {
   /** What one read of a span found, when its folder had last changed at this log index. */
   record Stretch(long changed, PackedFiles files, List<Span> rest) {
     long bytes(Span span) {
-      return files.bytes() + (BYTES_PER_SPAN + 2L * span.path.length()) * (1 + rest.size());
+      return files.bytes() + (BYTES_PER_SPAN + 2L * span.route.length) * (1 + rest.size());
     }
   }
 

@@ -57,11 +57,17 @@ final class LeaderService {
 
   void serveOn(RpcServer server) {
     server.handleWithCaller(MetaMethods.MUTATE, this::mutate);
+    server.handle(MetaMethods.LOG_CLOCK, _ -> logClock());
     server.handle(MetaMethods.MAKE_ROOM, _ -> leadership.term().makeRoom());
     server.handle(MetaMethods.PEERS, _ -> leadership.term().call(Controller::peers));
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);
     server.handle(MetaMethods.MANIFEST, this::manifest);
+  }
+
+  private Reply logClock() throws RoostException {
+    leadership.term();
+    return proposer.dated(Reply.newBuilder());
   }
 
   private Reply mutate(Command command, Caller caller) throws RoostException, InterruptedException {

@@ -4,6 +4,8 @@ import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import roost.consensus.ReplicatedLog;
+import roost.meta.EntryLimits;
+import roost.meta.MetaState;
 import roost.meta.blocks.ReceiptCheck;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
@@ -12,17 +14,23 @@ import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Reply;
 
-/** Checks commands' receipts, stamps them with the time, and logs them. */
-record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts) {
+/** Checks commands' sizes and receipts, stamps them, and logs them. */
+record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaState state) {
   CompletableFuture<Reply> propose(Command.Builder command) {
     try {
+      EntryLimits.check(command);
       ReceiptCheck.redeem(command, receipts);
     } catch (RoostException refusal) {
       return CompletableFuture.completedFuture(
           Reply.newBuilder().setFailure(refusal.failure()).build());
     }
-    return log.propose(command.setTimeMillis(clock.millis()).build().toByteArray())
-        .thenApply(reply -> Values.parse(Reply.parser(), reply));
+    return log.propose(
+            command.setTimeMillis(clock.millis()).setFormat(MetaState.FORMAT).build().toByteArray())
+        .thenApply(reply -> dated(Values.parse(Reply.parser(), reply).toBuilder()));
+  }
+
+  Reply dated(Reply.Builder reply) {
+    return reply.setLogMillis(state.logMillis()).build();
   }
 
   Reply await(Command.Builder command) throws RoostException, InterruptedException {

@@ -24,7 +24,8 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
       throws IOException {
     this.state = state;
     Proposer proposer =
-        new Proposer(log, InstantSource.system(), new Receipts(config.security().credential()));
+        new Proposer(
+            log, InstantSource.system(), new Receipts(config.security().credential()), state);
     leadership =
         new Leadership(
             proposer,

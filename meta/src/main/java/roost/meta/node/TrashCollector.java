@@ -11,6 +11,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.Purge;
 import roost.wire.proto.RemovedPart;
+import roost.wire.proto.Upkeep;
 
 /** Logs what the {@link TrashKeeper} chooses, for one term. Thread-safe. */
 final class TrashCollector {
@@ -37,7 +38,7 @@ final class TrashCollector {
       if (Restoration.isFrozen(snapshot)) {
         return false;
       }
-      expired = keeper.expired(snapshot, proposer.clock().millis(), monotonicMillis);
+      expired = keeper.expired(snapshot);
       forSpace = keeper.forSpace(snapshot, shortage, writing.getAndSet(false), monotonicMillis);
     }
     for (RemovedPart part : forSpace.getPartsList()) {
@@ -46,6 +47,10 @@ final class TrashCollector {
     Purge purge = expired.toBuilder().mergeFrom(forSpace).build();
     if (purge.getPartsCount() > 0) {
       proposer.await(Command.newBuilder().setPurge(purge));
+    }
+    long tick = keeper.tick(monotonicMillis);
+    if (tick > 0) {
+      proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setTrashMillis(tick)));
     }
     return purge.getPartsCount() > 0 || keeper.isTaking();
   }

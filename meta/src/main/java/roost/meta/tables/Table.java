@@ -25,6 +25,10 @@ public enum Table {
   DEPARTURES('D'),
   /** A queue of Orphan. */
   ORPHANS('O'),
+  /** Job id and a bin's id, to Hold. */
+  HELD('K'),
+  /** The trash's clock, in milliseconds. */
+  TRASH_CLOCK('Y'),
   /** Name to WorkerRecord. */
   WORKERS('W'),
   /** Group id to GroupRecord. */

@@ -28,6 +28,10 @@ import roost.wire.proto.TaskResult;
  */
 final class Recorder {
   private static final int MOST_BATCH_BYTES = 2 << 20;
+
+  /** A folder may take two bytes of a path, and as much work as a file. */
+  private static final int BYTES_FOR_A_FOLDER = 16;
+
   private static final Set<ErrorCode> PASSING =
       Set.of(
           ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.FENCED);
@@ -113,12 +117,19 @@ final class Recorder {
                 ? result.toBuilder().setHandover(handover.apply(result)).build()
                 : result);
         batch.put(task, result);
-        bytes += result.getSerializedSize();
+        bytes += result.getSerializedSize() + BYTES_FOR_A_FOLDER * mostFolders(result);
       }
     }
     if (!batch.isEmpty()) {
       propose(Command.newBuilder().setRecordResults(command));
     }
+  }
+
+  private static long mostFolders(TaskResult result) {
+    return result.getFilesList().stream()
+        .flatMapToInt(file -> file.getPath().chars())
+        .filter(c -> c == '/')
+        .count();
   }
 
   private void propose(Command.Builder command) {

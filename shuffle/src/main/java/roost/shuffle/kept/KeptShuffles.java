@@ -140,6 +140,14 @@ public final class KeptShuffles {
     return unused().mapToLong(shuffle -> shuffle.folder().bytes()).sum();
   }
 
+  /** What will give way once the jobs that use it have ended. */
+  public long bytesInUse() {
+    return all().stream()
+        .filter(shuffle -> shuffle.jobs.get() > 0)
+        .mapToLong(shuffle -> shuffle.folder().bytes())
+        .sum();
+  }
+
   private Stream<KeptShuffle> unused() {
     return all().stream().filter(shuffle -> shuffle.jobs.get() == 0);
   }

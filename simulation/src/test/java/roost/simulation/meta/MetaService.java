@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import roost.consensus.View;
+import roost.meta.MetaState;
 import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
 import roost.meta.tables.Values;
@@ -135,6 +136,7 @@ public final class MetaService {
       return;
     }
     command.setTimeMillis(START_MILLIS + world.now() / MILLI + clockErrorMillis);
+    command.setFormat(MetaState.FORMAT);
     inFlight.add(new Proposal(command.build(), done));
     long proposedIn = term;
     world.after(

@@ -84,5 +84,9 @@ public final class MetaMethods {
   public static final Method<Empty, RoomReply> MAKE_ROOM =
       new Method<>(19, Role.TASK, Empty::parser, RoomReply::parser);
 
+  /** Leader only. The reply has only the reading that dates a command. */
+  public static final Method<Empty, Reply> LOG_CLOCK =
+      new Method<>(33, Role.TASK, Empty::parser, Reply::parser);
+
   private MetaMethods() {}
 }

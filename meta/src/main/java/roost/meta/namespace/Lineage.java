@@ -1,0 +1,125 @@
+package roost.meta.namespace;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import roost.consensus.View;
+import roost.meta.stored.FolderRecord;
+import roost.meta.stored.Link;
+import roost.meta.stored.Removal;
+import roost.wire.RoostException;
+
+/**
+ * Finds what a path means in the trash: what had that path when it was removed, and what would have
+ * it now, had it stayed in its folder through that folder's moves. The view must not change
+ * meanwhile.
+ *
+ * <p>An entry's <em>depths</em> say how many of the path's first names lead to it. One more than
+ * all of them means that it lies below the path.
+ */
+final class Lineage {
+  private final View view;
+  private final Tree tree;
+  private final FilePath wanted;
+  private final int whole;
+  private final Map<Long, Set<Integer>> depthsOfFolders = new HashMap<>();
+
+  Lineage(View view, FilePath wanted) {
+    this.view = view;
+    this.tree = Tree.current(view);
+    this.wanted = wanted;
+    this.whole = wanted.names().size();
+    depthsOfFolders.put(Tree.ROOT, Set.of(0));
+  }
+
+  /** The parts of a removal that are meant, by the paths that they had then. They may not exist. */
+  List<FilePath> partsOf(Removal removal, boolean alsoBelow) throws RoostException {
+    if (removal.hasFolder()) {
+      learn(removal.getFolder());
+    }
+    FilePath path = FilePath.parse(removal.getPath());
+    return depths(removal).stream()
+        .filter(depth -> alsoBelow || depth <= whole)
+        .map(depth -> path.plus(wanted.names().subList(Math.min(depth, whole), whole)))
+        .toList();
+  }
+
+  /** A measure of the work so far. */
+  int foldersSeen() {
+    return depthsOfFolders.size();
+  }
+
+  /** Works down from the nearest folder above that is known. */
+  private void learn(long folder) throws RoostException {
+    Deque<Long> unknown = new ArrayDeque<>();
+    for (Long next = folder; next != null && !depthsOfFolders.containsKey(next); ) {
+      unknown.push(next);
+      depthsOfFolders.put(next, Set.of());
+      next = above(FolderTotals.read(view, next));
+    }
+    for (long next : unknown) {
+      depthsOfFolders.put(next, depths(next));
+    }
+  }
+
+  /** The folder that one is in, or was removed from. */
+  private @Nullable Long above(FolderRecord folder) {
+    if (!folder.hasParent() || folder.getParent() != Trash.FOLDER) {
+      return folder.hasParent() ? folder.getParent() : null;
+    }
+    return removalOf(folder).filter(Removal::hasFolder).map(Removal::getFolder).orElse(null);
+  }
+
+  private Optional<Removal> removalOf(FolderRecord folder) {
+    return Optional.ofNullable(tree.storedChild(Trash.FOLDER, Trash.name(folder.getRemoval())))
+        .map(Link::getRemoval);
+  }
+
+  private Set<Integer> depths(long id) throws RoostException {
+    FolderRecord folder = FolderTotals.read(view, id);
+    if (!folder.hasParent()) {
+      return Set.of();
+    }
+    if (folder.getParent() == Trash.FOLDER) {
+      Optional<Removal> removal = removalOf(folder);
+      return removal.isPresent() ? depths(removal.get()) : Set.of();
+    }
+    return stepDown(
+        folder.getParent(),
+        name -> {
+          Link link = tree.storedChild(folder.getParent(), name);
+          return link != null && link.hasFolder() && link.getFolder() == id;
+        });
+  }
+
+  private Set<Integer> depths(Removal removal) throws RoostException {
+    FilePath path = FilePath.parse(removal.getPath());
+    Set<Integer> depths = new TreeSet<>();
+    if (removal.hasFolder()) {
+      depths.addAll(stepDown(removal.getFolder(), path.name()::equals));
+    }
+    if (wanted.isAtOrBelow(path)) {
+      depths.add(path.names().size());
+    } else if (path.isBelow(wanted)) {
+      depths.add(whole + 1);
+    }
+    return depths;
+  }
+
+  private Set<Integer> stepDown(long parent, Predicate<String> isItsName) {
+    Set<Integer> depths = new TreeSet<>();
+    for (int depth : depthsOfFolders.getOrDefault(parent, Set.of())) {
+      if (depth >= whole || isItsName.test(wanted.names().get(depth))) {
+        depths.add(Math.min(depth, whole) + 1);
+      }
+    }
+    return depths;
+  }
+}

@@ -1,0 +1,50 @@
+package roost.meta.namespace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import roost.consensus.View;
+import roost.meta.stored.Removal;
+import roost.wire.RoostException;
+import roost.wire.proto.RemovedPart;
+
+/**
+ * One log entry's share of the search for what a purge of a path takes from the trash.
+ *
+ * @param nextId where the search goes on, or 0 if it has seen all
+ */
+public record TrashSearch(List<RemovedPart> parts, long nextId) {
+  /** In look-ups. It covers a trash of thousands of removals. */
+  private static final int MOST_WORK = 50_000;
+
+  /** Purging a part takes this many for each name of its path. */
+  private static final int WORK_PER_NAME = 4;
+
+  private static final int PATH_CHARS_PER_LOOK_UP = 64;
+
+  public static TrashSearch of(View view, FilePath path, boolean recursive, long fromId)
+      throws RoostException {
+    Tree tree = Tree.current(view, Trash.FOLDER);
+    Lineage lineage = new Lineage(view, path);
+    List<RemovedPart> parts = new ArrayList<>();
+    long work = 0;
+    try (Children all = tree.children(Trash.FOLDER, Trash.name(fromId).getBytes(UTF_8))) {
+      for (Children.Child child = all.next(); child != null; child = all.next()) {
+        long id = Trash.id(child.name);
+        if (work + lineage.foldersSeen() > MOST_WORK) {
+          return new TrashSearch(parts, id);
+        }
+        Removal removal = child.link.parse().getRemoval();
+        work += 1 + removal.getPath().length() / PATH_CHARS_PER_LOOK_UP;
+        for (FilePath part : lineage.partsOf(removal, recursive)) {
+          work += (long) WORK_PER_NAME * part.names().size();
+          if (tree.find(Trash.place(id, FilePath.parse(removal.getPath()), part)) != null) {
+            parts.add(RemovedPart.newBuilder().setId(id).setPath(part.toString()).build());
+          }
+        }
+      }
+    }
+    return new TrashSearch(parts, 0);
+  }
+}

@@ -1,0 +1,186 @@
+package roost.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.meta.Refusals.assertRefused;
+import static roost.meta.TestLog.by;
+import static roost.meta.TestLog.createFiles;
+import static roost.meta.TestLog.move;
+import static roost.meta.TestLog.purge;
+import static roost.meta.TestLog.remove;
+import static roost.meta.TestLog.restore;
+import static roost.meta.TestLog.toTrash;
+import static roost.wire.proto.ErrorCode.DENIED;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import roost.meta.tables.Table;
+import roost.wire.Frames;
+import roost.wire.RoostException;
+import roost.wire.proto.Command;
+import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.Purged;
+import roost.wire.proto.RemovedPart;
+
+/** What {@code rm --purge} takes, who may ask for it, and when the bytes are free. */
+class PurgeTest {
+  private static final long FILE_BYTES = Frames.storedLength(100);
+
+  private final TestLog log = TestLog.withBlock();
+
+  PurgeTest() throws IOException {}
+
+  @BeforeEach
+  void countNames() {
+    log.countAll();
+  }
+
+  @Test
+  void oneEntryTakesThePathAndAllThatTheTrashHoldsFromThere() throws IOException {
+    log.put("/c/b/1", "/c/b/2", "/c/other");
+    discard("/c/b/1", "/c");
+    log.put("/c/b/3");
+
+    assertThat(log.run(purge("/c/b")).getPurged().getAny()).isTrue();
+
+    log.reap(100);
+    assertThat(log.trash("/c/b")).isEmpty();
+    assertThat(log.liveBytes()).isEqualTo(FILE_BYTES);
+    assertThat(log.run(purge("/c/b")).getPurged().getAny()).isFalse();
+  }
+
+  @Test
+  void whatIsRestoredDuringThePurgeOfALongTrashGoesToo() throws IOException {
+    for (int i = 0; i < 7000; i++) {
+      log.put("/c/" + i);
+      discard("/c/" + i);
+    }
+    Command.Builder purge = purge("/c");
+    Purged first = log.run(purge).getPurged();
+    log.run(restore(log.trash("/c/6999").getFirst(), "/c/6999"));
+    purge.getPurgeBuilder().setFromId(first.getNextId());
+
+    assertThat(first.getNextId()).isPositive();
+    assertThat(log.run(purge).getPurged().getNextId()).isZero();
+    assertThat(log.paths()).isEmpty();
+    assertThat(log.trash("/")).isEmpty();
+  }
+
+  @Test
+  void aRestoreOfTheLatestSeesARemovalThatCameAfterItsListing() throws IOException {
+    log.put("/x");
+    discard("/x");
+    RemovedPart listed = log.trash("/x").getFirst();
+    log.put("/x");
+    discard("/x");
+    Command.Builder restore = restore(listed, "/x");
+    restore.getRestoreBuilder().setOrLater(true);
+
+    log.run(restore);
+
+    assertThat(log.trash("/x")).containsExactly(listed);
+  }
+
+  @Test
+  void aRemovalIsFoundUnderItsFoldersNewName() throws IOException {
+    log.put("/in/b7/file", "/in/b7/tree/part", "/in/b7/tree/stays", "/in/b7/last", "/in/stays");
+    discard("/in/b7/file", "/in/b7/tree", "/in/b7/last", "/in/stays");
+    log.run(move("/in/b7", "/cohort/7"));
+
+    log.run(purge("/cohort/7/file"));
+    log.run(purge("/cohort/7/tree/part"));
+    log.reap(100);
+    assertThat(inTrash()).containsExactly("/in/b7/tree", "/in/b7/last", "/in/stays");
+    assertThat(log.liveBytes()).isEqualTo(3 * FILE_BYTES);
+
+    discard("/cohort/7");
+    log.run(move("/cohort", "/final"));
+    log.run(purge("/final"));
+    assertThat(inTrash()).containsExactly("/in/stays");
+  }
+
+  @Test
+  void anotherFolderThatOnceHadTheSameNameKeepsItsRemovals() throws IOException {
+    for (String night : List.of("/1", "/2")) {
+      log.put("/staging/draft");
+      discard("/staging/draft");
+      log.run(move("/staging", night));
+    }
+    RemovedPart first = log.trash("/").getFirst();
+
+    log.run(purge("/2"));
+
+    assertThat(log.trash("/")).containsExactly(first);
+  }
+
+  @Test
+  void anothersRemovalStaysAndIsReported() throws IOException {
+    log.run(by("bob", createFiles(log.file("/x", 1))));
+    discard("/x");
+    log.run(by("ann", createFiles(log.file("/x", 1))));
+
+    assertThat(log.run(by("ann", purge("/x"))).getPurged().getRefusal()).contains("bob");
+    assertThat(log.paths()).isEmpty();
+    assertRefused(DENIED, "belongs to bob", () -> log.run(by("ann", purge("/x"))));
+    assertThat(inTrash()).containsExactly("/x");
+  }
+
+  @Test
+  void onlyAnAdminPurgesWhatHasNoOwner() throws IOException {
+    log.put("/cohort/a", "/b");
+    log.run(by("ann", move("/b", "/mine/b")));
+
+    for (String path : List.of("/cohort", "/cohort/a", "/mine")) {
+      assertRefused(DENIED, "no owner", () -> log.run(by("ann", purge(path))));
+      assertRefused(DENIED, "no owner", () -> log.run(by("ann", remove(path, true))));
+    }
+    log.run(by("ann", toTrash("/cohort")));
+    assertRefused(DENIED, "no owner", () -> log.run(by("ann", purge("/cohort"))));
+    log.run(by("admin", purge("/cohort")));
+    assertThat(inTrash()).isEmpty();
+  }
+
+  @Test
+  void entriesOfFormatThreeApplyAsTheyDidThen() throws IOException {
+    log.format = 0;
+    log.put("/cohort/a", "/b");
+    log.submit(JobSpec.newBuilder().setInput("/cohort"));
+
+    log.run(by("ann", remove("/cohort", true)));
+    log.run(by("ann", toTrash("/b")));
+
+    assertThat(log.rows(Table.HELD) + log.rows(Table.TRASH_CLOCK)).isZero();
+    assertThat(log.paths()).isEmpty();
+  }
+
+  @Test
+  void onlyTheJobsThatMayReadAPurgedFileHoldItsBytes() throws IOException {
+    log.put("/other/a", "/cohort/a");
+    log.submit(JobSpec.newBuilder().setInput("/other"));
+    JobRecord first = log.submit(JobSpec.newBuilder().setInput("/cohort"));
+    JobRecord second = log.submit(JobSpec.newBuilder().setInput("/cohort/a"));
+    log.run(purge("/cohort"));
+
+    log.cancel(second.getId());
+    log.reap(100);
+    assertThat(log.input(first)).extracting(NamedFile::getPath).containsExactly("/cohort/a");
+    assertThat(log.liveBytes()).isEqualTo(2 * FILE_BYTES);
+
+    log.cancel(first.getId());
+    log.reap(100);
+    assertThat(log.liveBytes()).isEqualTo(FILE_BYTES);
+  }
+
+  private void discard(String... paths) throws RoostException {
+    for (String path : paths) {
+      log.run(by("admin", toTrash(path)));
+    }
+  }
+
+  private List<String> inTrash() throws RoostException {
+    return log.trash("/").stream().map(RemovedPart::getPath).toList();
+  }
+}
