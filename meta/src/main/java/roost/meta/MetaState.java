@@ -182,7 +182,11 @@ public final class MetaState implements StateMachine {
         upkeep.getReleaseList().forEach(groups::release);
         upkeep.getStepsList().forEach(groups::step);
         upkeep.getForgetGroupsList().forEach(groups::forgetGroup);
-        upkeep.getForgetWorkersMap().forEach(groups::forgetWorker);
+        upkeep
+            .getForgetWorkersMap()
+            .forEach(
+                (name, incarnation) ->
+                    groups.forgetWorker(name, incarnation, upkeep.getKeepMounts()));
         new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).pinning());
         TrashClock.advance(store, upkeep.getTrashMillis());
         jobs.sweep(upkeep.getReap());

@@ -37,7 +37,7 @@ public final class Groups {
   private final Map<Integer, GroupRecord.Builder> edited = new TreeMap<>();
   private final List<WorkerRecord> changedWorkers = new ArrayList<>();
   private final SortedSet<Integer> forgottenGroups = new TreeSet<>();
-  private final SortedSet<String> forgottenWorkers = new TreeSet<>();
+  private final Map<String, WorkerRecord> forgottenWorkers = new TreeMap<>();
   private int lastSpentId;
   private Eras eras;
 
@@ -150,11 +150,15 @@ public final class Groups {
   }
 
   /** Forgets a worker, unless it has started again or joined a group since the leader looked. */
-  public void forgetWorker(String name, long incarnation) {
+  public void forgetWorker(String name, long incarnation, boolean keepMounts) {
     if (topology.isCurrent(name, incarnation)
         && topology.groupsOf(name).isEmpty()
         && edited.values().stream().noneMatch(group -> group.getJoining().equals(name))) {
-      forgottenWorkers.add(name);
+      WorkerRecord worker = topology.worker(name);
+      boolean kept =
+          keepMounts
+              && worker.getMountsMap().values().stream().anyMatch(mount -> !mount.equals("/"));
+      forgottenWorkers.put(name, worker.toBuilder().setForgotten(kept).build());
     }
   }
 
@@ -179,7 +183,14 @@ public final class Groups {
       store.put(workerKey(worker.getInfo().getName()), worker.toByteArray());
     }
     edited.forEach((id, group) -> store.put(Table.GROUPS.key(id), group.build().toByteArray()));
-    forgottenWorkers.forEach(name -> store.delete(workerKey(name)));
+    forgottenWorkers.forEach(
+        (name, worker) -> {
+          if (worker.getForgotten()) {
+            store.put(workerKey(name), worker.toByteArray());
+          } else {
+            store.delete(workerKey(name));
+          }
+        });
     forgottenGroups.forEach(id -> store.delete(Table.GROUPS.key(id)));
     if (!eras.equals(topology.eras())) {
       store.put(Table.ERAS.key(), eras.toBytes());
@@ -201,7 +212,7 @@ public final class Groups {
     forgottenGroups.forEach(topology::forgetGroup);
     topology.spendIdsUpTo(lastSpentId);
     topology.put(eras);
-    forgottenWorkers.forEach(topology::forgetWorker);
+    forgottenWorkers.values().forEach(topology::forget);
   }
 
   private static List<Long> without(List<Long> blocks, long block) {

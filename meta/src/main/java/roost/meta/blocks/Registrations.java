@@ -1,6 +1,7 @@
 package roost.meta.blocks;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import roost.meta.stored.GroupRecord;
@@ -40,7 +41,7 @@ public final class Registrations {
         Objects.requireNonNullElse(
             topology.findWorker(worker.getName()), WorkerRecord.getDefaultInstance());
     if (request.getClusterId().isEmpty()) {
-      requireMounted(request, before);
+      requireMounted(request, topology.mountsOf(worker.getName()));
     }
     groups.update(
         before.toBuilder()
@@ -60,10 +61,10 @@ public final class Registrations {
   }
 
   /** A worker whose folders all look new can't itself tell new disks from bare mount points. */
-  private static void requireMounted(RegisterWorker request, WorkerRecord before)
+  private static void requireMounted(RegisterWorker request, Map<String, String> before)
       throws RoostException {
     for (String folder : new TreeSet<>(request.getMountsMap().keySet())) {
-      String old = before.getMountsOrDefault(folder, "/");
+      String old = before.getOrDefault(folder, "/");
       if (!old.equals("/") && !(request.getMountsOrThrow(folder) + "/").startsWith(old + "/")) {
         throw new RoostException(
             ErrorCode.INVALID,

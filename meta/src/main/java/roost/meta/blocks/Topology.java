@@ -46,7 +46,12 @@ public final class Topology {
     topology.eras = Eras.load(view);
     try (View.Cursor cursor = Table.WORKERS.scan(view)) {
       while (cursor.next()) {
-        topology.put(Values.parse(WorkerRecord.parser(), cursor.value()));
+        WorkerRecord worker = Values.parse(WorkerRecord.parser(), cursor.value());
+        if (worker.getForgotten()) {
+          topology.forget(worker);
+        } else {
+          topology.put(worker);
+        }
       }
     }
     try (View.Cursor cursor = Table.GROUPS.scan(view)) {
@@ -70,6 +75,16 @@ public final class Topology {
 
   public @Nullable WorkerRecord findWorker(String name) {
     return workers.get(name);
+  }
+
+  /** The mount point of each folder that a worker last registered, even if it is forgotten. */
+  Map<String, String> mountsOf(String name) {
+    WorkerRecord worker = workers.get(name);
+    if (worker != null) {
+      return worker.getMountsMap();
+    }
+    WorkerRecord gone = forgotten.get(name);
+    return gone != null && gone.getForgotten() ? gone.getMountsMap() : Map.of();
   }
 
   /** Fails with NOT_FOUND, for a name that a user gave. */
@@ -165,8 +180,9 @@ public final class Topology {
     markDraining(worker.getInfo().getName(), worker.getInfo().getDraining());
   }
 
-  void forgetWorker(String name) {
-    forgotten.put(name, worker(name));
+  void forget(WorkerRecord worker) {
+    String name = worker.getInfo().getName();
+    forgotten.put(name, worker);
     workersInOrder.remove(name);
     workers.remove(name);
     groupsByMember.remove(name);

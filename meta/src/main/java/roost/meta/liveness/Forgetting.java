@@ -31,7 +31,7 @@ public final class Forgetting {
       if (roster.status(name) == Roster.Status.SILENT
           && roster.quietMillis(name) >= delays * repairDelay.toMillis()
           && topology.groupsOf(name).isEmpty()) {
-        upkeep.putForgetWorkers(name, incarnation);
+        upkeep.putForgetWorkers(name, incarnation).setKeepMounts(true);
       }
     }
   }
