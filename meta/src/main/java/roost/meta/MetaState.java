@@ -142,7 +142,7 @@ public final class MetaState implements StateMachine {
 
   private Reply execute(Command command, long epoch, long index, Transaction store)
       throws RoostException {
-    Actor actor = Actor.of(command);
+    Actor actor = Actor.of(command, Formats.of(command, cluster.getFormat()));
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(store, groups, command.getUnsafeBlocksList());
     Jobs jobs = new Jobs(store, epoch, index, blocks, actor);
@@ -232,7 +232,7 @@ public final class MetaState implements StateMachine {
         Math.clamp(command.getTimeMillis() - cluster.getStampMillis(), 0, LONGEST_STEP_MILLIS);
     ClusterRecord.Builder next =
         cluster.toBuilder()
-            .setFormat(FORMAT)
+            .setFormat(Math.max(cluster.getFormat(), Formats.of(command, cluster.getFormat())))
             .setIndexOffset(indexOffset)
             .setLastIndex(index + indexOffset)
             .setTermOffset(Math.max(cluster.getTermOffset(), least.getEpoch() - term))

@@ -56,7 +56,12 @@ public final class Restoration {
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(state, groups);
     Jobs jobs =
-        new Jobs(state, 0, index, blocks, new Actor("", true, cluster.getStampMillis(), false));
+        new Jobs(
+            state,
+            0,
+            index,
+            blocks,
+            new Actor("", true, cluster.getStampMillis(), MetaState.FORMAT));
     for (JobRecord job : new JobRecords(state).list()) {
       EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setState(JobState.CANCELLED);
       end.getReportBuilder()

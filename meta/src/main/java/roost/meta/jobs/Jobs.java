@@ -77,7 +77,7 @@ public final class Jobs {
                     .setOwner(actor.owner())
                     .setFolder(names.newHiddenFolder())
                     .setPins(!spec.getInput().isEmpty() || spec.getReferencesCount() > 0)
-                    .addAllPaths(Pins.pathsOf(spec))));
+                    .addAllPaths(actor.format() == 1 ? List.of() : Pins.pathsOf(spec))));
     return save(
         JobRecord.newBuilder()
             .setId(index)
@@ -91,7 +91,7 @@ public final class Jobs {
     // With a slash at their ends, the paths within one follow it directly.
     NavigableMap<String, FilePath> inputs = new TreeMap<>();
     for (String text : JobInputs.of(spec)) {
-      FilePath input = FilePath.parse(text);
+      FilePath input = actor.parse(text);
       names.get(input);
       if (inputs.put(Pins.withSlash(input), input) != null) {
         throw invalid("The input " + input + " is given twice. Its files would be read twice");
@@ -111,7 +111,7 @@ public final class Jobs {
   private List<NamedFile> stage(SubmitJob request) throws RoostException {
     List<NamedFile> staged = new ArrayList<>();
     for (String reference : request.getSpec().getReferencesList()) {
-      FilePath path = FilePath.parse(reference);
+      FilePath path = actor.parse(reference);
       Link link = names.get(path);
       if (!link.hasFile()) {
         throw invalid("The reference " + path + " is a folder. Name its files one by one");

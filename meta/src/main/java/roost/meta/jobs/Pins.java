@@ -34,12 +34,14 @@ public final class Pins {
   private static final int MOST_CHARS_FOR_A_JOB = 4096;
 
   private final Transaction store;
+  private final Actor actor;
   private final Namespace names;
   private final Trash trash;
   private final JobIndex jobs;
 
   public Pins(Transaction store, long index, Actor actor) {
     this.store = store;
+    this.actor = actor;
     this.names = new Namespace(store, index, Tree.ROOT, actor);
     this.trash = new Trash(store, index, actor);
     this.jobs = new JobRecords(store).index();
@@ -69,13 +71,17 @@ public final class Pins {
   }
 
   public void remove(Remove request) throws RoostException {
-    FilePath path = FilePath.parse(request.getPath());
+    FilePath path = actor.parse(request.getPath());
     if (request.getToTrash()) {
       names.requireRemovable(path, path, request.getRecursive());
       trash.add(path);
     } else {
       names.requirePurgeable(path, path, request.getRecursive());
-      names.purge(path, readers(jobs, path, Long.MAX_VALUE));
+      if (actor.format() == 1) {
+        names.purgeThroughHistory(path);
+      } else {
+        names.purge(path, readers(jobs, path, Long.MAX_VALUE));
+      }
     }
   }
 
@@ -127,7 +133,7 @@ public final class Pins {
   }
 
   public void move(Move request) throws RoostException {
-    FilePath from = FilePath.parse(request.getFrom());
+    FilePath from = actor.parse(request.getFrom());
     names.move(from, FilePath.parseNew(request.getTo()));
     widen(job -> maySee(job, from));
   }

@@ -1,6 +1,7 @@
 package roost.meta.namespace;
 
 import roost.meta.stored.Link;
+import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.Sender;
 
@@ -10,17 +11,26 @@ import roost.wire.proto.Sender;
  * @param owner empty for the leader's own commands and those of earlier formats. What these make
  *     has no owner and no time, so that a member that replays an old entry stores what the others
  *     did
- * @param legacy whether the entry was logged before format 4. Some members may have applied it
- *     under the rules of that time, so all must
+ * @param format that of the release which logged the entry. Some members may have applied it under
+ *     the rules of that time, so all must
  */
-public record Actor(String owner, boolean admin, long millis, boolean legacy) {
-  public static Actor of(Command command) {
+public record Actor(String owner, boolean admin, long millis, int format) {
+  public static Actor of(Command command, int format) {
     Sender sender = command.getSender();
     return new Actor(
         sender.getOwner(),
         sender.getAdmin() || !command.hasSender(),
         command.getTimeMillis(),
-        command.getFormat() < 4);
+        format);
+  }
+
+  public boolean legacy() {
+    return format < 4;
+  }
+
+  /** Parses the path of an entry that exists. Format 1 could name none that a move had buried. */
+  public FilePath parse(String path) throws RoostException {
+    return format == 1 ? FilePath.parseNew(path) : FilePath.parse(path);
   }
 
   public boolean isTask() {
@@ -29,7 +39,7 @@ public record Actor(String owner, boolean admin, long millis, boolean legacy) {
 
   /** The same moment, for the owner of a job. */
   public Actor as(String jobOwner) {
-    return new Actor(jobOwner, admin, millis, legacy);
+    return new Actor(jobOwner, admin, millis, format);
   }
 
   /** Anybody may move or remove what has no owner. */

@@ -122,17 +122,22 @@ public final class Namespace {
    * @param readers the running jobs that may see it. Without any, it needs no history
    */
   public void purge(FilePath path, List<Long> readers) throws RoostException {
-    Place place = find(path);
-    unlink(place);
-    totals.save();
+    if (actor.legacy() && !readers.isEmpty()) {
+      purgeThroughHistory(path);
+      return;
+    }
+    Place place = detach(path);
     if (readers.isEmpty()) {
       discard(place.link.hasFolder() ? place.link.getFolder() : binFor(place));
-    } else if (actor.legacy()) {
-      keepInHistory(place, true);
     } else {
       keepInHistory(place, false);
       Held.add(store, binFor(place), readers);
     }
+  }
+
+  /** As earlier formats purged: the entry is freed once every older job has ended. */
+  public void purgeThroughHistory(FilePath path) throws RoostException {
+    keepInHistory(detach(path), true);
   }
 
   /** Purges a file, and the folders that held nothing else. */
@@ -216,9 +221,7 @@ public final class Namespace {
 
   /** Takes an entry's name away, so that it can be given another. */
   Link.Builder take(FilePath path) throws RoostException {
-    Place place = find(path);
-    unlink(place);
-    totals.save();
+    Place place = detach(path);
     keepInHistory(place, false);
     return place.link.toBuilder();
   }
@@ -324,6 +327,13 @@ public final class Namespace {
     store.put(key, link.toByteArray());
     totals.came(key, link);
     return link;
+  }
+
+  private Place detach(FilePath path) throws RoostException {
+    Place place = find(path);
+    unlink(place);
+    totals.save();
+    return place;
   }
 
   private void unlink(Place place) {
