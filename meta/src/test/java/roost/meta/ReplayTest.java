@@ -10,6 +10,7 @@ import roost.meta.tables.Table;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.RegisterWorker;
+import roost.wire.proto.WorkerInfo;
 
 /** A member that replays an earlier release's entries stores what that release did. */
 class ReplayTest {
@@ -32,8 +33,11 @@ class ReplayTest {
 
   @Test
   void aWorkersMountsShowThatFormatTwoHasBegun() throws IOException {
+    WorkerInfo.Builder worker =
+        WorkerInfo.newBuilder().setName("a").setRack("r").setMachine("a").setAddress("a");
     log.run(
-        Command.newBuilder().setRegisterWorker(RegisterWorker.newBuilder().putMounts("/d", "/")));
+        Command.newBuilder()
+            .setRegisterWorker(RegisterWorker.newBuilder().setWorker(worker).putMounts("/d", "/")));
     log.failOver();
     log.run(remove("/a", false));
     assertThat(log.rows(Table.HISTORY)).as("the job of format 1 named no paths").isOne();
