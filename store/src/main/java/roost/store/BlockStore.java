@@ -27,7 +27,6 @@ import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
-import roost.wire.proto.Horizon;
 import roost.wire.proto.RegisterWorker;
 import roost.wire.proto.Registration;
 import roost.wire.proto.Reply;
@@ -72,8 +71,8 @@ public final class BlockStore implements AutoCloseable {
     this.localWorker = localWorker;
     this.disks = disks;
     incarnation = registration.getIncarnation();
-    ids = new IdMemory(localWorker.folder().disks(), localWorker.disk());
-    ids.learn(Horizon.getDefaultInstance(), registration.getErasList());
+    ids =
+        new IdMemory(localWorker.folder().disks(), localWorker.disk(), registration.getErasList());
     HolderReader holders = new HolderReader(meta.rpc(), localWorker.throttle());
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
@@ -171,7 +170,7 @@ public final class BlockStore implements AutoCloseable {
     reconciler.adoptFolders();
     heartbeatThread.start();
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
-    repeat(Duration.ZERO, CHORE_INTERVAL, () -> Disk.await(ids.startSave()));
+    repeat(Duration.ZERO, CHORE_INTERVAL, ids::refresh);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::sweepCache);
     repeat(FIRST_SCRUB, BETWEEN_SCRUBS, this::scrub);
@@ -204,6 +203,7 @@ public final class BlockStore implements AutoCloseable {
   private void obey(HeartbeatReply reply) {
     try {
       ids.learn(reply.getHorizon(), reply.getErasList());
+      ids.learnApplied(reply.getAppliedIndex());
     } catch (RoostException clash) {
       LOG.error("{}", clash.getMessage());
       fenced().complete(clash);

@@ -1,17 +1,22 @@
 package roost.store;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
-import roost.folders.Syncs;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.IOPredicate;
+import org.jspecify.annotations.Nullable;
 import roost.store.disk.Disk;
 import roost.store.write.EraWitness;
 import roost.wire.Horizons;
@@ -28,28 +33,71 @@ import roost.wire.proto.SpentIds;
  * keeps to the eras in which it came. Thread-safe. See journal/ids.md.
  */
 final class IdMemory implements EraWitness {
-  static final String FILE = "spent-ids";
+  static final String FILE = SpentIdsFile.NAME;
+
+  /** The applied index changes all the time, and no write waits for it. */
+  private static final long INDEX_SAVE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final List<Path> folders;
   private final Disk disk;
+  private final IOPredicate<Path> isFull;
   private final ReentrantLock saving = new ReentrantLock();
 
   /** By their first ids. They never overlap. */
   private final NavigableMap<Integer, Era> eras = new TreeMap<>();
 
+  /** How many of the {@link #changes} each folder has. */
+  private final Map<Path, Long> savedChanges = new ConcurrentHashMap<>();
+
   private Horizon horizon = Horizon.getDefaultInstance();
   private Era lastListed = Era.getDefaultInstance();
+  private long appliedIndex;
   private long changes = 1;
-  private volatile long savedChanges;
+  private long savedIndex;
+  private long indexSavedNanos = System.nanoTime() - INDEX_SAVE_NANOS;
 
-  IdMemory(List<Path> folders, Disk disk) throws IOException {
+  /**
+   * Reads the disks, and sets aside what they hold of ids that have been given out again.
+   *
+   * @param listed all eras of the history that the worker is joining
+   */
+  IdMemory(List<Path> folders, Disk disk, List<Era> listed) throws IOException {
+    this(folders, disk, listed, DiskProbe::isFull);
+  }
+
+  IdMemory(List<Path> folders, Disk disk, List<Era> listed, IOPredicate<Path> isFull)
+      throws IOException {
+    this.isFull = isFull;
     this.folders = folders;
     this.disk = disk;
+    Set<Era> lost = new LinkedHashSet<>();
+    Map<Path, List<Era>> listedOn = new HashMap<>();
+    learn(Horizon.getDefaultInstance(), listed);
     for (Path folder : folders) {
-      SpentIds stored = read(folder.resolve(FILE));
-      learn(stored.getHorizon(), stored.getErasList());
+      SpentIds stored = SpentIdsFile.read(folder);
+      reach(stored.getHorizon());
+      learnApplied(stored.getAppliedIndex());
+      for (Era era : stored.getErasList()) {
+        if (clashOf(era) == null) {
+          note(era);
+          listedOn.computeIfAbsent(folder, _ -> new ArrayList<>()).add(era);
+        } else {
+          lost.add(unlistedPart(era));
+        }
+      }
     }
-    lastListed = Era.getDefaultInstance();
+    for (Era era : lost) {
+      for (Path folder : folders) {
+        // A disk that knows who has those numbers now went through this while another was away.
+        if (listedOn.getOrDefault(folder, List.of()).stream().noneMatch(own -> overlap(own, era))) {
+          SetAside.blocksOf(era, folder);
+        }
+      }
+    }
+    if (!lost.isEmpty()) {
+      // Before any newer block gets one of those numbers.
+      save(folders);
+    }
   }
 
   /**
@@ -66,19 +114,17 @@ final class IdMemory implements EraWitness {
     lastListed = listed.isEmpty() ? lastListed : listed.getLast();
   }
 
+  synchronized void learnApplied(long index) {
+    appliedIndex = Math.max(appliedIndex, index);
+  }
+
   @Override
   public synchronized void note(Era era) throws RoostException {
-    Map.Entry<Integer, Era> before = eras.lowerEntry(era.getEnd());
-    if (before != null && before.getValue().getEnd() > era.getFirst()) {
-      Era known = before.getValue();
-      if (known.getLeader() != era.getLeader() || known.getFirst() != era.getFirst()) {
-        throw clash(known, era);
-      }
-      if (known.getEnd() >= era.getEnd()) {
-        return;
-      }
+    Era other = clashOf(era);
+    if (other != null) {
+      throw clash(other, era);
     }
-    if (era.getEnd() > era.getFirst()) {
+    if (era.getEnd() > unlistedPart(era).getFirst()) {
       eras.put(era.getFirst(), era);
       reach(Horizon.newBuilder().setBlock(era.getEnd()).build());
       changes++;
@@ -92,14 +138,74 @@ final class IdMemory implements EraWitness {
   }
 
   synchronized void report(Heartbeat.Builder heartbeat) {
-    heartbeat.setHorizon(horizon).setLastEra(lastListed);
+    heartbeat.setHorizon(horizon).setLastEra(lastListed).setAppliedIndex(appliedIndex);
+    if (!eras.isEmpty()) {
+      heartbeat.setHighestEra(eras.lastEntry().getValue());
+    }
   }
 
+  /** Fails if every disk is too full to take what has changed. */
   @Override
-  public synchronized CompletableFuture<?> startSave() {
-    return savedChanges == changes
-        ? CompletableFuture.completedFuture(true)
-        : disk.start(this::save);
+  public CompletableFuture<?> startSave() {
+    if (behind().isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return disk.start(
+        () -> {
+          if (!saveWhereThereIsRoom(this::behind)) {
+            throw new RoostException(ErrorCode.NO_SPACE, "No disk has room for " + FILE);
+          }
+        });
+  }
+
+  /** For a chore: saves what has changed, and now and then the applied index. */
+  void refresh() throws IOException {
+    boolean withIndex = takeIndexIfDue();
+    if (withIndex || !behind().isEmpty()) {
+      disk.run(() -> saveWhereThereIsRoom(() -> withIndex ? folders : behind()));
+    }
+  }
+
+  private synchronized boolean takeIndexIfDue() {
+    if (appliedIndex == savedIndex || System.nanoTime() - indexSavedNanos < INDEX_SAVE_NANOS) {
+      return false;
+    }
+    savedIndex = appliedIndex;
+    indexSavedNanos = System.nanoTime();
+    return true;
+  }
+
+  private synchronized List<Path> behind() {
+    return folders.stream().filter(each -> savedChanges.getOrDefault(each, 0L) < changes).toList();
+  }
+
+  /** A known era of another leader that has some of the same ids. */
+  private @Nullable Era clashOf(Era era) {
+    for (Era known : eras.headMap(era.getEnd(), false).descendingMap().values()) {
+      if (known.getEnd() <= era.getFirst()) {
+        break;
+      }
+      if (!isSame(known, era)) {
+        return known;
+      }
+    }
+    return null;
+  }
+
+  /** What the era has beyond the part of it that is known. */
+  private Era unlistedPart(Era era) {
+    Era known = eras.get(era.getFirst());
+    return known != null && isSame(known, era)
+        ? era.toBuilder().setFirst(known.getEnd()).build()
+        : era;
+  }
+
+  private static boolean overlap(Era one, Era other) {
+    return one.getFirst() < other.getEnd() && other.getFirst() < one.getEnd();
+  }
+
+  private static boolean isSame(Era one, Era other) {
+    return one.getLeader() == other.getLeader() && one.getFirst() == other.getFirst();
   }
 
   private void reach(Horizon other) {
@@ -108,37 +214,34 @@ final class IdMemory implements EraWitness {
     horizon = furthest;
   }
 
-  private void save() throws IOException {
+  /** Returns whether some disk has all that was noted before the call. */
+  private boolean saveWhereThereIsRoom(Supplier<List<Path>> wanted) throws IOException {
     saving.lock();
     try {
-      long version;
-      SpentIds ids;
-      synchronized (this) {
-        version = changes;
-        ids = SpentIds.newBuilder().setHorizon(horizon).addAllEras(eras.values()).build();
-      }
-      if (version != savedChanges) {
-        for (Path folder : folders) {
-          // A full disk takes no new block either, and the next change tries it again.
-          if (!DiskProbe.isFull(folder)) {
-            Syncs.replace(folder.resolve(FILE), ids.toByteArray());
-          }
+      List<Path> due = wanted.get();
+      List<Path> roomy = new ArrayList<>();
+      for (Path folder : due) {
+        if (!isFull.test(folder)) {
+          roomy.add(folder);
         }
-        savedChanges = version;
       }
+      save(roomy);
+      return !roomy.isEmpty() || due.size() < folders.size();
     } finally {
       saving.unlock();
     }
   }
 
-  private static SpentIds read(Path file) throws IOException {
-    try {
-      return SpentIds.parseFrom(Files.readAllBytes(file));
-    } catch (NoSuchFileException e) {
-      return SpentIds.getDefaultInstance();
-    } catch (InvalidProtocolBufferException e) {
-      throw new RoostException(
-          ErrorCode.CORRUPT, file + " is damaged. Remove it, and start the worker again", e);
+  private void save(List<Path> targets) throws IOException {
+    long version;
+    SpentIds.Builder ids = SpentIds.newBuilder();
+    synchronized (this) {
+      version = changes;
+      ids.setHorizon(horizon).addAllEras(eras.values()).setAppliedIndex(appliedIndex);
+    }
+    for (Path folder : targets) {
+      SpentIdsFile.write(folder, ids.build());
+      savedChanges.put(folder, version);
     }
   }
 
@@ -148,7 +251,7 @@ final class IdMemory implements EraWitness {
         """
         The metadata lost changes while this worker was away, and has given out the block numbers \
         %d to %d again. The bytes in %s could pass for those of newer files. Nothing was changed. \
-        Move these folders aside, and start the worker on empty ones\
+        Start the worker again, and it will set those blocks aside\
         """
             .formatted(
                 Math.max(known.getFirst(), other.getFirst()),

@@ -8,13 +8,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.WorkerFolder;
 import roost.store.disk.Disk;
+import roost.wire.Frames;
 import roost.wire.proto.Era;
 import roost.wire.proto.Heartbeat;
+import roost.wire.proto.Horizon;
+import roost.wire.proto.SpentIds;
 
 class IdMemoryTest {
   private static final Era LOST = era(11, 1, 300);
@@ -54,7 +59,7 @@ class IdMemoryTest {
   }
 
   @Test
-  void aWorkerWhoseIdsWereGivenOutAgainStopsOrDoesNotStart() throws Exception {
+  void aWorkerWhoseIdsWereGivenOutAgainStopsAndSetsThoseBlocksAsideAtItsStart() throws Exception {
     cluster.meta.enter(LOST, true);
     long block = cluster.write(100).getBlock();
     cluster.stop("b1");
@@ -62,13 +67,39 @@ class IdMemoryTest {
     cluster.meta.enter(era(12, 299, 600), true);
 
     await("a1 stops", cluster.node("a1").store().fenced()::isDone);
-    assertThatThrownBy(() -> cluster.start("b1")).hasMessageContaining("299 to 299 again");
-    assertThat(cluster.folder("b1").block(block)).exists();
+    assertThat(cluster.folder("a1").block(block)).exists();
+    cluster.start("b1");
+    assertThat(cluster.folder("b1").block(block)).doesNotExist();
+    assertThat(aside(cluster.folder("b1").disks().getFirst(), block)).exists();
+  }
+
+  @Test
+  void onlyTheLostPartOfAnEraIsSetAsideAndOnlyOnce() throws IOException {
+    Path disk = Files.createDirectory(root.resolve("disk"));
+    Disk.await(new IdMemory(List.of(disk), new Disk(), List.of(LOST)).startSave());
+    long older = Frames.blockId(1, 99);
+    long lost = Frames.blockId(1, 100);
+    Files.createDirectories(WorkerFolder.group(disk, 1));
+    Files.createFile(WorkerFolder.block(disk, older));
+    Files.createFile(WorkerFolder.block(disk, lost));
+    Files.createDirectories(WorkerFolder.kept(disk).resolve("1"));
+    List<Era> listed = List.of(era(11, 1, 100), era(12, 100, 200));
+
+    new IdMemory(List.of(disk), new Disk(), listed);
+
+    assertThat(WorkerFolder.block(disk, older)).exists();
+    assertThat(aside(disk, lost)).exists();
+    assertThat(WorkerFolder.kept(disk)).doesNotExist();
+
+    Files.createFile(WorkerFolder.block(disk, lost));
+    new IdMemory(List.of(disk), new Disk(), listed);
+
+    assertThat(WorkerFolder.block(disk, lost)).exists();
   }
 
   @Test
   void anEraMayGrowOrBeToldLateButNotIntoAnothersRange() throws IOException {
-    IdMemory ids = new IdMemory(List.of(root), new Disk());
+    IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
     ids.note(LOST);
     ids.note(era(11, 1, 400));
     ids.note(era(12, 400, 500));
@@ -81,15 +112,69 @@ class IdMemoryTest {
   }
 
   @Test
-  void aDamagedFileIsNamed() throws IOException {
-    Path file = Files.write(root.resolve(IdMemory.FILE), new byte[] {10, 99});
-    assertThatThrownBy(() -> new IdMemory(List.of(root), new Disk()))
-        .hasMessageContaining(file + " is damaged");
+  void noFlippedBitIsBelievedOrKeepsAWorkerDown() throws IOException {
+    Era era = era(11, 1_000_000_000, 1_000_000_256);
+    Disk.await(new IdMemory(List.of(root), new Disk(), List.of(era)).startSave());
+    byte[] good = Files.readAllBytes(root.resolve(IdMemory.FILE));
+    assertThat(reportOf(root).getHighestEra()).isEqualTo(era);
+
+    for (int bit = 0; bit < 8 * good.length; bit++) {
+      byte[] damaged = good.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(root.resolve(IdMemory.FILE), damaged);
+
+      assertThat(reportOf(root).getHorizon()).isEqualTo(Horizon.getDefaultInstance());
+    }
+  }
+
+  @Test
+  void anEarlierReleasesFileIsReadButItsBlockHorizonIsNotBelieved() throws IOException {
+    Horizon poisoned = Horizon.newBuilder().setBlock(2_073_742_080).setIndex(200_000).build();
+    SpentIds old = SpentIds.newBuilder().setHorizon(poisoned).addEras(LOST).build();
+    Files.write(root.resolve(IdMemory.FILE), old.toByteArray());
+
+    assertThat(reportOf(root).getHighestEra()).isEqualTo(LOST);
+    assertThat(reportOf(root).getHorizon())
+        .isEqualTo(poisoned.toBuilder().setBlock(LOST.getEnd()).build());
+  }
+
+  @Test
+  void theAppliedIndexOutlastsARestart() throws IOException {
+    IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
+    ids.learnApplied(77);
+    ids.refresh();
+
+    assertThat(reportOf(root).getAppliedIndex()).isEqualTo(77);
+  }
+
+  @Test
+  void anEraIsNotCalledSavedWhileItsDiskIsFull() throws IOException {
+    AtomicBoolean full = new AtomicBoolean(true);
+    IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of(LOST), _ -> full.get());
+
+    ids.refresh();
+    assertThatThrownBy(() -> Disk.await(ids.startSave())).hasMessageContaining("No disk has room");
+
+    full.set(false);
+    Disk.await(ids.startSave());
+    assertThat(reportOf(root).getHighestEra()).isEqualTo(LOST);
+  }
+
+  private static Path aside(Path disk, long block) {
+    return disk.resolve(SetAside.FOLDER)
+        .resolve("000000000000000b")
+        .resolve(Frames.blockName(block));
+  }
+
+  private static Heartbeat reportOf(Path disk) throws IOException {
+    Heartbeat.Builder beat = Heartbeat.newBuilder();
+    new IdMemory(List.of(disk), new Disk(), List.of()).report(beat);
+    return beat.build();
   }
 
   private int storedHorizon(String worker) throws IOException {
     Heartbeat.Builder beat = Heartbeat.newBuilder();
-    new IdMemory(cluster.folder(worker).disks(), new Disk()).report(beat);
+    new IdMemory(cluster.folder(worker).disks(), new Disk(), List.of()).report(beat);
     return beat.getHorizon().getBlock();
   }
 
