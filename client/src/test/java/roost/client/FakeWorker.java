@@ -5,6 +5,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -56,6 +57,7 @@ final class FakeWorker implements AutoCloseable {
 
   private volatile Fault fault;
   volatile String refusal;
+  volatile Duration refusalDelay = Duration.ZERO;
   volatile boolean full;
   volatile boolean cutOff;
   volatile boolean listedAsCutOff;
@@ -132,6 +134,7 @@ final class FakeWorker implements AutoCloseable {
       throws IOException, InterruptedException {
     writes.add(request);
     if (refusal != null) {
+      Thread.sleep(refusalDelay);
       throw new RoostException(full ? ErrorCode.NO_SPACE : ErrorCode.UNAVAILABLE, refusal);
     }
     WriteGrant grant = lend();

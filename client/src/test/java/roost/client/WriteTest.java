@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -201,6 +202,27 @@ class WriteTest extends ClusterTestBase {
       write(client, "/f" + i, bytes(1000));
       assertThat(read(client, "/f" + i)).isEqualTo(bytes(1000));
     }
+  }
+
+  @Test
+  void aWriteFindsTheWorkerThatHasRoomThoughItsListIsOld() throws IOException {
+    // So that the client would try it last.
+    worker(5).listedAsCutOff = true;
+    write(client, "/before", bytes(1000));
+    for (FakeWorker worker : cluster.workers.subList(0, 5)) {
+      worker.full = true;
+      worker.refusal = "It has only 5 bytes free";
+    }
+    write(client, "/f", bytes(1_000_000));
+    assertThat(read(client, "/f")).isEqualTo(bytes(1_000_000));
+  }
+
+  @Test
+  void aWriteAsksOtherHeadsHoweverLongTheFirstTookToRefuse() throws IOException {
+    worker(0).refusal = "It has only 0 bytes free";
+    worker(0).refusalDelay = Duration.ofSeconds(21);
+    write(client, "/f", bytes(1_000_000));
+    assertThat(read(client, "/f")).isEqualTo(bytes(1_000_000));
   }
 
   @Test

@@ -115,6 +115,11 @@ public final class Workers {
     forgottenNanos = System.nanoTime();
   }
 
+  /** Asks again now, whatever the list's length. For a write that would otherwise fail. */
+  public void refresh() throws IOException {
+    ask();
+  }
+
   private Snapshot within(long ageNanos) throws IOException {
     Snapshot known = snapshot;
     if (known != null && serves(known, ageNanos)) {

@@ -96,11 +96,16 @@ final class Pipelines {
   private WriteSession askHeads(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
     List<String> tried = new ArrayList<>();
     RoostException failure = null;
+    List<String> refusers = new ArrayList<>();
     int refusals = 0;
-    long start = System.nanoTime();
-    while (refusals < MOST_REFUSALS
-        && System.nanoTime() - start
-            < (refusals > 0 ? PATIENCE_NANOS : PATIENCE_WITH_LOST_HEADS_NANOS)) {
+    long deadline = System.nanoTime() + PATIENCE_WITH_LOST_HEADS_NANOS;
+    boolean refused = false;
+    while (refusals < MOST_REFUSALS && System.nanoTime() - deadline < 0) {
+      if (refusals > 0 && !refused) {
+        // From here, however long the first head took to refuse.
+        refused = true;
+        deadline = System.nanoTime() + PATIENCE_NANOS;
+      }
       List<String> avoid = suspects.names();
       WorkerInfo head = chooseHead(wanted, avoid, tried);
       if (head == null) {
@@ -125,6 +130,11 @@ final class Pipelines {
           default -> {
             Pause.millis(refusals++ * REFUSAL_PAUSE_MILLIS);
             failure = e;
+            refusers.add(head.getName());
+            if (refusals == MOST_REFUSALS) {
+              refusals -= countUnfit(refusers);
+              refusers.clear();
+            }
           }
         }
       }
@@ -133,6 +143,13 @@ final class Pipelines {
         ? Workers.noneLive()
         : new RoostException(
             ErrorCode.UNAVAILABLE, "The write was refused. " + failure.getMessage(), failure);
+  }
+
+  /** A head that has filled up since the list was taken says nothing about the others. */
+  private int countUnfit(List<String> refusers) throws IOException {
+    workers.refresh();
+    List<String> fit = workers.heads().stream().map(WorkerInfo::getName).toList();
+    return (int) refusers.stream().filter(name -> !fit.contains(name)).count();
   }
 
   private @Nullable WorkerInfo chooseHead(
