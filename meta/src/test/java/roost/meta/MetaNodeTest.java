@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,10 +95,10 @@ class MetaNodeTest {
     OpenedBlock block = openBlock("a", "b", "c");
     NamedFile[] files =
         IntStream.range(0, 20_000).mapToObj(i -> file(block, i)).toArray(NamedFile[]::new);
-    WriteReceipt all = RECEIPTS.issue(block.getBlock(), 0, files.length * Frames.storedLength(1));
-    meta.mutate(
-        TestLog.createFiles(
-            Stream.of(files).map(file -> with(file, all)).toArray(NamedFile[]::new)));
+    WriteReceipt all = receipt(block.getBlock(), 0, files.length * Frames.storedLength(1));
+    NamedFile[] vouched = files.clone();
+    vouched[0] = with(files[0], all);
+    meta.mutate(TestLog.createFiles(vouched));
     node.close();
     node = MetaNode.start(config);
 
@@ -128,12 +128,13 @@ class MetaNodeTest {
     List<NamedFile> unwritten =
         List.of(
             file,
-            with(file, RECEIPTS.issue(block, 0, 17)),
-            with(file, RECEIPTS.issue(block, 10, 99)),
-            with(file, RECEIPTS.issue(block + 1, 0, 99)),
-            with(file, RECEIPTS.issue(block, 0, 12), RECEIPTS.issue(block, 13, 99)),
-            with(file, RECEIPTS.issue(block, 0, 9).toBuilder().setEnd(18).build()),
-            with(file, analysts.issue(block, 9, 18)));
+            with(file, receipt(block, 0, 17)),
+            with(file, receipt(block, 10, 99)),
+            with(file, receipt(block + 1, 0, 99)),
+            with(file, receipt(block, 0, 12), receipt(block, 13, 99)),
+            with(file, receipt(block, 0, 9).toBuilder().setEnd(18).build()),
+            with(file, receipt(block, 0, 18).toBuilder().setShortFrameEnds(0, 8).build()),
+            with(file, analysts.issue(block, 9, 18, List.of(18L))));
 
     for (NamedFile claim : unwritten) {
       SubmitJob.Builder job = SubmitJob.newBuilder().addAttachments(claim);
@@ -148,9 +149,7 @@ class MetaNodeTest {
       }
     }
 
-    meta.mutate(
-        TestLog.createFiles(
-            with(file, RECEIPTS.issue(block, 12, 18), RECEIPTS.issue(block, 9, 12))));
+    meta.mutate(TestLog.createFiles(with(file, receipt(block, 12, 18), receipt(block, 9, 12))));
     assertThat(stat(file.getPath()).getEntry().getData()).isEqualTo(file.getData());
   }
 
@@ -234,6 +233,16 @@ class MetaNodeTest {
         .setPath("/in/%05d".formatted(number))
         .setData(FileData.newBuilder().setSize(1).addExtents(extent))
         .build();
+  }
+
+  /** As if the block held files of one byte. */
+  private static WriteReceipt receipt(long block, long start, long end) {
+    List<Long> frameEnds =
+        LongStream.rangeClosed(start + 1, end)
+            .filter(offset -> offset % Frames.storedLength(1) == 0)
+            .boxed()
+            .toList();
+    return RECEIPTS.issue(block, start, end, frameEnds);
   }
 
   private static NamedFile with(NamedFile file, WriteReceipt... receipts) {

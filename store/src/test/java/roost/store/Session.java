@@ -3,6 +3,9 @@ package roost.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
 import roost.wire.access.Receipts;
@@ -22,6 +25,8 @@ final class Session implements AutoCloseable {
 
   final Exchange exchange;
   final WriteGrant grant;
+  private final List<Long> shortFrameEnds = new ArrayList<>();
+  private long receiptStart;
   private long end;
 
   Session(Rpc rpc, String head) throws RoostException {
@@ -29,6 +34,7 @@ final class Session implements AutoCloseable {
         rpc.open(head, StoreMethods.WRITE, WriteRequest.getDefaultInstance(), TestCluster.TIMEOUT);
     grant = exchange.receive(WriteGrant.parser());
     end = grant.getOffset();
+    receiptStart = end;
   }
 
   Extent next(int length) {
@@ -40,11 +46,16 @@ final class Session implements AutoCloseable {
     byte[] frames = TestCluster.frames(extent);
     exchange.send(WriteStep.getDefaultInstance(), ByteBuffer.wrap(frames));
     end += frames.length;
+    if (length % Frames.DATA_BYTES != 0) {
+      shortFrameEnds.add(end);
+    }
     return extent;
   }
 
   WriteAck sync() throws RoostException {
     exchange.send(WriteStep.newBuilder().setSync(true).build());
+    receiptStart = shortFrameEnds.isEmpty() ? receiptStart : end;
+    shortFrameEnds.clear();
     return nextAck(exchange);
   }
 
@@ -52,7 +63,7 @@ final class Session implements AutoCloseable {
     exchange.send(LAST);
     WriteReceipt receipt =
         new Receipts(Credential.parse(TestCluster.SECRET))
-            .issue(grant.getBlock(), grant.getOffset(), end);
+            .issue(grant.getBlock(), receiptStart, end, shortFrameEnds);
     assertThat(nextAck(exchange))
         .isEqualTo(WriteAck.newBuilder().setSyncedOffset(end).setReceipt(receipt).build());
     exchange.finish();

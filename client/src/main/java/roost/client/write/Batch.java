@@ -91,7 +91,7 @@ public final class Batch implements AutoCloseable {
     } catch (RoostException ignored) {
       // That commit is checked like any other, and may yet find the holders back.
     }
-    return writer.forward(synced);
+    return withEachReceiptOnce(writer.forward(synced));
   }
 
   /** Ends a lane's only file, syncs it and names it. */
@@ -151,14 +151,15 @@ public final class Batch implements AutoCloseable {
     }
   }
 
-  /** A receipt counts for its whole command, and is as long as a small file's other fields. */
+  /** A receipt counts for its whole list, and grows with the number of files that it covers. */
   private static List<NamedFile> withEachReceiptOnce(List<NamedFile> files) {
     Set<WriteReceipt> sent = new HashSet<>();
     List<NamedFile> lean = new ArrayList<>(files.size());
     for (NamedFile file : files) {
       FileData data = file.getData();
-      boolean anyNew = sent.addAll(data.getReceiptsList());
-      lean.add(anyNew ? file : file.toBuilder().setData(data.toBuilder().clearReceipts()).build());
+      List<WriteReceipt> fresh = data.getReceiptsList().stream().filter(sent::add).toList();
+      lean.add(
+          file.toBuilder().setData(data.toBuilder().clearReceipts().addAllReceipts(fresh)).build());
     }
     return lean;
   }

@@ -25,7 +25,7 @@ public final class Draft {
     piece.getReceiptsList().forEach(this::keep);
   }
 
-  /** A session's later receipt covers its earlier ones. */
+  /** A later receipt covers an earlier one that has the same start. */
   void keep(WriteReceipt receipt) {
     int last = data.getReceiptsCount() - 1;
     WriteReceipt before = last < 0 ? WriteReceipt.getDefaultInstance() : data.getReceipts(last);

@@ -216,8 +216,11 @@ final class Window {
   }
 
   private void settle(WriteSession current) {
+    current.takeReceipts().forEach(this::settle);
+  }
+
+  private void settle(WriteReceipt synced) {
     long before = settledOffset;
-    WriteReceipt synced = current.receipt();
     FramePage.Sink toFiles =
         (file, offset, length) -> {
           file.append(synced, offset, length);

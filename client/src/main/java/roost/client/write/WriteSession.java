@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,7 @@ final class WriteSession {
   private long sentOffset;
   private long syncAskedOffset;
   private long syncedOffset;
-  private WriteReceipt receipt = WriteReceipt.getDefaultInstance();
+  private List<WriteReceipt> receipts = new ArrayList<>();
   private int syncsPending;
   private boolean lastSent;
   private @Nullable BrokenPipeline broken;
@@ -97,9 +99,11 @@ final class WriteSession {
     return sentOffset;
   }
 
-  /** For what is synced so far. It ends at 0 until something is. */
-  synchronized WriteReceipt receipt() {
-    return receipt;
+  /** Those that have come since the last call, in order. */
+  synchronized List<WriteReceipt> takeReceipts() {
+    List<WriteReceipt> taken = receipts;
+    receipts = new ArrayList<>();
+    return taken;
   }
 
   synchronized boolean isOver() {
@@ -231,7 +235,7 @@ final class WriteSession {
 
   private synchronized void acknowledge(WriteAck ack) {
     syncedOffset = ack.getSyncedOffset();
-    receipt = ack.getReceipt();
+    receipts.add(ack.getReceipt());
     if (--syncsPending == 0 && lastSent) {
       exchange.finish();
     }

@@ -1,12 +1,9 @@
 package roost.meta.blocks;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.access.Receipts;
@@ -21,13 +18,10 @@ import roost.wire.proto.TaskResult;
 import roost.wire.proto.WriteReceipt;
 
 /**
- * Lets a command name only bytes that its sender wrote, and that are synced. The leader checks this
- * before it logs the command, so that neither the log nor the state carries receipts.
+ * Lets a command name only whole frames that its sender wrote, and that are synced. The leader
+ * checks this before it logs the command, so that neither the log nor the state carries receipts.
  */
 public final class ReceiptCheck {
-  private static final Comparator<WriteReceipt> BY_START =
-      Comparator.comparingLong(WriteReceipt::getStart);
-
   private final Receipts receipts;
 
   private ReceiptCheck(Receipts receipts) {
@@ -55,16 +49,17 @@ public final class ReceiptCheck {
 
   /** Thousands of small files share a receipt, so any file of the list may carry it. */
   private List<NamedFile> redeem(List<NamedFile> files) throws RoostException {
-    Map<Long, List<WriteReceipt>> byBlock = genuineByBlock(files);
+    Map<Long, VouchedFrames> byBlock = genuineByBlock(files);
     List<NamedFile> bare = new ArrayList<>(files.size());
     for (NamedFile file : files) {
       FileData data = file.getData();
       for (Extent extent : data.getExtentsList()) {
-        if (!covers(byBlock.getOrDefault(extent.getBlock(), List.of()), extent)) {
+        VouchedFrames vouched = byBlock.get(extent.getBlock());
+        if (vouched == null || !vouched.include(extent)) {
           throw new RoostException(
               ErrorCode.INVALID,
               """
-              Cannot save %s: its writer has no receipt for the bytes from %d in block %s. \
+              Cannot save %s: its writer has no receipt for whole frames from %d in block %s. \
               Nothing was saved. Write it again\
               """
                   .formatted(
@@ -79,27 +74,14 @@ public final class ReceiptCheck {
     return bare;
   }
 
-  private Map<Long, List<WriteReceipt>> genuineByBlock(List<NamedFile> files) {
-    Set<WriteReceipt> offered = new HashSet<>();
-    files.forEach(file -> offered.addAll(file.getData().getReceiptsList()));
-    Map<Long, List<WriteReceipt>> byBlock = new HashMap<>();
-    for (WriteReceipt receipt : offered) {
-      if (receipts.isGenuine(receipt)) {
-        byBlock.computeIfAbsent(receipt.getBlock(), _ -> new ArrayList<>()).add(receipt);
-      }
-    }
-    byBlock.values().forEach(inBlock -> inBlock.sort(BY_START));
-    return byBlock;
-  }
-
-  /** An extent runs over several sessions if its writer borrowed the same block again. */
-  private static boolean covers(List<WriteReceipt> inOrder, Extent extent) {
-    long covered = extent.getOffset();
-    for (WriteReceipt receipt : inOrder) {
-      if (receipt.getStart() <= covered) {
-        covered = Math.max(covered, receipt.getEnd());
-      }
-    }
-    return covered >= Frames.storedEnd(extent);
+  private Map<Long, VouchedFrames> genuineByBlock(List<NamedFile> files) {
+    return files.stream()
+        .flatMap(file -> file.getData().getReceiptsList().stream())
+        .distinct()
+        .filter(receipts::isGenuine)
+        .collect(
+            Collectors.groupingBy(
+                WriteReceipt::getBlock,
+                Collectors.collectingAndThen(Collectors.toList(), VouchedFrames::new)));
   }
 }

@@ -130,6 +130,7 @@ final class Hop {
                   .formatted(Frames.blockName(place.getBlock()), copy.end() + good));
         }
         ByteBuffer frames = buffer.slice(0, good);
+        upstream.received(frames, copy.end());
         CompletableFuture<?> written = copy.startAppend(frames);
         try {
           forward(lastPiece ? step : WriteStep.getDefaultInstance(), frames);

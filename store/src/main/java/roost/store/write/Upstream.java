@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.WriteAck;
@@ -18,18 +18,18 @@ final class Upstream {
 
   private final Exchange exchange;
   private final String rack;
-  private final LongFunction<WriteReceipt> receiptUpTo;
+  private final @Nullable SessionReceipts receipts;
   private final ReentrantLock sending = new ReentrantLock();
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
   private volatile WriteAck failure = WriteAck.getDefaultInstance();
 
   /** For the member before this one, which needs no receipts. */
   Upstream(Exchange exchange, String rack) {
-    this(exchange, rack, _ -> WriteReceipt.getDefaultInstance());
+    this(exchange, rack, null);
   }
 
-  Upstream(Exchange exchange, String rack, LongFunction<WriteReceipt> receiptUpTo) {
-    this.receiptUpTo = receiptUpTo;
+  Upstream(Exchange exchange, String rack, @Nullable SessionReceipts receipts) {
+    this.receipts = receipts;
     this.exchange = exchange;
     this.rack = rack;
   }
@@ -42,11 +42,19 @@ final class Upstream {
     return rack;
   }
 
+  /** Takes the frames that it has sent, once they are verified. */
+  void received(ByteBuffer frames, long offset) throws RoostException {
+    if (receipts != null) {
+      receipts.note(frames, offset);
+    }
+  }
+
   void acknowledge(long offset) {
     send(
         WriteAck.newBuilder()
             .setSyncedOffset(offset)
-            .setReceipt(receiptUpTo.apply(offset))
+            .setReceipt(
+                receipts == null ? WriteReceipt.getDefaultInstance() : receipts.upTo(offset))
             .build());
   }
 

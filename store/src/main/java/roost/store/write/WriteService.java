@@ -106,10 +106,7 @@ public final class WriteService {
             .addAllPipeline(grant.getPipelineList())
             .build();
     Upstream writer =
-        new Upstream(
-            exchange,
-            request.getRack(),
-            end -> receipts.issue(grant.getBlock(), grant.getOffset(), end));
+        new Upstream(exchange, request.getRack(), new SessionReceipts(receipts, grant));
     OptionalLong end = relay(place, writer);
     if (end.isPresent()) {
       openBlocks.giveBack(grant, end.getAsLong(), System.nanoTime());
