@@ -26,6 +26,12 @@ public final class Trees {
    * folders that a task has locked against their owner.
    */
   public static void delete(Path path) throws IOException {
+    empty(path);
+    Files.deleteIfExists(path);
+  }
+
+  /** Deletes all that a folder holds, in the same way. */
+  public static void empty(Path path) throws IOException {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
       File folder = path.toFile();
       if (!(folder.setReadable(true) && folder.setWritable(true) && folder.setExecutable(true))) {
@@ -39,6 +45,5 @@ public final class Trees {
         throw new IOException("Cannot list " + path, e);
       }
     }
-    Files.deleteIfExists(path);
   }
 }

@@ -47,6 +47,18 @@ class CutsTest {
   }
 
   @Test
+  void copiesThatAreCutOffDoNotCountAndAreNotRepaired() throws RoostException {
+    TestCluster cluster = new TestCluster(3, 3, 1);
+    cluster.write("r2w2");
+    cluster.cut = (from, to) -> from.equals("r2w2") || to.equals("r2w2");
+    cluster.workers.get("r2w2").lost.addAll(List.of("r2w1", "r1w3"));
+    cluster.run(2 * TestCluster.REPAIR_SECONDS);
+
+    assertThat(cluster.health().getUnderReplicated()).isEqualTo(1);
+    assertThat(cluster.steps).isEmpty();
+  }
+
+  @Test
   void aWorkerThatIsDeadOrHasJustReturnedIsNotCutOff() throws RoostException {
     TestCluster cluster = new TestCluster(3, 3, 1);
     cluster.cut = (_, to) -> to.equals("r1w1");

@@ -1,8 +1,10 @@
 package roost.runner;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import roost.folders.Room;
 import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
@@ -52,7 +55,9 @@ final class Runner {
     this.id = id;
     this.machine = machine;
     this.halt = halt;
-    classes = new JobClasses(WorkerFolder.runnerJar(machine.folder().disks().getFirst(), id));
+    List<Path> places =
+        machine.folder().disks().stream().map(disk -> WorkerFolder.runnerJar(disk, id)).toList();
+    classes = new JobClasses(Room.inTurn(places, id));
   }
 
   /** Takes orders until the session breaks. */

@@ -20,6 +20,7 @@ import roost.store.read.ReadService;
 import roost.store.reconcile.Reconciler;
 import roost.store.write.WriteService;
 import roost.throttle.Throttle;
+import roost.wire.AwakeClock;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -62,8 +63,13 @@ public final class BlockStore implements AutoCloseable {
   private final Thread heartbeatThread;
 
   private volatile LongSupplier evictableBytes = () -> 0;
+  private volatile LongSupplier keptInUse = () -> 0;
+  private volatile long keptInUseBytes;
   private volatile long freeBytes;
   private volatile long capacityBytes;
+  private final AwakeClock awake =
+      new AwakeClock(CHORE_INTERVAL.multipliedBy(2), System.nanoTime());
+  private volatile long virtualThreadRanAt;
 
   private BlockStore(
       LocalWorker localWorker, DiskSet disks, Registration registration, MetaClient meta)
@@ -114,6 +120,11 @@ public final class BlockStore implements AutoCloseable {
   /** Counts these bytes as free: they give way to blocks, so they never count against a write. */
   public void countAsFree(LongSupplier bytes) {
     evictableBytes = bytes;
+  }
+
+  /** Reports these bytes of kept output, which running jobs use and which give way afterwards. */
+  public void countAsKeptInUse(LongSupplier bytes) {
+    keptInUse = bytes;
   }
 
   /**
@@ -169,6 +180,7 @@ public final class BlockStore implements AutoCloseable {
     heartbeats.beat();
     reconciler.adoptFolders();
     heartbeatThread.start();
+    repeat(Duration.ZERO, CHORE_INTERVAL, () -> virtualThreadRanAt = awake.nanos());
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(Duration.ZERO, CHORE_INTERVAL, ids::refresh);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
@@ -180,11 +192,12 @@ public final class BlockStore implements AutoCloseable {
     Space.Room room = localWorker.disk().call(localWorker.space()::measure);
     capacityBytes = room.totalBytes();
     freeBytes = room.freeBytes() + evictableBytes.getAsLong();
+    keptInUseBytes = keptInUse.getAsLong();
   }
 
   private Heartbeat report() {
     long now = System.nanoTime();
-    boolean hung = localWorker.disk().isHung(now) || disks.isHung(now);
+    boolean hung = localWorker.disk().isHung(now) || disks.isHung(now) || isParalysed(now);
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setWorker(localWorker.self().getName())
@@ -192,12 +205,18 @@ public final class BlockStore implements AutoCloseable {
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)
+            .setKeptInUseBytes(keptInUseBytes)
             .setCapacityBytes(capacityBytes)
             .addAllLostDisks(disks.lost())
             .addAllOpenBlocks(writes.openBlocks());
     reconciler.report(heartbeat);
     ids.report(heartbeat);
     return heartbeat.build();
+  }
+
+  /** Connections run on virtual threads, and all of those stop if enough wait for a disk. */
+  private boolean isParalysed(long now) {
+    return awake.advance(now) - virtualThreadRanAt > Disk.HUNG_NANOS;
   }
 
   private void obey(HeartbeatReply reply) {

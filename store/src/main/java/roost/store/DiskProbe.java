@@ -7,9 +7,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import roost.folders.WorkerFolder;
+import roost.folders.Presence;
 
 /** Tells a disk that has gone or broken from one that is only full. */
 final class DiskProbe {
@@ -21,12 +20,11 @@ final class DiskProbe {
   private DiskProbe() {}
 
   /** Fails unless the folder is still there and can be written. Only a write reaches the device. */
-  static void check(Path root, boolean write) throws IOException {
-    try {
-      Files.size(root.resolve(WorkerFolder.IDENTITY));
-    } catch (NoSuchFileException e) {
-      throw new IOException("it was emptied or unmounted", e);
+  static void check(Presence folder, boolean write) throws IOException {
+    if (folder.isGone()) {
+      throw new IOException("it was emptied or unmounted");
     }
+    Path root = folder.root();
     try (FileChannel file = FileChannel.open(root.resolve(FILE), CREATE, WRITE)) {
       if (write) {
         file.write(ByteBuffer.allocate(1), 0);

@@ -138,7 +138,7 @@ public final class DiskSet implements Closeable {
               .formatted(name, String.join("; ", lost())));
     }
     lost().forEach(disk -> LOG.error("Running without the disk of {}", disk));
-    watch.start(folder().disks());
+    watch.start(claims.stream().map(FolderClaim::presence).toList());
   }
 
   private List<FolderIdentity> identities() {
@@ -149,7 +149,7 @@ public final class DiskSet implements Closeable {
   private void clearScratch() throws RoostException {
     DiskSteps clearing = new DiskSteps(claims, FolderClaim::clearScratch);
     while (!clearing.await(claims, patience)) {
-      onEach(claim -> DiskProbe.check(claim.root(), true));
+      onEach(claim -> DiskProbe.check(claim.presence(), true));
     }
     dropFailed(clearing);
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import roost.folders.Presence;
 import roost.store.disk.Disk;
 
 /**
@@ -28,14 +29,14 @@ final class DiskWatch {
   record Failure(Path folder, String cause) {}
 
   private final CompletableFuture<Failure> failure = new CompletableFuture<>();
-  private final Map<Path, Long> probingSince = new ConcurrentHashMap<>();
+  private final Map<Presence, Long> probingSince = new ConcurrentHashMap<>();
   private volatile boolean stopped;
 
   CompletableFuture<Failure> failure() {
     return failure;
   }
 
-  void start(List<Path> disks) {
+  void start(List<Presence> disks) {
     AtomicLongArray looks = new AtomicLongArray(disks.size());
     for (int i = 0; i < disks.size(); i++) {
       int own = i;
@@ -51,7 +52,7 @@ final class DiskWatch {
     stopped = true;
   }
 
-  private void watch(List<Path> disks, int own, AtomicLongArray looks) {
+  private void watch(List<Presence> disks, int own, AtomicLongArray looks) {
     long[] lastSeen = new long[disks.size()];
     int[] unchanged = new int[disks.size()];
     while (rest()) {
@@ -68,7 +69,7 @@ final class DiskWatch {
   }
 
   /** A second try tells a broken disk from, say, a process that was briefly out of descriptors. */
-  private void look(Path disk, boolean write) {
+  private void look(Presence disk, boolean write) {
     probingSince.put(disk, System.nanoTime());
     try {
       DiskProbe.check(disk, write);
@@ -85,9 +86,9 @@ final class DiskWatch {
     }
   }
 
-  private void fail(Path disk, String cause) {
+  private void fail(Presence disk, String cause) {
     if (!stopped) {
-      failure.complete(new Failure(disk, cause));
+      failure.complete(new Failure(disk.root(), cause));
     }
   }
 

@@ -1,5 +1,6 @@
 package roost.store;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -12,6 +13,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.folders.Presence;
 import roost.folders.Syncs;
 import roost.folders.Trees;
 import roost.folders.WorkerFolder;
@@ -45,6 +48,7 @@ final class FolderClaim implements Closeable {
   private final Path root;
   private final FolderIdentity identity;
   private volatile @Nullable FileChannel lock;
+  private volatile @Nullable Presence presence;
 
   FolderClaim(Path root, String name) {
     this.root = root;
@@ -117,6 +121,12 @@ final class FolderClaim implements Closeable {
       Syncs.syncWithParents(root);
       identity.save();
     }
+    presence = new Presence(root);
+  }
+
+  /** Only once it has been identified. */
+  Presence presence() {
+    return Objects.requireNonNull(presence);
   }
 
   /** Makes the folder ready for use. */
@@ -126,15 +136,20 @@ final class FolderClaim implements Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    try {
+      Files.createDirectories(WorkerFolder.tasks(root));
+    } catch (IOException e) {
+      LOG.warn("Tasks will do without {}: {}", root, DiskSet.cause(e));
+    }
     Syncs.sync(root);
-    DiskProbe.check(root, true);
+    DiskProbe.check(presence(), true);
   }
 
   /** What a task left may be impossible to delete, and that is no fault of the disk. */
   void clearScratch() throws IOException {
     Path scratch = WorkerFolder.scratch(root);
     try {
-      Trees.delete(scratch);
+      emptyScratch();
     } catch (IOException first) {
       // Or a thread of the last incarnation added a file. It can't follow to the new name.
       Path aside = Files.move(scratch, root.resolve("scratch." + UUID.randomUUID()), ATOMIC_MOVE);
@@ -145,6 +160,21 @@ final class FolderClaim implements Closeable {
             "Cannot delete what a task left in {}. Remove it with rm -rf: {}",
             aside,
             DiskSet.cause(e));
+      }
+    }
+  }
+
+  /** The tasks' folder stays, since a full disk may refuse to make it again. */
+  private void emptyScratch() throws IOException {
+    Path tasks = WorkerFolder.tasks(root);
+    if (!Files.isDirectory(tasks, NOFOLLOW_LINKS)) {
+      Trees.delete(WorkerFolder.scratch(root));
+      return;
+    }
+    Trees.empty(tasks);
+    for (Path entry : Trees.list(WorkerFolder.scratch(root))) {
+      if (!entry.equals(tasks)) {
+        Trees.delete(entry);
       }
     }
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -180,6 +181,21 @@ class DiskSetTest {
   }
 
   @Test
+  void aStartEmptiesTheTasksFolderWithoutMakingItAnew() throws IOException {
+    acquire("w1", root).close();
+    Path tasks = Files.createDirectories(WorkerFolder.tasks(root));
+    Files.createFile(tasks.resolve("left"));
+    Path cache = Files.createFile(tasks.resolveSibling("cache"));
+    try (DirectoryStream<Path> held = Files.newDirectoryStream(tasks)) {
+      acquire("w1", root).close();
+
+      Files.createFile(tasks.resolve("new"));
+      assertThat(held.iterator()).toIterable().containsExactly(tasks.resolve("new"));
+    }
+    assertThat(cache).doesNotExist();
+  }
+
+  @Test
   void whatATaskLeftBehindNeverCostsTheDisk() throws Exception {
     acquire("w1", root).close();
     Path work = Files.createDirectories(WorkerFolder.tasks(root).resolve("work"));
@@ -189,7 +205,7 @@ class DiskSetTest {
         .isZero();
     try (DiskSet disks = acquire("w1", root)) {
       assertThat(disks.lost()).isEmpty();
-      assertThat(WorkerFolder.scratch(root)).doesNotExist();
+      assertThat(WorkerFolder.tasks(root)).isEmptyDirectory();
     } finally {
       new ProcessBuilder("rm", "-rf", root.toString()).start().waitFor();
     }

@@ -117,10 +117,12 @@ class SeveralDisksTest {
     cluster.start("a1");
     for (Path disk : List.of(first, second)) {
       Files.move(disk, Path.of(disk + ".away"));
-      Files.createDirectory(disk);
+      // As a start without the disk leaves it on the mount point.
+      Files.createFile(Files.createDirectory(disk).resolve(WorkerFolder.IDENTITY));
     }
     assertThatThrownBy(() -> cluster.write(100)).hasMessageContaining("has gone");
     assertThat(List.of(first, second)).allMatch(disk -> !Files.exists(WorkerFolder.blocks(disk)));
+    assertThat(cluster.node("a2").claim().loss()).succeedsWithin(TestCluster.TIMEOUT);
   }
 
   private void awaitAllReadable() throws Exception {

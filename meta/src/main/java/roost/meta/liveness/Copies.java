@@ -50,10 +50,12 @@ public final class Copies {
         || damaged(holders, group).stream().anyMatch(block -> of(block, holders, group) <= 1);
   }
 
+  /** Copies that are cut off start no repair, but readers can't count on them. */
   public Health health(LongPredicate hasLiveBytes) {
     Health.Builder health = Health.newBuilder();
     for (GroupRecord group : topology.groups()) {
-      List<String> holders = serving(group);
+      List<String> holders =
+          serving(group).stream().filter(name -> !roster.cutOff().contains(name)).toList();
       long others = group.getLiveBlocks();
       long most = hasUnsteady(holders) ? Groups.COPIES - 1 : Groups.COPIES;
       for (long block : damaged(holders, group)) {

@@ -11,6 +11,7 @@ import roost.meta.leader.Controller;
 import roost.meta.namespace.TrashListing;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
+import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Health;
 import roost.wire.proto.Objections;
 import roost.wire.proto.WorkerList;
@@ -23,6 +24,7 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     server.handle(MetaMethods.WORKERS, _ -> workers());
     server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
     server.handle(MetaMethods.HEALTH, _ -> health());
+    server.handle(WatchMethods.LATEST_HEALTH, _ -> latestHealth(leadership.term()));
   }
 
   private WorkerList workers() throws RoostException {
@@ -50,6 +52,10 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
   private Health health() throws RoostException, InterruptedException {
     Term current = leadership.term();
     current.awaitFreshReports();
+    return latestHealth(current);
+  }
+
+  private Health latestHealth(Term current) throws RoostException {
     try (View.Snapshot snapshot = log.readLatest()) {
       return current
           .call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes))

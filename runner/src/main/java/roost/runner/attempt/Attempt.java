@@ -15,6 +15,7 @@ import roost.api.PerTask;
 import roost.api.Pipeline;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
+import roost.folders.Room;
 import roost.folders.Trees;
 import roost.shuffle.records.KeyGroups;
 import roost.wire.FileRuns;
@@ -62,8 +63,8 @@ public final class Attempt {
     this.machine = machine;
     this.job = job;
     this.launch = launch;
-    List<String> onEachDisk = job.setup().getScratchFoldersList();
-    folder = Path.of(onEachDisk.get(launch.getAttempt().getTask() % onEachDisk.size()), name());
+    List<Path> onEachDisk = job.setup().getScratchFoldersList().stream().map(Path::of).toList();
+    folder = Room.inTurn(onEachDisk, launch.getAttempt().getTask()).resolve(name());
     outputFiles = new OutputFiles(machine.client(), faults, progress, folder);
     context = new AttemptContext(this, List.of());
   }

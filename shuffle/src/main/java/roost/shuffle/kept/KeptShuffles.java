@@ -1,6 +1,7 @@
 package roost.shuffle.kept;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,10 +60,16 @@ public final class KeptShuffles {
     for (Path disk : disks.roots()) {
       try (Stream<Path> folders = Files.list(Files.createDirectories(WorkerFolder.kept(disk)))) {
         folders.forEach(folder -> names.add(folder.getFileName().toString()));
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Cannot list what is kept on {}: {}", disk, e.toString());
       }
     }
     for (String name : names) {
-      load(name);
+      try {
+        load(name);
+      } catch (IOException e) {
+        LOG.warn("Cannot remove all of kept/{}: {}", name, e.toString());
+      }
     }
     disks.whenFull(this::evictOne);
   }

@@ -42,6 +42,7 @@ final class Nemesis {
     faults.add(() -> restart(anyMachine()));
     Stream.<Runnable>of(
             () -> restartTwice(anyMachine()),
+            () -> serveOnlyInSpells(anyMachine(), 8),
             () -> pause(anyMachine()),
             () -> cutOff(someNodes()),
             () -> cutOff(anyRack().stream().map(Machine::name).toList()),
@@ -116,6 +117,16 @@ final class Nemesis {
     }
   }
 
+  private void serveOnlyInSpells(Machine machine, int spells) {
+    if (spells > 0 && !stopped) {
+      world.note(() -> "FAULT " + machine.name() + " exits soon after its start");
+      machine.crash();
+      machine.start();
+      world.after(
+          world.between(100 * MILLI, 4 * SECOND), () -> serveOnlyInSpells(machine, spells - 1));
+    }
+  }
+
   private void cutAllPower() {
     if (world.chance(0.3)) {
       cluster.meta.depose(MetaService.Fate.CRASHED, 0);
@@ -174,7 +185,11 @@ final class Nemesis {
   private void destroy(Machine machine) {
     if (cluster.survivors().size() > 3) {
       world.note(() -> "FAULT " + machine.name() + " is lost for good");
-      machine.destroy();
+      if (world.chance(0.5)) {
+        machine.failToStartForEver();
+      } else {
+        machine.destroy();
+      }
     }
   }
 

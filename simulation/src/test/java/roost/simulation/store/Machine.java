@@ -1,5 +1,7 @@
 package roost.simulation.store;
 
+import static roost.simulation.world.World.SECOND;
+
 import roost.simulation.world.Node;
 import roost.wire.proto.WorkerInfo;
 
@@ -49,6 +51,18 @@ public final class Machine {
     crash();
     disk.restore(new Disk.Image());
     lostForGood = true;
+  }
+
+  /** From now on each of its processes exits once it has registered, and another is started. */
+  public void failToStartForEver() {
+    destroy();
+    restartInVain();
+  }
+
+  private void restartInVain() {
+    node().kill();
+    store = new Store(machines, this);
+    machines.meta.world.after(machines.meta.world.between(SECOND, 6 * SECOND), this::restartInVain);
   }
 
   public boolean isLostForGood() {

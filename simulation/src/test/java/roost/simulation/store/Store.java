@@ -63,6 +63,11 @@ final class Store {
   }
 
   private void serve(Registration registration) {
+    if (machine.isLostForGood()) {
+      node.world.reach(RarePath.WORKER_EXITED_AFTER_REGISTERING);
+      node.kill();
+      return;
+    }
     incarnation = registration.getIncarnation();
     clusterId = registration.getClusterId();
     machine.registered();

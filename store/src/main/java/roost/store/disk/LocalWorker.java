@@ -3,6 +3,9 @@ package roost.store.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import roost.folders.Presence;
 import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
 import roost.wire.proto.GroupLocation;
@@ -11,10 +14,23 @@ import roost.wire.proto.WorkerInfo;
 
 /** The worker that a part of the store runs on: its labels, its folders and its disks. */
 public record LocalWorker(
-    WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle, Space space) {
+    WorkerInfo self,
+    WorkerFolder folder,
+    Disk disk,
+    Throttle throttle,
+    Space space,
+    List<Presence> roots) {
   public LocalWorker(WorkerInfo self, WorkerFolder folder, Disk disk, Throttle throttle)
       throws IOException {
-    this(self, folder, disk, throttle, new Space(folder));
+    this(self, folder, disk, throttle, new Space(folder), presences(folder));
+  }
+
+  private static List<Presence> presences(WorkerFolder folder) throws IOException {
+    List<Presence> roots = new ArrayList<>();
+    for (Path root : folder.disks()) {
+      roots.add(new Presence(root));
+    }
+    return roots;
   }
 
   /** The file to read a block from, which need not exist. */
@@ -33,9 +49,9 @@ public record LocalWorker(
 
   /** Refuses on the bare mount point of a disk that has gone. Runs on the disk's threads. */
   public Path makeFolderFor(Path file) throws IOException {
-    for (Path root : folder.disks()) {
-      if (file.startsWith(root) && !Files.exists(root.resolve(WorkerFolder.IDENTITY))) {
-        throw new IOException("The disk of " + root + " has gone");
+    for (Presence own : roots) {
+      if (file.startsWith(own.root()) && own.isGone()) {
+        throw new IOException("The disk of " + own.root() + " has gone");
       }
     }
     Files.createDirectories(file.resolveSibling(""));

@@ -1,5 +1,7 @@
 package roost.store.disk;
 
+import static roost.folders.Room.CROWDED_FACTOR;
+
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -13,9 +15,6 @@ import roost.wire.Frames;
 
 /** The room on a worker's disks, and which of them takes the next block. Thread-safe. */
 public final class Space {
-  /** A disk sits out while another has this many times its room, so that all fill up together. */
-  private static final int CROWDED_FACTOR = 8;
-
   /** Of all disks. Folders that share a file system count once. */
   public record Room(long freeBytes, long totalBytes) {}
 

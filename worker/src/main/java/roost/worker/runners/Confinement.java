@@ -90,7 +90,10 @@ public record Confinement(
     }
     for (Path disk : worker.disks()) {
       rules.put(real(disk), "read-only");
-      rules.put(real(Files.createDirectories(WorkerFolder.tasks(disk))), "writable");
+      // A full disk may lack the folder, and tasks then do without that disk.
+      if (Files.isDirectory(WorkerFolder.tasks(disk))) {
+        rules.put(real(WorkerFolder.tasks(disk)), "writable");
+      }
     }
     if (uplinkFile != null) {
       rules.put(real(uplinkFile), "writable");
