@@ -33,7 +33,17 @@ public final class Main {
 
   public static void main(String[] args) {
     HeadStart.begin();
-    System.exit(run(args));
+    WatchedOutput out = WatchedOutput.install();
+    int exitCode = 0;
+    try {
+      ProcessText.requireUtf8(args);
+      exitCode = run(args);
+      out.requireWritten();
+    } catch (IOException | IllegalArgumentException e) {
+      int late = failed(e);
+      exitCode = exitCode == 0 ? late : exitCode;
+    }
+    System.exit(exitCode);
   }
 
   /** Runs one command in this JVM, and returns its exit code. */

@@ -3,6 +3,7 @@ package roost.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
@@ -76,9 +77,14 @@ public final class RoostInputStream extends InputStream {
     if (length == 0 || position == size()) {
       return length == 0 ? 0 : -1;
     }
-    int count = reader().read(position, into, offset, length);
-    position += count;
-    return count;
+    try {
+      int count = reader().read(position, into, offset, length);
+      position += count;
+      return count;
+    } catch (IOException e) {
+      endStretch(); // A page that failed stays failed.
+      throw e;
+    }
   }
 
   @Override
@@ -110,10 +116,38 @@ public final class RoostInputStream extends InputStream {
     while (position < size()) {
       FileReader reader = reader();
       long end = stretch == null ? size() : stretch.end();
-      reader.transferTo(position, end, target);
-      position = end;
+      try {
+        reader.transferTo(position, end, new Advancing(target));
+      } catch (IOException e) {
+        endStretch();
+        throw e;
+      }
     }
     return position - start;
+  }
+
+  /** Moves the stream with each write, so that a retry after a failure repeats no byte. */
+  private final class Advancing implements WritableByteChannel {
+    private final WritableByteChannel target;
+
+    Advancing(WritableByteChannel target) {
+      this.target = target;
+    }
+
+    @Override
+    public int write(ByteBuffer bytes) throws IOException {
+      int count = target.write(bytes);
+      position += count;
+      return count;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return target.isOpen();
+    }
+
+    @Override
+    public void close() {}
   }
 
   @Override

@@ -7,7 +7,8 @@ import java.io.OutputStream;
  * Writes one new file. For one thread at a time. After a failed write or an {@link #abort}, nothing
  * of the file is ever saved.
  *
- * <p>Closing saves what was written, so when your own source fails, call {@link #abort} first.
+ * <p>Closing saves what was written, so when your own source fails, call {@link #abort} first. Once
+ * a close has failed, every later one does.
  */
 public abstract class RoostOutputStream extends OutputStream {
   private final byte[] single = new byte[1];

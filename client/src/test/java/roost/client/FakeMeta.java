@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import roost.client.cluster.RoostPaths;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -30,6 +31,7 @@ import roost.wire.proto.ListPage;
 import roost.wire.proto.ListRequest;
 import roost.wire.proto.Locations;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Occupants;
 import roost.wire.proto.Reply;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.StatReply;
@@ -68,6 +70,7 @@ final class FakeMeta {
     server.handle(MetaMethods.LOG_CLOCK, _ -> Reply.getDefaultInstance());
     server.handle(MetaMethods.MUTATE, command -> create(command.getCreateFiles()));
     server.handle(MetaMethods.STAT, request -> stat(request.getPath()));
+    server.handle(MetaMethods.OCCUPANTS, paths -> occupants(paths.getPathsList()));
     server.stream(MetaMethods.LIST, this::list);
     server.handle(
         MetaMethods.MAKE_ROOM,
@@ -155,6 +158,20 @@ final class FakeMeta {
           Entry.newBuilder().setPath(file.getPath()).setData(file.getData()).build());
     }
     return Reply.getDefaultInstance();
+  }
+
+  private Occupants occupants(List<String> paths) {
+    Occupants.Builder reply = Occupants.newBuilder();
+    for (int i = 0; i < paths.size(); i++) {
+      String path = paths.get(i);
+      for (String at = path; !at.equals("/"); at = RoostPaths.parent(at)) {
+        Entry entry = entries.get(at);
+        if (entry != null && (at.equals(path) || !entry.getFolder())) {
+          reply.putEntries(i, entry);
+        }
+      }
+    }
+    return reply.build();
   }
 
   private StatReply stat(String path) throws RoostException {

@@ -25,6 +25,12 @@ class ListingTest extends ClusterTestBase {
     assertFails(ErrorCode.UNAVAILABLE, "incomplete", this::list);
   }
 
+  @Test
+  void isIncompleteIfItsFolderWentDuringABreak() {
+    cluster.meta.onListingBreak.set(() -> cluster.meta.entries.remove("/d"));
+    assertFails(ErrorCode.UNAVAILABLE, "incomplete", this::list);
+  }
+
   private List<String> list() throws IOException {
     List.of("/d/a", "/d/b", "/d/c", "/d/d").forEach(cluster.meta::addFolder);
     List<String> paths = new ArrayList<>();

@@ -130,6 +130,39 @@ class TreeTest extends ClusterTestBase {
   }
 
   @Test
+  void noFileThatChangesMeanwhileIsSavedAloneOrInATree() throws IOException {
+    Path file = file("d/f", 1000);
+    Progress meddler =
+        new Progress() {
+          @Override
+          protected void advanced() {
+            assertThat(file.toFile().setLastModified(bytesCopied())).isTrue();
+          }
+        };
+    assertFails(ErrorCode.INTERNAL, "changed while", () -> client.put(file, "/f", meddler));
+    assertFails(ErrorCode.INTERNAL, "changed while", () -> client.put(source, "/t", meddler));
+    assertThat(cluster.meta.entries).containsOnlyKeys("/", "/t", "/t/d");
+  }
+
+  @Test
+  void aFolderWhoseEntriesAreAllLeftOutIsKept() throws IOException {
+    Files.createSymbolicLink(
+        Files.createDirectory(source.resolve("d")).resolve("link"), Path.of("no"));
+    assertFails(ErrorCode.INTERNAL, "Left out 1", () -> client.put(source, "/t"));
+    assertThat(client.exists("/t/d")).isTrue();
+  }
+
+  @Test
+  void aFileInPlaceOfAParentIsFoundBeforeTheUpload() throws IOException {
+    write(client, "/file", bytes(1));
+    cluster.workers.forEach(worker -> worker.writes.clear());
+    Path local = file("f", 10);
+    assertFails(ErrorCode.ALREADY_EXISTS, "/file already", () -> client.put(local, "/file/x"));
+    assertFails(ErrorCode.ALREADY_EXISTS, "/file already", () -> client.put(source, "/file/x"));
+    assertThat(cluster.workers).allMatch(worker -> worker.writes.isEmpty());
+  }
+
+  @Test
   void aClashFailsBeforeAnyUploadButFoldersMerge() throws IOException {
     write(client, "/t/d/old", bytes(1));
     file("d/new", 2);

@@ -3,6 +3,7 @@ package roost.s3;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpFields;
@@ -80,13 +81,17 @@ final class ObjectGet {
    * Whether the file is not the one that the client names by tag or time. Null if it names none.
    */
   private @Nullable Boolean differs(HttpHeader byTag, HttpHeader byTime) {
-    List<String> tags = asked.getCSV(byTag, false);
+    List<String> tags = asked.getValuesList(byTag);
     if (!tags.isEmpty()) {
-      return !tags.contains("*") && !tags.contains(etag.replace("\"", ""));
+      return Stream.of(String.join(",", tags).replace("\"", "").split(",", -1))
+          .map(String::strip)
+          .map(tag -> byTag == HttpHeader.IF_NONE_MATCH ? tag.replaceFirst("^W/", "") : tag)
+          .noneMatch(tag -> tag.equals("*") || etag.equals('"' + tag + '"'));
     }
+    // An older file may have been moved into place, so any other time is a change.
     String time = asked.get(byTime);
     long millis = time == null ? -1 : HttpDateTime.parseToEpoch(time);
-    return millis < 0 ? null : Stored.modified(file).toEpochMilli() > millis;
+    return millis < 0 ? null : Stored.modified(file).toEpochMilli() != millis;
   }
 
   /** Like S3, it sends the whole file unless there is one well-formed range. */

@@ -26,7 +26,7 @@ final class CommandCombiner implements Combiner<Bytes, Bytes>, AutoCloseable {
       throws IOException {
     if (command == null) {
       // A combiner that sums in a hash table writes its keys in any order.
-      String thenSort = "{ " + combiner + "\n} | LC_ALL=C sort -s -t '\t' -k1,1";
+      String thenSort = "{ " + combiner + "\n} | LC_ALL=C command -p sort -s -t '\t' -k1,1";
       ProcessBuilder process = shell.prepare(thenSort, List.of(), null);
       String input = "the output of map " + context.task();
       command = shell.start(process, combiner, input, in -> Lines.emit(in, out));

@@ -3,6 +3,7 @@ package roost.stream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.Emitter;
@@ -30,14 +31,15 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
   @Override
   public void map(Split split, Emitter<Bytes, Bytes> out) throws IOException {
     switch (spec.feed()) {
-      case LINES -> feed(split, command != null ? command : start(context.inputs(), null, out));
+      case LINES -> feed(split, context::inputs, out);
       case LINES_PER_FILE -> {
-        feed(split, start(List.of(split.path()), null, out));
+        feed(split, () -> List.of(split.path()), out);
         finish(out);
       }
       case WHOLE_FILES -> {
-        InputCopy copy = InputCopy.of(split, shell.folder().resolve(".roost-input"));
-        start(List.of(split.path()), copy.path(), out).finish();
+        InputCopy copy = InputCopy.of(split, shell.folder());
+        start(List.of(split.path()), copy.path(), out);
+        finish(out);
         copy.verifyAndDelete();
       }
     }
@@ -47,6 +49,7 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
   public void finish(Emitter<Bytes, Bytes> out) throws IOException {
     if (command != null) {
       command.finish();
+      command = null;
     }
   }
 
@@ -74,16 +77,23 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
             .formatted(named, paths.size() - FILES_NAMED);
   }
 
-  private void feed(Split split, RunningCommand target) throws IOException {
-    if (target.wantsInput()) {
-      lines.openAnyCompression(split);
-      while (target.wantsInput() && lines.next()) {
-        target.stdin().write(lines.array(), lines.start(), lines.end() - lines.start());
-      }
+  /** A later split may own no line, as in a gzip file, and then starts no process. */
+  private void feed(Split split, Supplier<List<String>> paths, Emitter<Bytes, Bytes> out)
+      throws IOException {
+    if (command != null && !command.wantsInput()) {
+      return;
+    }
+    lines.openAnyCompression(split);
+    boolean more = lines.next();
+    if (!more && split.start() > 0) {
+      return;
+    }
+    RunningCommand target = command != null ? command : start(paths.get(), null, out);
+    for (; more; more = target.wantsInput() && lines.next()) {
+      target.stdin().write(lines.array(), lines.start(), lines.end() - lines.start());
     }
   }
 
-  /** Keeps the file's name, from which tools tell its format. */
   @Override
   public void close() {
     if (command != null) {

@@ -1,11 +1,14 @@
 package roost.stream;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -13,8 +16,12 @@ import roost.api.Split;
 
 /** A local copy of an input file, for a command that takes it whole. */
 record InputCopy(Path path, long size, FileTime written, long checksum) {
-  static InputCopy of(Split split, Path folder) throws IOException {
-    Files.createDirectories(folder);
+  /**
+   * Keeps the file's name, from which tools tell its format. Its folder is its own, so that an
+   * index made beside it is not found by the next file of that name.
+   */
+  static InputCopy of(Split split, Path workFolder) throws IOException {
+    Path folder = Files.createTempDirectory(workFolder, ".roost-input");
     Path path = folder.resolve(split.path().substring(split.path().lastIndexOf('/') + 1));
     byte[] buffer = new byte[Math.clamp(split.fileSize(), 1, 1 << 18)];
     CRC32C crc = new CRC32C();
@@ -41,6 +48,12 @@ record InputCopy(Path path, long size, FileTime written, long checksum) {
         }
       }
     }
-    Files.deleteIfExists(path);
+    Path folder = path.resolveSibling("");
+    if (Files.exists(folder)) {
+      try (Stream<Path> made = Files.walk(folder)) {
+        // What the command has made undeletable goes with the attempt.
+        made.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+      }
+    }
   }
 }

@@ -59,7 +59,9 @@ final class Shell {
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());
     boolean isMap = !role.equals("reducer");
     Map<String, String> environment = process.environment();
-    environment.merge("PATH", folder.toString(), (path, own) -> path + ":" + own);
+    // The same on every worker, and by the weakest variable, so that any --cmdenv overrides it.
+    environment.keySet().removeIf(name -> name.startsWith("LC_") || name.equals("LANGUAGE"));
+    environment.put("LANG", "C.UTF-8");
     environment.put("TMPDIR", folder.toString());
     environment.put("mapreduce_task_partition", Integer.toString(context.task()));
     environment.put("mapreduce_task_ismap", Boolean.toString(isMap));

@@ -11,15 +11,51 @@ shift 3
 trap 'kill -KILL -- "-$!"; exit 143' TERM
 
 set -m # The command gets a process group of its own.
-"$BASH" -c "eval \"\$1\"; shift; $roost_command" "$0" "$roost_watch" "$@" &
+# Shipped programs come first, but only for the command.
+PATH=$PWD:$PATH "$BASH" -c "eval \"\$1\"; shift; $roost_command" "$0" "$roost_watch" "$@" &
 set +m
-exec <&- >&-
+roost_input=$(readlink "/proc/$$/fd/0")
+exec <&-
 wait "$!" 2>/dev/null
 status=$?
 
-# Helpers such as `tee >(gzip)` may still be writing.
-for ((tenths = 0; status == 0 && tenths < 10; tenths++)); do
-  kill -0 -- "-$!" 2>/dev/null || break
+# Looks at the processes that the command left. Sets `left` to all that shows their work, `writer` if
+# one can still write output, and `busy` if one is at work or is fed by a pipe of the command's.
+survey() {
+  local process descriptor stat io
+  left='' writer='' busy=''
+  for process in /proc/[0-9]*; do
+    [[ $process != "/proc/$$" ]] || continue
+    [[ $process/fd/200 -ef $ROOST_COMMAND_MARKER || $process/fd/1 -ef /proc/$$/fd/1 ]] || continue
+    read -r stat <"$process/stat"
+    read -r -d '' io <"$process/io"
+    left+="$stat $io"
+    [[ ${stat##*) } == S* ]] || busy=1
+    for descriptor in "$process"/fd/*; do
+      [[ $descriptor -ef /proc/$$/fd/1 ]] || continue
+      writer=1
+      [[ ! -p $process/fd/0 || $(readlink "$process/fd/0") == "$roost_input" ]] || busy=1
+    done
+  done
+} 2>/dev/null
+
+# Helpers such as `tee >(gzip)` may still be writing. Time counts only while Roost keeps up with them.
+tenths=0 idle=0
+while ((status == 0)); do
+  before=${left-}
+  survey
+  [[ $left ]] || kill -0 -- "-$!" 2>/dev/null || break
+  if [[ $writer ]] && { read -r -t 0 <"/proc/$$/fd/1" || read -r -t 0 <"/proc/$$/fd/2"; }; then
+    idle=0
+  else
+    [[ $writer && ($busy || $left != "$before") ]] && idle=0
+    ((++idle <= 10)) || break
+    if ((++tenths > 300)); then
+      echo "roost: 30 s after the command's end, its background processes could still write output." \
+        "Use wait, or redirect their stdout." >&2
+      status=1
+    fi
+  fi
   sleep 0.1
 done
 if kill -KILL -- "-$!" 2>/dev/null && ((status == 0)); then

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.FileId;
@@ -31,8 +33,17 @@ final class FakeTask implements TaskContext, Emitter<Bytes, Bytes> {
   final List<String> log = Collections.synchronizedList(new ArrayList<>());
   final CountDownLatch statusSet = new CountDownLatch(1);
   final AtomicLong progress = new AtomicLong();
+  long splitStart;
+  Duration stall = Duration.ZERO;
   volatile String status = "";
-  private final ByteArrayOutputStream part = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream part =
+      new ByteArrayOutputStream() {
+        @Override
+        public synchronized void write(byte[] bytes, int offset, int length) {
+          LockSupport.parkNanos(size() == 0 ? stall.toNanos() : 0);
+          super.write(bytes, offset, length);
+        }
+      };
   private final Path folder;
 
   FakeTask(Path scratch) throws IOException {
@@ -43,14 +54,14 @@ final class FakeTask implements TaskContext, Emitter<Bytes, Bytes> {
   String map(StreamSpec spec) throws IOException {
     try (CommandMapper mapper = new CommandMapper(StreamSpec.fromArgs(spec.toArgs()), this)) {
       for (var file : files.entrySet()) {
-        mapper.map(new TextSplit(file.getKey(), file.getValue()), this);
+        mapper.map(new TextSplit(file.getKey(), file.getValue(), splitStart), this);
       }
       mapper.finish(this);
     }
     return part.toString(ISO_8859_1);
   }
 
-  private record TextSplit(String path, String text) implements Split {
+  private record TextSplit(String path, String text, long start) implements Split {
     @Override
     public long fileIndex() {
       return 0;
@@ -59,11 +70,6 @@ final class FakeTask implements TaskContext, Emitter<Bytes, Bytes> {
     @Override
     public long fileSize() {
       return text.length();
-    }
-
-    @Override
-    public long start() {
-      return 0;
     }
 
     @Override

@@ -1,22 +1,27 @@
 package roost.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.BadInputException;
 import roost.api.Bytes;
@@ -223,6 +228,58 @@ class StreamJobTest {
   @Test
   void aHelperThatOutlivesTheCommandBrieflyIsHeard() throws IOException {
     assertThat(task.map(mapOnly("cat > >(wc -l)"))).isEqualTo("500000\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tee >(tac) >/dev/null", "cat >in; tac in &"})
+  void aHelperIsHeardOutWhileStorageStalls(String mapper) throws IOException {
+    task.stall = Duration.ofSeconds(2);
+    assertThat(task.map(mapOnly(mapper)).length()).isEqualTo(MANY_LINES.length());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "echo late > >(sleep 1.5; cat)",
+        "echo late > >(exec setsid bash -c 'sleep 1.5; cat')",
+        "{ while ((SECONDS < 3)); do :; done; echo late; } &"
+      })
+  void aSlowHelperIsHeardOut(String mapper) throws IOException {
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("late\n");
+  }
+
+  @Test
+  void aWholeFileFindsNothingThatWasMadeBesideAnother() throws IOException {
+    task.files.put("/in/2/a", "");
+    String mapper = "ls \"${1%/*}\"; touch \"$1.tbi\"";
+    assertThat(task.map(new StreamSpec(mapper, "", "", Feed.WHOLE_FILES, true, List.of())))
+        .isEqualTo("a\na\n");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LINES", "LINES_PER_FILE"})
+  void aLaterSplitOfAGzipFileStartsNoProcess(Feed feed) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
+      out.write(MANY_LINES.getBytes(UTF_8));
+    }
+    task.files.put("/in/a", packed.toString(ISO_8859_1));
+    task.splitStart = 100;
+    assertThat(task.map(new StreamSpec("wc -l", "", "", feed, true, List.of()))).isEmpty();
+  }
+
+  @Test
+  void aShippedProgramComesFirstButNotForRoostsOwnSort() throws IOException {
+    Path script = Files.writeString(scratch.resolve("sort"), "#!/bin/sh\necho b; echo a");
+    Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("r-x------"));
+    task.references.put("sort", script);
+    assertThat(task.map(mapOnly("sort"))).isEqualTo("b\na\n");
+    StreamSpec spec = new StreamSpec("cat", "sort", "", Feed.LINES, false, List.of());
+    try (CommandCombiner combiner = new CommandCombiner(spec, task)) {
+      combiner.combine(Bytes.of("k"), List.of(Bytes.of("\n")), task);
+      combiner.finish(task);
+    }
+    assertThat(task.pairs).containsExactly("a|\n", "b|\n");
   }
 
   @ParameterizedTest

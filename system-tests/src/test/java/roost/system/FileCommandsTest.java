@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The file commands in a shell, with awkward pipes, descriptors and names. */
 class FileCommandsTest {
@@ -47,6 +49,87 @@ class FileCommandsTest {
       assertThat(rest.chars().filter(letter -> letter == 'a').count()).isEqualTo(3_999_999);
     }
     assertThat(cat.waitFor()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "roost put /dev/null $'/M\\xfcller'",
+        "mkdir $'\\xfc' && cd $'\\xfc' && roost get / copy; status=$?; rm -r \"$OLDPWD\"/*; exit $status",
+        "ROOST_CONF=$'\\xfc' roost ls /"
+      })
+  void bytesThatAreNotUtf8AreRefused(String script) throws Exception {
+    assertThat(run(script, 2)).contains("is not UTF-8");
+  }
+
+  @Test
+  void aRealReplacementCharacterIsAName() throws Exception {
+    run("c=$'\\xef\\xbf\\xbd'; roost put /dev/null /$c && roost rm /$c", 0);
+  }
+
+  @Test
+  void aClosedStdinIsNoInput() throws Exception {
+    run("roost put - /closed <&-", 1);
+    run("roost put /dev/stdin /closed <&-", 1);
+    run("roost ls /closed <&-", 3);
+  }
+
+  @Test
+  void aResultThatCannotBeWrittenFailsTheCommand() throws Exception {
+    assertThat(run("roost status --json >/dev/full", 1)).contains("No space left");
+    run("roost status --json >&-", 1);
+    run("set -o pipefail; roost status --json | true", 0);
+  }
+
+  @Test
+  void manyFilesFitUnderALongPath() throws Exception {
+    for (int i = 0; i < 2100; i++) {
+      Files.createFile(work.resolve("f" + i));
+    }
+    String path = ("/" + "n".repeat(999)).repeat(9);
+    cluster.ok("put", work, path);
+    cluster.ok("put", "--resume", work, path);
+    assertThat(cluster.ok("du", "--json", path).json().get("files").getAsInt()).isEqualTo(2100);
+  }
+
+  @Test
+  void aStreamedCommandsLocaleIsUtf8UnlessItIsGivenAnother() throws Exception {
+    String stream = "roost stream --input /latin --reduces 0 --mapper 'locale charmap' --output ";
+    run(
+        "echo | roost put - /latin && %s /usual && %s /given --cmdenv LANG=C"
+            .formatted(stream, stream),
+        0);
+    assertThat(cluster.ok("cat", "/usual", "/given").out()).isEqualTo("UTF-8\nANSI_X3.4-1968\n");
+  }
+
+  @Test
+  void aPlottedScanLeavesItsOutputAsTheJobWroteIt() throws Exception {
+    StringBuilder vcf =
+        new StringBuilder("##fileformat=VCFv4.2\n#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT");
+    StringBuilder calls = new StringBuilder("\n1 5 . A G . . . GT");
+    StringBuilder table = new StringBuilder("IID Y\n");
+    for (int sample = 0; sample < 40; sample++) {
+      vcf.append(" s" + sample);
+      calls.append(sample % 3 == 0 ? " 0/1" : " 0/0");
+      table.append("s" + sample + " " + sample % 7 + ".5\n");
+    }
+    Files.writeString(work.resolve("a.vcf"), (vcf + "" + calls + "\n").replace(' ', '\t'));
+    Files.writeString(work.resolve("y.tsv"), table.toString().replace(' ', '\t'));
+    cluster.ok("put", work, "/cohort");
+
+    run(
+        "roost scan --input /cohort/a.vcf --pheno /cohort/y.tsv --pheno-name Y --output /plotted --max-p 0.01 --plot .",
+        0);
+
+    assertThat(work.resolve("Y.qq.png")).exists();
+    cluster.ok("ls", "/plotted/_summary.points");
+  }
+
+  private String run(String script, int exitCode) throws Exception {
+    Process process = shell(script);
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(said).isEqualTo(exitCode);
+    return said;
   }
 
   private Process shell(String script) throws IOException {

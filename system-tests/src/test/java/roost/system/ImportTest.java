@@ -216,6 +216,7 @@ class ImportTest {
     TestCluster.Outcome outcome = cluster.roost("import", source, "/unmounted");
     assertThat(outcome.exitCode()).isEqualTo(1);
     assertThat(outcome.err()).contains("Mount it on every worker");
+    assertThat(cluster.roost("ls", "/unmounted").exitCode()).isEqualTo(3);
   }
 
   private static void overwriteStart(Path file) {

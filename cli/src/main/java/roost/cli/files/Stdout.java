@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.HexFormat;
+import roost.cli.WatchedOutput;
 
 /**
  * The process's standard output. Unlike System.out it reports a full disk, and it stops a command,
@@ -102,8 +103,7 @@ final class Stdout implements WritableByteChannel {
     try {
       return channel.write(bytes);
     } catch (IOException e) {
-      // Java gives no error number. The launcher sets a locale in which this text is fixed.
-      throw "Broken pipe".equals(e.getMessage())
+      throw WatchedOutput.readerLeft(e)
           ? new ReaderLeft()
           : new IOException("Cannot write to stdout: " + e.getMessage(), e);
     }

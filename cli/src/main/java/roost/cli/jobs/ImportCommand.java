@@ -1,6 +1,7 @@
 package roost.cli.jobs;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import roost.cli.Connection;
 import roost.client.RoostClient;
+import roost.client.cluster.Namespace;
 import roost.client.cluster.RoostPaths;
 import roost.client.cluster.Workers;
 import roost.runner.imports.ImportJob;
@@ -72,8 +74,13 @@ public final class ImportCommand implements Callable<Integer> {
       if (workers == 0) {
         throw Workers.noneLive();
       }
-      client.makeFolder(target);
       var order = new ImportJob.Order(root, target, workers, exclusions);
+      if (order.passesChecksHere()) {
+        client.makeFolder(target);
+      } else {
+        // The workers decide. Their first file makes the folder, so a failure leaves none.
+        new Namespace(client.meta()).folderAt(target);
+      }
       JobSpec.Builder spec =
           JobSpec.newBuilder()
               .setName(NAME)
@@ -91,7 +98,11 @@ public final class ImportCommand implements Callable<Integer> {
   private List<Path> exclusions(Path root) throws IOException {
     List<String> given = new ArrayList<>(excluded);
     for (Path list : exclusionLists) {
-      Files.readAllLines(list).stream().filter(line -> !line.isBlank()).forEach(given::add);
+      try {
+        Files.readAllLines(list).stream().filter(line -> !line.isBlank()).forEach(given::add);
+      } catch (CharacterCodingException e) {
+        throw new IllegalArgumentException(list + " is not UTF-8", e);
+      }
     }
     List<Path> exclusions = new ArrayList<>();
     for (String text : given) {

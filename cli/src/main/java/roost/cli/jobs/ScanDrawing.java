@@ -44,7 +44,7 @@ final class ScanDrawing {
     Map<String, List<ListedFile>> tables =
         client.snapshot(top, true, Parts::isPart).stream()
             .sorted(Parts.ORDER)
-            .collect(groupingBy(ScanDrawing::folderOf, TreeMap::new, toList()));
+            .collect(groupingBy(part -> RoostPaths.parent(part.path()), TreeMap::new, toList()));
     for (Map.Entry<String, List<ListedFile>> table : tables.entrySet()) {
       String parent = table.getKey();
       ScanPlots plots =
@@ -56,9 +56,5 @@ final class ScanDrawing {
       }
       plots.save(folder).forEach(file -> System.err.println("Drew " + file));
     }
-  }
-
-  private static String folderOf(ListedFile part) {
-    return part.path().substring(0, part.path().lastIndexOf('/'));
   }
 }

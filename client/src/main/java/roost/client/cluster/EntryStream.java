@@ -57,6 +57,9 @@ public final class EntryStream implements AutoCloseable {
         return entry;
       } catch (RoostException e) {
         close();
+        if (breaks > 0 && e.code() == ErrorCode.NOT_FOUND) {
+          throw incomplete("its connection broke, and it was removed meanwhile");
+        }
         if (e.code() != ErrorCode.CONNECTION_LOST && e.code() != ErrorCode.NOT_LEADER) {
           throw e;
         }

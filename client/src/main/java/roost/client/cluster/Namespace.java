@@ -98,9 +98,18 @@ public record Namespace(MetaClient meta) {
 
   /** Spares an upload whose commit would be refused. Only the commit decides. */
   public void checkFree(String path) throws IOException {
-    if (find(path) != null) {
+    if (folderAt(path) != null) {
       throw taken(path);
     }
+  }
+
+  /** Null if the path is free. Fails if a file is there, or where one of its parents would be. */
+  public @Nullable Entry folderAt(String path) throws IOException {
+    Entry occupant = occupants(List.of(path)).get(0);
+    if (occupant != null && !occupant.getFolder()) {
+      throw taken(occupant.getPath());
+    }
+    return occupant;
   }
 
   /** Some of a folder's entries, with extents, from a name on. None if the path is no folder. */

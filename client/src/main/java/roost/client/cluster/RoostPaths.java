@@ -33,6 +33,10 @@ public final class RoostPaths {
     return folder.equals("/") ? "/" + name : folder + "/" + name;
   }
 
+  public static String parent(String path) {
+    return path.substring(0, Math.max(1, path.lastIndexOf('/')));
+  }
+
   /** What follows the folder and its slash in a path below it. */
   public static String below(String folder, String path) {
     return path.substring(folder.equals("/") ? 1 : folder.length() + 1);

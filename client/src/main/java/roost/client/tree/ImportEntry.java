@@ -1,7 +1,8 @@
 package roost.client.tree;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.time.temporal.ChronoUnit.MILLIS;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Entry;
 import roost.wire.proto.FileData;
@@ -12,19 +13,25 @@ import roost.wire.proto.NamedFile;
  *
  * @param target its path in Roost
  */
-public record ImportEntry(String target, boolean folder, long size, long modifiedNanos) {
+public record ImportEntry(String target, boolean folder, long size, Instant modified) {
   static ImportEntry of(LocalFile file) {
-    long modified = ((Source.OnDisk) file.source()).modified().to(NANOSECONDS);
+    Instant modified = ((Source.OnDisk) file.source()).modified().toInstant();
     return new ImportEntry(file.target(), file.folder(), file.size(), modified);
   }
 
   static ImportEntry of(NamedFile file) {
     FileData data = file.getData();
-    return new ImportEntry(file.getPath(), false, data.getSize(), data.getSourceModifiedNanos());
+    Instant sameStamp = Instant.ofEpochSecond(0, data.getSourceModifiedNanos());
+    return new ImportEntry(file.getPath(), false, data.getSize(), sameStamp);
   }
 
   static ImportEntry ofFolder(String target) {
-    return new ImportEntry(target, true, 0, 0);
+    return new ImportEntry(target, true, 0, Instant.EPOCH);
+  }
+
+  /** Nanoseconds since 1970. They wrap around in 2262, which a test for equality doesn't mind. */
+  static long stampOf(Instant time) {
+    return time.getEpochSecond() * 1_000_000_000L + time.getNano();
   }
 
   /** How it differs from what holds its path. Null if that is this entry, stored earlier. */
@@ -41,9 +48,9 @@ public record ImportEntry(String target, boolean folder, long size, long modifie
   /** An import keeps the source's time. A put has only its own, and an earlier release's none. */
   private boolean modifiedSince(Entry stored) {
     if (stored.getData().hasSourceModifiedNanos()) {
-      return stored.getData().getSourceModifiedNanos() != modifiedNanos;
+      return stored.getData().getSourceModifiedNanos() != stampOf(modified);
     }
     long saved = stored.getSavedMillis();
-    return saved != 0 && NANOSECONDS.toMillis(modifiedNanos) > saved;
+    return saved != 0 && modified.truncatedTo(MILLIS).isAfter(Instant.ofEpochMilli(saved));
   }
 }

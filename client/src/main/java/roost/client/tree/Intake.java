@@ -7,6 +7,7 @@ import roost.client.write.Batch;
 /** Drives waves of files through a {@link Spread}, a {@link Loader} and its {@link Committer}. */
 record Intake(Spread spread, Loader loader, int lanes) {
   static final int WAVE_FILES = 32 << 10;
+  static final int WAVE_PATH_CHARS = 16 << 20;
 
   interface Waves {
     /** None are left when it is empty. */

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import roost.client.Progress;
 import roost.client.cluster.Pause;
+import roost.client.cluster.RoostPaths;
 import roost.client.tree.Committer.Synced;
 import roost.client.write.Batch;
 import roost.client.write.Draft;
@@ -77,11 +78,13 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
         }
         try {
           copy(file.source(), 0, Long.MAX_VALUE, lane, progress);
+          checkUnchanged(file.source());
           copied.add(file);
           drafts.add(lane.endFile());
         } catch (Unreadable e) {
           lane.endFile();
           skips.add(file.source().name(), e.reason);
+          folders.add(RoostPaths.parent(file.target()));
         }
       }
       lane.sync();
@@ -112,9 +115,11 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
               }
             }
             if (left.decrementAndGet() == 0) {
-              List<NamedFile> files =
-                  skipped.get() ? List.of() : List.of(join(cut.file().target(), written));
-              committer.add(new Synced(files, List.of(), batch));
+              String target = cut.file().target();
+              committer.add(
+                  skipped.get()
+                      ? new Synced(List.of(), List.of(RoostPaths.parent(target)), batch)
+                      : new Synced(List.of(join(target, written)), List.of(), batch));
             }
           });
     }
@@ -131,9 +136,10 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
   /** Copies and syncs a range of a file that must not have changed since it was found. */
   static FileData writePiece(Source file, long start, long end, Lane lane, Progress progress)
       throws IOException, Unreadable {
-    if (copy(file, start, end - start, lane, progress) != end - start || hasChanged(file)) {
-      throw new Unreadable("it changed while it was being read");
+    if (copy(file, start, end - start, lane, progress) != end - start) {
+      throw new Unreadable(Source.CHANGED);
     }
+    checkUnchanged(file);
     Draft draft = lane.endFile();
     lane.sync();
     return draft.build();
@@ -160,9 +166,9 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
     }
   }
 
-  private static boolean hasChanged(Source file) throws IOException, Unreadable {
+  static void checkUnchanged(Source file) throws IOException, Unreadable {
     try {
-      return file.hasChanged();
+      file.checkUnchanged();
     } catch (IOException e) {
       throw Unreadable.from(e);
     }

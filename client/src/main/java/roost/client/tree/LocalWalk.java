@@ -10,8 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import roost.client.cluster.RoostPaths;
  */
 final class LocalWalk implements AutoCloseable {
   private static final int SLICE_NAMES = 512;
+  private static final int SLICE_PATH_CHARS = 128 << 10;
   private static final int SLICES_AHEAD = 256;
 
   private record Folder(
@@ -34,7 +36,7 @@ final class LocalWalk implements AutoCloseable {
     }
   }
 
-  private final Set<Path> excluded;
+  private final Exclusions excluded;
   private final Skips skips;
   private final Progress progress;
   private final Crew walkers;
@@ -46,7 +48,7 @@ final class LocalWalk implements AutoCloseable {
   private boolean ended;
 
   LocalWalk(
-      Path root, Set<Path> excluded, String target, int threads, Skips skips, Progress progress)
+      Path root, Exclusions excluded, String target, int threads, Skips skips, Progress progress)
       throws IOException {
     walkers = new Crew("put-walk", threads);
     this.excluded = excluded;
@@ -68,12 +70,19 @@ final class LocalWalk implements AutoCloseable {
     return Files.readAttributes(file, BasicFileAttributes.class);
   }
 
-  /** The next files, about this many, in no order. None are left when it is empty. */
-  List<LocalFile> take(int count) throws IOException {
-    List<LocalFile> files = new ArrayList<>();
+  /** The next files, in no order. None are left when it is empty. */
+  List<LocalFile> nextWave() throws IOException {
+    // A folder that changes while it is listed may give a name twice.
+    Map<String, LocalFile> files = new LinkedHashMap<>();
+    long pathChars = 0;
     try {
-      while (!ended && files.size() < count) {
-        ended = !files.addAll(slices.take());
+      while (!ended && files.size() < Intake.WAVE_FILES && pathChars < Intake.WAVE_PATH_CHARS) {
+        List<LocalFile> slice = slices.take();
+        ended = slice.isEmpty();
+        for (LocalFile file : slice) {
+          files.put(file.target(), file);
+          pathChars += file.target().length();
+        }
       }
     } catch (InterruptedException e) {
       throw Pause.interrupted();
@@ -81,7 +90,7 @@ final class LocalWalk implements AutoCloseable {
     if (ended) {
       lead.finish();
     }
-    return files;
+    return List.copyOf(files.values());
   }
 
   @Override
@@ -94,18 +103,21 @@ final class LocalWalk implements AutoCloseable {
     try (DirectoryStream<Path> stream = Files.newDirectoryStream(folder.source())) {
       Iterator<Path> names = stream.iterator();
       if (!names.hasNext()) {
-        Source source = new Source.OnDisk(folder.source(), folder.attributes());
-        emit(List.of(new LocalFile(source, folder.target(), true, 0)));
+        emitItself(folder);
       }
+      int most = Math.clamp(SLICE_PATH_CHARS / folder.target().length(), 1, SLICE_NAMES);
       while (names.hasNext()) {
         List<Path> slice = new ArrayList<>();
-        while (slice.size() < SLICE_NAMES && names.hasNext()) {
+        while (slice.size() < most && names.hasNext()) {
           slice.add(names.next());
         }
         share(() -> examine(folder, slice));
       }
     } catch (FileSystemException e) {
       skips.add(folder.source(), Skips.reason(e));
+      if (folder.parent() != null) {
+        emitItself(folder.parent());
+      }
     } catch (DirectoryIteratorException e) {
       skips.add(folder.source(), "listing it broke off: " + e.getMessage());
     }
@@ -114,9 +126,11 @@ final class LocalWalk implements AutoCloseable {
   private void examine(Folder folder, List<Path> slice) throws IOException {
     List<LocalFile> files = new ArrayList<>();
     long bytes = 0;
+    int leftOut = 0;
     for (Path source : slice) {
-      BasicFileAttributes found = excluded.contains(source) ? null : usable(source, folder);
+      BasicFileAttributes found = excluded.names(source) ? null : usable(source, folder);
       if (found == null) {
+        leftOut++;
         continue;
       }
       String target = RoostPaths.child(folder.target(), String.valueOf(source.getFileName()));
@@ -130,13 +144,23 @@ final class LocalWalk implements AutoCloseable {
     if (!files.isEmpty()) {
       progress.addFound(files.size(), bytes);
       emit(files);
+    } else if (leftOut == slice.size()) {
+      emitItself(folder);
     }
+  }
+
+  /** For a folder that may not come about as a parent. */
+  private void emitItself(Folder folder) throws IOException {
+    Source source = new Source.OnDisk(folder.source(), folder.attributes());
+    emit(List.of(new LocalFile(source, folder.target(), true, 0)));
   }
 
   private @Nullable BasicFileAttributes usable(Path source, Folder folder) {
     try {
       BasicFileAttributes found = attributes(source);
-      if (!hasTextName(source)) {
+      if (excluded.covers(source, found, skips)) {
+        return null;
+      } else if (!hasTextName(source)) {
         skips.add(source, "its name is not UTF-8");
       } else if (found.isOther()) {
         skips.add(source, "it is a pipe, a socket or a device");

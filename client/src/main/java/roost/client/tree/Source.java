@@ -11,13 +11,15 @@ import roost.wire.proto.NamedFile;
 
 /** Where a put finds one file's bytes. */
 interface Source {
+  String CHANGED = "it changed while it was being read";
+
   /** For messages. */
   String name();
 
   ReadableByteChannel open(long start) throws IOException;
 
-  /** Whether it differs from what was found. */
-  boolean hasChanged() throws IOException;
+  /** Fails if it differs from what was found. */
+  void checkUnchanged() throws IOException;
 
   /** Adds what is kept of the source besides its bytes. */
   default NamedFile stamp(NamedFile file) {
@@ -41,7 +43,15 @@ interface Source {
     }
 
     @Override
-    public boolean hasChanged() throws IOException {
+    public void checkUnchanged() throws IOException {
+      if (hasChanged()) {
+        throw new IOException(CHANGED);
+      }
+    }
+
+    boolean hasChanged() throws IOException {
+      // NFS answers from its cache of attributes, until the file is opened again.
+      FileChannel.open(path).close();
       return !equals(new OnDisk(path, LocalWalk.attributes(path)));
     }
   }
@@ -53,9 +63,7 @@ interface Source {
     }
 
     @Override
-    public boolean hasChanged() {
-      return false;
-    }
+    public void checkUnchanged() {}
 
     private record Reader(ByteBuffer rest) implements ReadableByteChannel {
       @Override

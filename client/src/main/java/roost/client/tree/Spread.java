@@ -22,6 +22,13 @@ final class Spread {
   private static final long SHORTEST_RUN_BYTES = 64 << 10;
   private static final long LONGEST_RUN_BYTES = 4 << 20;
   private static final int MOST_FILES_IN_RUN = 2048;
+
+  /**
+   * A commit takes whole runs, up to {@link CommitWindow#LARGEST_COMMIT_BYTES} and one more. Each
+   * file or parent adds two characters or more, so that stays below the 500,000 that it may name.
+   */
+  private static final int MOST_PATH_CHARS_IN_RUN = 256 << 10;
+
   private static final int BLOCKS_PER_PIECE = 8;
 
   /** The task for each later piece of a file reads its header from afar, which must stay cheap. */
@@ -110,7 +117,12 @@ final class Spread {
       long runBytes = Math.clamp(share - emptiest.element().bytes(), SHORTEST_RUN_BYTES, longest);
       int end = first;
       long bytes = 0;
-      while (end < files.size() && bytes < runBytes && end - first < MOST_FILES_IN_RUN) {
+      int pathChars = 0;
+      while (end < files.size()
+          && bytes < runBytes
+          && end - first < MOST_FILES_IN_RUN
+          && pathChars < MOST_PATH_CHARS_IN_RUN) {
+        pathChars += files.get(end).target().length();
         bytes += files.get(end++).size();
       }
       // Empty files are work too.

@@ -1,10 +1,7 @@
 package roost.client.tree;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import roost.client.cluster.Pause;
 import roost.wire.proto.NamedFile;
@@ -29,21 +26,27 @@ record SteadyFile(Source.OnDisk found) implements Source {
   }
 
   @Override
-  public boolean hasChanged() throws IOException {
-    // NFS answers from its cache of attributes, until the file is opened again.
-    FileChannel.open(found.path()).close();
-    return found.hasChanged();
+  public void checkUnchanged() throws IOException {
+    if (found.hasChanged()) {
+      throw changed();
+    }
+  }
+
+  private static IOException changed() {
+    return new IOException("it changed during the import, and was left for the next one");
   }
 
   @Override
   public NamedFile stamp(NamedFile file) {
     NamedFile.Builder stamped = file.toBuilder();
-    stamped.getDataBuilder().setSourceModifiedNanos(found.modified().to(NANOSECONDS));
+    stamped
+        .getDataBuilder()
+        .setSourceModifiedNanos(ImportEntry.stampOf(found.modified().toInstant()));
     return stamped.build();
   }
 
-  /** Fails in place of reaching the end of a file that has changed. */
-  private final class Reader implements ReadableByteChannel {
+  /** Fails in place of reaching the end of a file whose size has changed. */
+  private static final class Reader implements ReadableByteChannel {
     private final ReadableByteChannel file;
     private long left;
 
@@ -56,8 +59,8 @@ record SteadyFile(Source.OnDisk found) implements Source {
     public int read(ByteBuffer into) throws IOException {
       int count = file.read(into);
       left -= Math.max(count, 0);
-      if (left < 0 || (count < 0 && (left > 0 || hasChanged()))) {
-        throw new IOException("it changed during the import, and was left for the next one");
+      if (left < 0 || (count < 0 && left > 0)) {
+        throw changed();
       }
       return count;
     }

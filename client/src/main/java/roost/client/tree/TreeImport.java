@@ -1,8 +1,5 @@
 package roost.client.tree;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.stream.Collectors.toSet;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -11,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import roost.client.Progress;
@@ -81,12 +77,10 @@ public final class TreeImport {
    * @param excluded files and folders to pass over, relative to the source
    */
   public void deal(int count, List<Path> excluded, Shares shares) throws IOException {
-    Set<Path> unwanted = excluded.stream().map(source::resolve).collect(toSet());
+    Exclusions unwanted = Exclusions.of(source, excluded, progress);
     Spread spread = Spread.ofWholeFiles(count);
     try (LocalWalk walk = new LocalWalk(source, unwanted, path, WALK_THREADS, skips, progress)) {
-      for (var wave = walk.take(Intake.WAVE_FILES);
-          !wave.isEmpty();
-          wave = walk.take(Intake.WAVE_FILES)) {
+      for (var wave = walk.nextWave(); !wave.isEmpty(); wave = walk.nextWave()) {
         for (Spread.Load load : spread.plan(unstored.among(wave, ImportEntry::of))) {
           Spread.Run run = (Spread.Run) load;
           for (LocalFile file : run.files()) {
@@ -143,7 +137,7 @@ public final class TreeImport {
         bytes += entries.getLast().size();
       }
       for (ImportEntry entry : unstored.among(entries, Function.identity())) {
-        FileTime modified = FileTime.from(entry.modifiedNanos(), NANOSECONDS);
+        FileTime modified = FileTime.from(entry.modified());
         Source file =
             new SteadyFile(new Source.OnDisk(unstored.sourceOf(entry), entry.size(), modified));
         wave.add(new LocalFile(file, entry.target(), entry.folder(), entry.size()));
@@ -166,12 +160,39 @@ public final class TreeImport {
             named -> Command.newBuilder().setCreateFiles(create.toBuilder().addAllFiles(named)));
         return;
       } catch (RoostException e) {
-        if (e.code() != ErrorCode.ALREADY_EXISTS || clashes == MOST_CLASHES) {
+        if (e.code() != ErrorCode.ALREADY_EXISTS) {
           throw e;
         }
+        int tried = files.size() + folders.size();
         files = unstored.among(files, ImportEntry::of);
         folders = unstored.among(folders, ImportEntry::ofFolder);
+        if (tried > 1 && files.size() + folders.size() == tried) {
+          nameInHalves(job, batch, files, folders);
+          return;
+        }
+        if (clashes >= MOST_CLASHES && files.size() + folders.size() == tried) {
+          skips.add(
+              files.isEmpty() ? folders.getFirst() : files.getFirst().getPath(),
+              "" + e.getMessage());
+          return;
+        }
       }
     }
+  }
+
+  /**
+   * For names that clash with each other: a source that changes can list one twice, or as two
+   * kinds.
+   */
+  private void nameInHalves(long job, Batch batch, List<NamedFile> files, List<String> folders)
+      throws IOException {
+    int someFiles = Math.ceilDiv(files.size(), 2);
+    int someFolders = folders.size() / 2;
+    nameUnstored(job, batch, files.subList(0, someFiles), folders.subList(0, someFolders));
+    nameUnstored(
+        job,
+        batch,
+        files.subList(someFiles, files.size()),
+        folders.subList(someFolders, folders.size()));
   }
 }

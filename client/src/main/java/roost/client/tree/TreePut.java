@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.client.MemoryFile;
 import roost.client.Progress;
 import roost.client.cluster.EntryStream;
@@ -46,7 +46,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   private static final long MEMORY_PER_LANE = 16 << 20;
 
   public void put(InputStream source, String path) throws IOException {
-    putOne(Channels.newChannel(source), "the input", path);
+    putOne(Channels.newChannel(source), "the input", null, path);
   }
 
   public void put(Path local, String path) throws IOException {
@@ -56,12 +56,13 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       return;
     }
     progress.addFound(1, attributes.size());
+    Source.OnDisk file = new Source.OnDisk(local, attributes);
     try (FileChannel source = FileChannel.open(local)) {
       int pieces = Math.clamp(2 * attributes.size() / workers.blockSize(), 1, MOST_PIECES);
       if (pieces == 1) {
-        putOne(source, local.toString(), path);
+        putOne(source, file.name(), attributes.isRegularFile() ? file : null, path);
       } else {
-        putInPieces(new Source.OnDisk(local, attributes), pieces, path);
+        putInPieces(file, pieces, path);
       }
     }
   }
@@ -81,14 +82,14 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     }
     // Only what is missing counts as found, so that a progress bar can reach its end.
     try (LocalWalk walk =
-        new LocalWalk(local, Set.of(), path, WALK_THREADS, skips, new Progress())) {
+        new LocalWalk(local, Exclusions.NONE, path, WALK_THREADS, skips, new Progress())) {
       putWaves(() -> nextMissing(walk, unstored), skips, path, _ -> true);
     }
   }
 
   private List<LocalFile> nextMissing(LocalWalk walk, Unstored unstored) throws IOException {
     while (true) {
-      List<LocalFile> found = walk.take(Intake.WAVE_FILES);
+      List<LocalFile> found = walk.nextWave();
       List<LocalFile> missing = unstored.among(found, ImportEntry::of);
       if (found.isEmpty() || !missing.isEmpty()) {
         missing.stream()
@@ -134,11 +135,16 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
         ErrorCode.INTERNAL, "Cannot read " + name + ": " + e.reason + ". Nothing was saved.", e);
   }
 
-  private void putOne(ReadableByteChannel source, String name, String path) throws IOException {
+  /** {@code file} is null for a stream, whose size and time say nothing. */
+  private void putOne(ReadableByteChannel source, String name, @Nullable Source file, String path)
+      throws IOException {
     namespace.checkFree(path);
     try (Batch batch = writer.batch();
         Lane lane = batch.lane(null)) {
       Loader.copy(source, lane, Long.MAX_VALUE, progress);
+      if (file != null) {
+        Loader.checkUnchanged(file);
+      }
       batch.save(lane, path);
       progress.addSaved(1);
     } catch (Loader.Unreadable e) {
@@ -165,12 +171,17 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
   private List<LocalFile> nextWave(Iterator<MemoryFile> files, String path) throws IOException {
     List<LocalFile> wave = new ArrayList<>();
     long bytes = 0;
-    while (wave.size() < Intake.WAVE_FILES && bytes < MEMORY_WAVE_BYTES && files.hasNext()) {
+    long pathChars = 0;
+    while (wave.size() < Intake.WAVE_FILES
+        && pathChars < Intake.WAVE_PATH_CHARS
+        && bytes < MEMORY_WAVE_BYTES
+        && files.hasNext()) {
       MemoryFile file = files.next();
       String target = RoostPaths.child(path, file.name());
       int size = file.content().remaining();
       wave.add(new LocalFile(new Source.InMemory(target, file.content()), target, false, size));
       bytes += size;
+      pathChars += target.length();
     }
     progress.addFound(wave.size(), bytes);
     return wave;
@@ -178,16 +189,17 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
 
   private void putTree(Path local, String path) throws IOException {
     Skips skips = new Skips(progress);
-    try (LocalWalk walk = new LocalWalk(local, Set.of(), path, WALK_THREADS, skips, progress)) {
+    try (LocalWalk walk =
+        new LocalWalk(local, Exclusions.NONE, path, WALK_THREADS, skips, progress)) {
       try {
-        Entry existing = namespace.find(path);
+        Entry existing = namespace.folderAt(path);
         if (existing != null) {
           checkNoClash(existing, local);
         }
       } catch (RoostException e) {
         throw withOutcome(e, false, path);
       }
-      putWaves(() -> walk.take(Intake.WAVE_FILES), skips, path, _ -> true);
+      putWaves(() -> walk.nextWave(), skips, path, _ -> true);
     }
   }
 

@@ -17,6 +17,7 @@ import roost.wire.proto.Entry;
  */
 final class Unstored {
   static final int PATHS_PER_LOOK_UP = 4096;
+  private static final int PATH_CHARS_PER_LOOK_UP = 1 << 20;
 
   private final Namespace namespace;
   private final Path source;
@@ -33,9 +34,17 @@ final class Unstored {
 
   <T> List<T> among(List<T> all, Function<T, ImportEntry> describe) throws IOException {
     List<T> free = new ArrayList<>();
-    for (int from = 0; from < all.size(); from += PATHS_PER_LOOK_UP) {
-      List<T> some = all.subList(from, Math.min(all.size(), from + PATHS_PER_LOOK_UP));
-      List<ImportEntry> entries = some.stream().map(describe).toList();
+    for (int from = 0; from < all.size(); ) {
+      List<ImportEntry> entries = new ArrayList<>();
+      for (int chars = 0;
+          chars < PATH_CHARS_PER_LOOK_UP
+              && entries.size() < PATHS_PER_LOOK_UP
+              && from + entries.size() < all.size();
+          chars += entries.getLast().target().length()) {
+        entries.add(describe.apply(all.get(from + entries.size())));
+      }
+      List<T> some = all.subList(from, from + entries.size());
+      from += some.size();
       lookUps.incrementAndGet();
       Map<Integer, Entry> stored =
           namespace.occupants(entries.stream().map(ImportEntry::target).toList());

@@ -12,6 +12,7 @@ public final class NewFile extends RoostOutputStream {
   private enum State {
     OPEN,
     FAILED,
+    CLOSE_FAILED,
     ENDED
   }
 
@@ -54,24 +55,45 @@ public final class NewFile extends RoostOutputStream {
   /** Returns once the bytes are synced on three machines and the name is committed. */
   @Override
   public synchronized void close() throws IOException {
-    try {
-      if (state == State.FAILED) {
+    switch (state) {
+      case OPEN -> save();
+      case FAILED -> {
+        release();
         throw new IOException(path + " was not saved, because a write to it failed");
-      } else if (state == State.OPEN && streaming == null) {
+      }
+      case CLOSE_FAILED ->
+          throw new IOException(
+              "An earlier close of %s failed, and a close can't be repeated. Create the file again."
+                  .formatted(path));
+      case ENDED -> {}
+    }
+  }
+
+  private void save() throws IOException {
+    // Stays so if anything is thrown.
+    state = State.CLOSE_FAILED;
+    try {
+      if (streaming == null) {
         writer.smallFiles.save(path, start.toByteArray());
-      } else if (state == State.OPEN && streaming != null) {
+      } else {
         streaming.batch().save(streaming.lane(), path);
       }
+      state = State.ENDED;
     } finally {
-      abort();
+      release();
     }
   }
 
   @Override
   public synchronized void abort() {
     state = State.ENDED;
+    release();
+  }
+
+  private void release() {
     if (streaming != null) {
       streaming.close();
+      streaming = null;
     }
   }
 

@@ -3,6 +3,7 @@ package roost.runner.imports;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import roost.api.Bytes;
 import roost.api.Codec;
 import roost.client.tree.ImportEntry;
@@ -14,7 +15,7 @@ sealed interface Finding {
   byte FILE = 0;
   byte FOLDER = 1;
   byte PROBLEM = 2;
-  int HEADER_BYTES = 1 + 2 * Long.BYTES;
+  int HEADER_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
 
   record Missing(ImportEntry entry) implements Finding {}
 
@@ -24,25 +25,26 @@ sealed interface Finding {
   private static Bytes encode(Finding finding) {
     return switch (finding) {
       case Missing(ImportEntry e) ->
-          encode(e.folder() ? FOLDER : FILE, e.size(), e.modifiedNanos(), e.target());
-      case Problem(String text) -> encode(PROBLEM, 0, 0, text);
+          encode(e.folder() ? FOLDER : FILE, e.size(), e.modified(), e.target());
+      case Problem(String text) -> encode(PROBLEM, 0, Instant.EPOCH, text);
     };
   }
 
-  private static Bytes encode(byte kind, long size, long modifiedNanos, String text) {
+  private static Bytes encode(byte kind, long size, Instant modified, String text) {
     byte[] tail = text.getBytes(UTF_8);
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + tail.length);
-    return Bytes.of(bytes.put(kind).putLong(size).putLong(modifiedNanos).put(tail).array());
+    bytes.put(kind).putLong(size).putLong(modified.getEpochSecond()).putInt(modified.getNano());
+    return Bytes.of(bytes.put(tail).array());
   }
 
   private static Finding decode(Bytes encoded) {
     ByteBuffer bytes = ByteBuffer.wrap(encoded.array(), encoded.offset(), encoded.length());
     byte kind = bytes.get();
     long size = bytes.getLong();
-    long modifiedNanos = bytes.getLong();
+    Instant modified = Instant.ofEpochSecond(bytes.getLong(), bytes.getInt());
     String text = new String(encoded.array(), bytes.position(), bytes.remaining(), UTF_8);
     return kind == PROBLEM
         ? new Problem(text)
-        : new Missing(new ImportEntry(text, kind == FOLDER, size, modifiedNanos));
+        : new Missing(new ImportEntry(text, kind == FOLDER, size, modified));
   }
 }

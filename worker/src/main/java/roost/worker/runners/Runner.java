@@ -13,6 +13,11 @@ public interface Runner {
   /** How much of the memory for all runners it and its programs have taken, where 1 is all. */
   double memoryShare();
 
+  /** Whether something was mounted or unmounted since its start that it may not see. */
+  default boolean missesMounts() {
+    return false;
+  }
+
   void send(RunnerOrder order);
 
   /** Ends it, with every process that it started. */

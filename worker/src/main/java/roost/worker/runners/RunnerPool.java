@@ -33,6 +33,7 @@ final class RunnerPool {
     final Set<Long> prepared = new HashSet<>();
     int attempts;
     boolean exclusive;
+    boolean outdated;
     int idleSeconds;
     int ageSeconds;
 
@@ -53,7 +54,7 @@ final class RunnerPool {
   Runner take(RunnableJob job, boolean alone) {
     Map.Entry<Runner, Use> chosen =
         runners.entrySet().stream()
-            .filter(entry -> entry.getValue().code.equals(job.code()))
+            .filter(entry -> suits(job, entry.getKey(), entry.getValue()))
             .filter(
                 entry -> entry.getValue().attempts == 0 || !(alone || entry.getValue().exclusive))
             .findFirst()
@@ -65,6 +66,18 @@ final class RunnerPool {
     use.idleSeconds = 0;
     describe(job, runner, use);
     return runner;
+  }
+
+  /** A job must see what was mounted before it began, such as a batch below an import's source. */
+  private static boolean suits(RunnableJob job, Runner runner, Use use) {
+    if (!use.code.equals(job.code())) {
+      return false;
+    }
+    if (use.jobs.containsKey(job.id())) {
+      return true;
+    }
+    use.outdated = use.outdated || runner.missesMounts();
+    return !use.outdated;
   }
 
   private static void describe(RunnableJob job, Runner runner, Use use) {
@@ -81,7 +94,7 @@ final class RunnerPool {
   void prepare(RunnableJob job) {
     Map.Entry<Runner, Use> chosen =
         runners.entrySet().stream()
-            .filter(entry -> entry.getValue().code.equals(job.code()))
+            .filter(entry -> suits(job, entry.getKey(), entry.getValue()))
             .findFirst()
             .orElseGet(() -> start(job.code()));
     Use use = chosen.getValue();
@@ -134,7 +147,7 @@ final class RunnerPool {
         });
     Use warm =
         runners.values().stream()
-            .filter(use -> use.code.equals(RunnableJob.BUILT_IN))
+            .filter(use -> use.code.equals(RunnableJob.BUILT_IN) && !use.outdated)
             .findFirst()
             .orElse(null);
     List<Map.Entry<Runner, Use>> spare =
@@ -144,7 +157,8 @@ final class RunnerPool {
             .map(Map.Entry::copyOf)
             .toList();
     for (int i = 0; i < spare.size(); i++) {
-      if (i >= MOST_SPARE || spare.get(i).getValue().idleSeconds > SPARE_SECONDS) {
+      Use use = spare.get(i).getValue();
+      if (i >= MOST_SPARE || use.idleSeconds > SPARE_SECONDS || use.outdated) {
         remove(spare.get(i).getKey());
       }
     }

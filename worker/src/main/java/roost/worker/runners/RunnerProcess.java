@@ -46,6 +46,7 @@ final class RunnerProcess implements Runner {
   private final Outbox<RunnerOrder> orders = new Outbox<>(RunnerOrder.getDefaultInstance());
   private final CompletableFuture<String> ending = new CompletableFuture<>();
   private final CompletableFuture<Boolean> attached = new CompletableFuture<>();
+  private final PrivateMounts mounts = PrivateMounts.now();
   private volatile Footprint footprint = Footprint.NONE;
   private volatile Footprint programs = Footprint.NONE;
   private volatile boolean measured;
@@ -73,6 +74,11 @@ final class RunnerProcess implements Runner {
     measured = true;
     // A JVM is sized to fit, and if it doesn't quite, fewer tasks would not make it smaller.
     return (double) (Math.min(footprint.bytes(), runnersBytes) + programs.bytes()) / runnersBytes;
+  }
+
+  @Override
+  public boolean missesMounts() {
+    return !mounts.equals(PrivateMounts.now());
   }
 
   @Override

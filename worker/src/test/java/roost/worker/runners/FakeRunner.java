@@ -9,6 +9,7 @@ final class FakeRunner implements Runner {
   final List<RunnerOrder> orders = new CopyOnWriteArrayList<>();
   boolean attached = true;
   boolean killed;
+  boolean missesMounts;
   double memoryShare;
   private final long id;
 
@@ -36,6 +37,11 @@ final class FakeRunner implements Runner {
   @Override
   public double memoryShare() {
     return memoryShare;
+  }
+
+  @Override
+  public boolean missesMounts() {
+    return missesMounts;
   }
 
   @Override

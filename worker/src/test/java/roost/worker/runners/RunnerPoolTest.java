@@ -38,6 +38,20 @@ class RunnerPoolTest {
   }
 
   @Test
+  void aNewJobGetsARunnerThatSeesNewMounts() {
+    pool.tick();
+    FakeRunner warm = runners.getFirst();
+    warm.missesMounts = true;
+
+    Runner taken =
+        pool.take(new RunnableJob(RunnerJob.getDefaultInstance(), RunnableJob.BUILT_IN), false);
+    tickAWhile();
+
+    assertThat(taken).isNotSameAs(warm);
+    assertThat(runners).extracting(runner -> runner.killed).containsExactly(true, false);
+  }
+
+  @Test
   void aFootprintCountsAProcessAndForgetsOneThatIsGone() {
     assertThat(Footprint.of(ProcessHandle.current()).bytes()).isGreaterThan(8 << 20);
     assertThat(new Footprint(List.of(Long.MAX_VALUE)).bytes()).isZero();

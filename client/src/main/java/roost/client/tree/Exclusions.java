@@ -1,0 +1,134 @@
+package roost.client.tree;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import roost.client.Progress;
+import roost.client.cluster.Pause;
+
+/**
+ * What an import keeps out, under any name. A path that leads into an excluded one is passed over.
+ * One that only shares its content may be wanted, so it is left out and reported. Thread-safe once
+ * it is made.
+ */
+final class Exclusions {
+  static final Exclusions NONE = new Exclusions();
+
+  private final Set<Path> named = new HashSet<>();
+
+  /** Real paths of the excluded files and folders that are no links. */
+  private final Set<Path> own = new HashSet<>();
+
+  /** Real paths outside the source, to which excluded links lead. */
+  private final Set<Path> linked = new HashSet<>();
+
+  /** Of excluded folders, which may be mounted twice, and of files with several hard links. */
+  private final Set<Object> fileKeys = new HashSet<>();
+
+  private Exclusions() {}
+
+  /** Looks through all that is excluded, which is given relative to the source. */
+  static Exclusions of(Path source, List<Path> excluded, Progress progress) throws IOException {
+    Exclusions exclusions = new Exclusions();
+    Survey survey = exclusions.new Survey(source.toRealPath(), progress);
+    for (Path relative : excluded) {
+      Path path = source.resolve(relative);
+      exclusions.named.add(path);
+      if (!Files.isSymbolicLink(path)) {
+        exclusions.own.add(path.toRealPath());
+      }
+      Files.walkFileTree(path, survey);
+    }
+    return exclusions;
+  }
+
+  boolean names(Path path) {
+    return named.contains(path);
+  }
+
+  /** Whether this is another name of something excluded. */
+  boolean covers(Path path, BasicFileAttributes found, Skips skips) throws IOException {
+    if (named.isEmpty()) {
+      return false;
+    }
+    Path real = path.toRealPath();
+    if (isWithin(real, own)) {
+      return true;
+    }
+    boolean shared = isWithin(real, linked) || fileKeys.contains(found.fileKey());
+    if (shared) {
+      skips.add(path, "it is another name of something that is excluded. Exclude it too");
+    }
+    return shared;
+  }
+
+  private static boolean isWithin(Path path, Set<Path> roots) {
+    for (Path above = path; above != null; above = above.getParent()) {
+      if (roots.contains(above)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private final class Survey extends SimpleFileVisitor<Path> {
+    private final Path realSource;
+    private final Progress progress;
+
+    Survey(Path realSource, Progress progress) {
+      this.realSource = realSource;
+      this.progress = progress;
+    }
+
+    @Override
+    public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes found) {
+      return fileKeys.add(found.fileKey())
+          ? FileVisitResult.CONTINUE
+          : FileVisitResult.SKIP_SUBTREE;
+    }
+
+    @Override
+    public FileVisitResult visitFile(Path file, BasicFileAttributes found) throws IOException {
+      Pause.failIfInterrupted();
+      progress.addFound(0, 0);
+      if (found.isSymbolicLink()) {
+        follow(file);
+      } else if (hasHardLinks(file)) {
+        fileKeys.add(found.fileKey());
+      }
+      return FileVisitResult.CONTINUE;
+    }
+
+    /** Being unreadable is a good reason to be excluded. */
+    @Override
+    public FileVisitResult visitFileFailed(Path file, IOException failure) {
+      return FileVisitResult.CONTINUE;
+    }
+
+    /** What lies in the source has a name of its own there, which decides. */
+    private void follow(Path link) throws IOException {
+      if (Files.exists(link)) {
+        Path real = link.toRealPath();
+        if (!real.startsWith(realSource) && !realSource.startsWith(real) && linked.add(real)) {
+          Files.walkFileTree(real, this);
+        }
+      }
+    }
+
+    private static boolean hasHardLinks(Path file) {
+      try {
+        return (int) Files.getAttribute(file, "unix:nlink", NOFOLLOW_LINKS) > 1;
+      } catch (IOException gone) {
+        return true;
+      }
+    }
+  }
+}

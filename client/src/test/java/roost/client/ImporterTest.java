@@ -1,0 +1,96 @@
+package roost.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.client.tree.ImportEntry;
+import roost.client.tree.TreeImport;
+
+class ImporterTest extends ClusterTestBase {
+  @TempDir Path source;
+  @TempDir Path outside;
+  private final List<String> problems = new CopyOnWriteArrayList<>();
+
+  @Test
+  void whatIsExcludedComesInByNoOtherName() throws IOException {
+    file("b1/kept");
+    Files.createLink(source.resolve("hard"), file("b2/withdrawn"));
+    link("latest", source.resolve("b2"));
+    link("b1/one", file("b2/deep/one"));
+    Path far = Files.writeString(outside.resolve("far"), "far");
+    link("b2/far", far);
+    link("near", far);
+    link("alias", source.resolve("b1"));
+
+    assertThat(deal("b2", "alias")).extracting(ImportEntry::target).containsExactly("/t/b1/kept");
+    assertThat(problems)
+        .hasSize(2)
+        .anyMatch(p -> p.contains("/hard: "))
+        .anyMatch(p -> p.contains("/near: "));
+  }
+
+  @Test
+  void aNameThatWasListedTwiceIsStoredOnce() throws IOException {
+    file("a");
+    file("b");
+    List<ImportEntry> entries = deal();
+    entries.add(entries.getFirst());
+    importer().copy(entries.iterator(), 0, 1, 0);
+
+    assertThat(cluster.meta.entries).containsOnlyKeys("/", "/t", "/t/a", "/t/b");
+    assertThat(problems).isEmpty();
+  }
+
+  @Test
+  void aFileDatedAfter2262IsStoredAndItsChangesAreSeen() throws Exception {
+    date(file("f"), "2300-01-01");
+    importer().copy(deal().iterator(), 0, 1, 0);
+    assertThat(deal()).isEmpty();
+    assertThat(problems).isEmpty();
+
+    date(source.resolve("f"), "2301-01-01");
+    assertThat(deal()).isEmpty();
+    assertThat(problems).singleElement().asString().contains("has changed");
+  }
+
+  /** Java can't set such a time. */
+  private static void date(Path file, String day) throws Exception {
+    assertThat(new ProcessBuilder("touch", "-d", day, file.toString()).start().waitFor()).isZero();
+  }
+
+  private List<ImportEntry> deal(String... excluded) throws IOException {
+    List<ImportEntry> entries = new ArrayList<>();
+    importer()
+        .deal(1, Stream.of(excluded).map(Path::of).toList(), (_, entry) -> entries.add(entry));
+    return entries;
+  }
+
+  private TreeImport importer() throws IOException {
+    return client.importer(
+        source,
+        "/t",
+        new Progress() {
+          @Override
+          public void skipped(String problem) {
+            problems.add(problem);
+          }
+        });
+  }
+
+  private Path file(String name) throws IOException {
+    Files.createDirectories(source.resolve(name).resolveSibling(""));
+    return Files.writeString(source.resolve(name), name);
+  }
+
+  private void link(String name, Path target) throws IOException {
+    Files.createSymbolicLink(source.resolve(name), target);
+  }
+}
