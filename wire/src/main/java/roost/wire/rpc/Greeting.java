@@ -15,7 +15,7 @@ import roost.wire.proto.ErrorCode;
 final class Greeting {
   static final int BYTES = 8 + Nonces.BYTES + 1 + 18;
   private static final int MAGIC = 0x526F6F73;
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   private static final int FLAGS_AT = 8 + Nonces.BYTES;
   private static final int TLS_OFF = 1;
   private static final int SAME_MACHINE = 2;
