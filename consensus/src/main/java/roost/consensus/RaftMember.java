@@ -1,7 +1,9 @@
 package roost.consensus;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.logging.LogManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.raft.Divergence;
@@ -16,6 +18,7 @@ import roost.wire.rpc.RpcServer;
 /** One member of the Raft group. If its disk or its state machine fails, it ends the process. */
 public final class RaftMember implements ReplicatedLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final Duration PATIENCE_WITH_THE_LOG = Duration.ofSeconds(1);
 
   private final Member member;
 
@@ -39,16 +42,27 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
 
   /** Shutdown hooks are skipped, since they would wait for the thread that has failed. */
   private static void halt(MemberConfig config, Throwable cause) {
-    if (cause instanceof Divergence) {
-      LOG.error("The metadata node {} stops. {}", config.name(), cause.getMessage());
-    } else {
-      LOG.error(
-          "The metadata node {} stops. If {} is damaged, empty it and start the node again.",
-          config.name(),
-          config.folder(),
-          cause);
+    try {
+      // The log may be on the disk that has failed.
+      Thread.ofPlatform().start(() -> report(config, cause)).join(PATIENCE_WITH_THE_LOG);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      Runtime.getRuntime().halt(1);
     }
-    Runtime.getRuntime().halt(1);
+  }
+
+  private static void report(MemberConfig config, Throwable cause) {
+    String why =
+        cause instanceof Divergence
+            ? cause.getMessage()
+            : "%s. If %s is damaged, empty it and start the node again."
+                .formatted(cause.getMessage(), config.folder());
+    String message = "The metadata node %s stops. %s".formatted(config.name(), why);
+    LOG.error(message, cause);
+    System.err.println(message);
+    // Writes out what the log has queued.
+    LogManager.getLogManager().reset();
   }
 
   public MemberStatus status() throws IOException {

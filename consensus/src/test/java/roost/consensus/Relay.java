@@ -1,6 +1,7 @@
 package roost.consensus;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -17,6 +18,7 @@ final class Relay implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Supplier<Optional<String>> target;
   private volatile long nanosPerByte;
+  private volatile int largestPacket = Integer.MAX_VALUE;
 
   /** The target is asked for each connection and each read, and is empty while the way is cut. */
   Relay(Supplier<Optional<String>> target) throws IOException {
@@ -31,6 +33,11 @@ final class Relay implements AutoCloseable {
   /** Limits each connection. */
   void slowDown(long bytesPerSecond) {
     nanosPerByte = 1_000_000_000 / bytesPerSecond;
+  }
+
+  /** As with a wrong MTU, a connection hangs at the first large message. */
+  void loseLargePackets() {
+    largestPacket = 1400;
   }
 
   private void accept() {
@@ -65,6 +72,10 @@ final class Relay implements AutoCloseable {
       byte[] buffer = new byte[64 << 10];
       int length = from.getInputStream().read(buffer);
       while (length > 0 && target.get().isPresent()) {
+        if (length > largestPacket) {
+          from.getInputStream().transferTo(OutputStream.nullOutputStream());
+          return;
+        }
         Thread.sleep(Duration.ofNanos(nanosPerByte * length));
         to.getOutputStream().write(buffer, 0, length);
         length = from.getInputStream().read(buffer);

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 import roost.cli.Terminal;
 
 /** Where a node logs. SLF4J hands every library's records to the JDK's logging. */
-public final class LogOptions {
+public class LogOptions {
   private static final int FILE_BYTES = 10 << 20;
   private static final int FILES = 5;
 
@@ -56,6 +56,10 @@ public final class LogOptions {
   }
 
   Handler handler(String node) throws IOException {
+    return new BackgroundHandler(destination(node));
+  }
+
+  Handler destination(String node) throws IOException {
     Handler handler = dir == null ? new ConsoleHandler() : files(dir, node);
     handler.setLevel(Level.ALL);
     handler.setEncoding(UTF_8.name());

@@ -137,7 +137,9 @@ final class Engine implements AutoCloseable {
     Path obsolete = folder.current().path();
     old.files().copyTermTo(new LogFolder(staged));
     folder.promote(staged);
-    replica.swap(new RocksStore(folder.current().state())).closeAndDelete(obsolete);
+    replica
+        .swap(new RocksStore(folder.current().state(), listener::failed))
+        .closeAndDelete(obsolete);
     start();
   }
 

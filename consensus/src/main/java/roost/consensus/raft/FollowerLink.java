@@ -28,6 +28,8 @@ final class FollowerLink {
   private final LeaderProof proof;
   private final Peers peers;
   private final Standing standing;
+  private final Headway headway;
+  private boolean delivered = true;
   private volatile long sentNanos = System.nanoTime();
 
   /**
@@ -38,7 +40,13 @@ final class FollowerLink {
   record Outcome(@Nullable AppendEntriesReplyProto reply, boolean voter, boolean counts) {}
 
   FollowerLink(
-      LeaderState state, FollowerInfo follower, LeaderProof proof, Peers peers, Standing standing) {
+      LeaderState state,
+      FollowerInfo follower,
+      LeaderProof proof,
+      Peers peers,
+      Standing standing,
+      Headway headway) {
+    this.headway = headway;
     this.state = state;
     this.follower = follower;
     this.member = follower.getId().toString();
@@ -52,8 +60,8 @@ final class FollowerLink {
     long round = proof.round();
     sentNanos = System.nanoTime();
     follower.updateLastRpcSendTime(entries.isEmpty());
-    RaftAnswer answer =
-        peers.call(member, MemberMethods.APPEND, call(previous, entries, commitIndex), TIMEOUT);
+    RaftCall call = call(previous, entries, commitIndex);
+    RaftAnswer answer = entries.isEmpty() ? send(call) : deliver(call);
     if (answer.getDiverged()) {
       return new Outcome(null, answer.getVoter(), false);
     }
@@ -67,6 +75,25 @@ final class FollowerLink {
       proof.answered(member, round);
     }
     return new Outcome(reply, answer.getVoter(), counts);
+  }
+
+  /** Entries that have once failed to arrive no longer pass for slow. */
+  private RaftAnswer deliver(RaftCall call) throws IOException {
+    if (delivered) {
+      headway.sending(member, call.getBody().size(), System.nanoTime());
+    }
+    try {
+      delivered = false;
+      RaftAnswer answer = send(call);
+      delivered = true;
+      return answer;
+    } finally {
+      headway.doneSending(member);
+    }
+  }
+
+  private RaftAnswer send(RaftCall call) throws IOException {
+    return peers.call(member, MemberMethods.APPEND, call, TIMEOUT);
   }
 
   private RaftCall call(

@@ -75,7 +75,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     folder = MemberFolder.open(config.folder(), config.addressesByName().keySet());
     try {
       RocksStore.loadLibrary(folder.scratch());
-      replica = new Replica(machine, new RocksStore(folder.current().state()));
+      replica = new Replica(machine, new RocksStore(folder.current().state(), this::fail));
     } catch (IOException e) {
       folder.close();
       throw e;
@@ -133,7 +133,11 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     }
     boolean wasVoter = standing.voter();
     try {
-      engine.with(ratis -> ratis.stepDownIfStuck(LONGEST_SILENCE));
+      engine.with(
+          ratis -> {
+            ratis.watchElections();
+            return ratis.stepDownIfStuck(LONGEST_SILENCE);
+          });
       driver.step();
     } catch (IOException e) {
       LOG.debug("{} will try again: {}", peers.self(), e.toString());

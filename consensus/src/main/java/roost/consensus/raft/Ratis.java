@@ -45,10 +45,11 @@ import roost.wire.proto.ErrorCode;
 final class Ratis implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Ratis.class);
   private static final Duration LEADER_SILENCE = Duration.ofMillis(1500);
-  private static final Duration DISK_STALL = Duration.ofSeconds(10);
   private static final TimeDuration FLUSH_TIMEOUT = TimeDuration.valueOf(30, TimeUnit.SECONDS);
 
   private final ClientId client = ClientId.randomId();
+  private final Headway headway = new Headway(System.nanoTime());
+  private final Candidacy candidacy = new Candidacy();
   private final Peers peers;
   private final Engine.Listener listener;
   private final LogFolder files;
@@ -58,8 +59,6 @@ final class Ratis implements AutoCloseable {
   private final RaftServer.Division division;
   private volatile long heardNanos = System.nanoTime();
   private volatile boolean appending;
-  private long lastFlushed;
-  private long flushedNanos = System.nanoTime();
 
   Ratis(
       MemberFolder folder,
@@ -80,7 +79,8 @@ final class Ratis implements AutoCloseable {
             standing,
             files,
             () -> appending,
-            new SnapshotSender(peers, replica, trimmer, folder.scratch()),
+            candidacy,
+            new SnapshotSender(peers, replica, trimmer, headway, folder.scratch()),
             listener);
     List<RaftPeer> members =
         peers.names().stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
@@ -240,18 +240,30 @@ final class Ratis implements AutoCloseable {
                 .build());
   }
 
-  /** Ratis looks for a quorum only while it is idle, and never at its own disk. */
+  void watchElections() {
+    candidacy.observe(role());
+  }
+
+  /** Ratis looks for a quorum only while it is idle, and never at whether it commits. */
   boolean stepDownIfStuck(Duration silence) throws IOException {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
-    boolean diskStalled = diskStalled();
-    if (!info.isLeader() || (!diskStalled && transport.proof(term).heardFromQuorum(silence))) {
+    boolean stuck =
+        headway.isStuck(
+            info.isLeader(),
+            info.getLastAppliedIndex(),
+            log().getNextIndex() - 1,
+            System.nanoTime());
+    if (!info.isLeader() || (!stuck && transport.proof(term).heardFromQuorum(silence))) {
       return false;
+    }
+    if (stuck) {
+      candidacy.wasStuck();
     }
     LOG.warn(
         "{} steps down: {}",
         peers.self(),
-        diskStalled ? "its disk has stalled" : "no quorum answers");
+        stuck ? "it can't commit. Its disk or its links may be failing" : "no quorum answers");
     return server
         .transferLeadership(
             new TransferLeadershipRequest(
@@ -262,16 +274,6 @@ final class Ratis implements AutoCloseable {
                 null,
                 silence.toMillis()))
         .isSuccess();
-  }
-
-  /** Ratis commits nothing that the leader has not synced. One thread asks, again and again. */
-  private boolean diskStalled() {
-    long flushed = log().getFlushIndex();
-    if (flushed != lastFlushed || flushed >= log().getNextIndex() - 1) {
-      lastFlushed = flushed;
-      flushedNanos = System.nanoTime();
-    }
-    return System.nanoTime() - flushedNanos > DISK_STALL.toNanos();
   }
 
   /** Ratis declines if its last term left no entry; its timer then starts the election. */

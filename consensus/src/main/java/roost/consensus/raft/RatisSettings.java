@@ -35,6 +35,9 @@ final class RatisSettings {
     // Proposer's limits come first. These are only a backstop, with room for rounding.
     RaftServerConfigKeys.Write.setElementLimit(settings, 2 * MOST_PROPOSALS);
     RaftServerConfigKeys.Write.setByteLimit(settings, SizeInBytes.valueOf("16GB"));
+    // A full queue would hold the server's lock, so a leader with a hung disk could not step down.
+    Log.setQueueElementLimit(settings, 4 * MOST_PROPOSALS);
+    Log.setQueueByteLimit(settings, SizeInBytes.valueOf(4L * MOST_PROPOSED_BYTES));
 
     // No call id is ever sent twice: retries are the state machine's business.
     RaftServerConfigKeys.RetryCache.setExpiryTime(settings, millis(100));

@@ -18,7 +18,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.consensus.admission.Standing;
 
 /**
  * The leader's thread for one follower, with one append in flight. It takes the place of Ratis's
@@ -51,13 +50,12 @@ final class Replicator extends LogAppenderBase {
       LeaderState state,
       FollowerInfo follower,
       LeaderProof proof,
-      Peers peers,
-      Standing standing,
+      FollowerLink link,
       SnapshotSender snapshots) {
     super(server, state, follower);
     this.member = follower.getId().toString();
     this.proof = proof;
-    this.link = new FollowerLink(state, follower, proof, peers, standing);
+    this.link = link;
     this.snapshots = snapshots;
     proof.addSender(member, wakeup);
   }

@@ -2,6 +2,7 @@ package roost.consensus.raft;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -54,6 +55,8 @@ record SnapshotReceiver(Peers peers, Engine engine, Path scratch) {
         View.Snapshot state = store.snapshot()) {
       store.verify();
       return Replica.appliedIn(state);
+    } catch (IOException | UncheckedIOException e) {
+      throw new RoostException(ErrorCode.CORRUPT, "The snapshot is damaged: " + e.getMessage(), e);
     }
   }
 }

@@ -6,12 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import roost.folders.Trees;
+import roost.wire.RoostException;
 import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.SnapshotChunk;
 import roost.wire.rpc.Exchange;
 
 /** Streams a fresh checkpoint of the state to a member that the log can no longer serve. */
-record SnapshotSender(Peers peers, Replica replica, Trimmer trimmer, Path scratch) {
+record SnapshotSender(
+    Peers peers, Replica replica, Trimmer trimmer, Headway headway, Path scratch) {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration INSTALL_TIMEOUT = Duration.ofMinutes(2);
@@ -23,23 +26,31 @@ record SnapshotSender(Peers peers, Replica replica, Trimmer trimmer, Path scratc
       Path checkpoint = outgoing.resolve("state");
       replica.store().checkpoint(checkpoint);
       for (Path file : Trees.list(checkpoint)) {
-        sendFile(exchange, file);
+        sendFile(exchange, file, member);
       }
       exchange.send(SnapshotChunk.getDefaultInstance());
       exchange.timeout(INSTALL_TIMEOUT);
       exchange.receive(Empty.parser());
       exchange.finish();
+    } catch (IOException e) {
+      if (!(e instanceof RoostException refusal) || refusal.code() == ErrorCode.CORRUPT) {
+        // This member stops if the damage is its own. Otherwise it could never refill another.
+        replica.store().verify();
+      }
+      throw e;
     } finally {
+      headway.doneSending(member);
       trimmer.release();
       Trees.delete(outgoing);
     }
   }
 
-  private static void sendFile(Exchange exchange, Path file) throws IOException {
+  private void sendFile(Exchange exchange, Path file, String member) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] data;
       do {
         data = in.readNBytes(CHUNK_BYTES);
+        headway.sending(member, data.length, System.nanoTime());
         exchange.send(
             SnapshotChunk.newBuilder()
                 .setFile(file.getFileName().toString())

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -39,15 +40,18 @@ import roost.wire.rpc.Addresses;
 /** What Ratis sends, carried by Roost's RPC. {@link Gate} is the receiving side. */
 final class Transport implements ServerFactory, RaftServerRpc {
   private static final Duration VOTE_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration CANVASS_TIMEOUT = Duration.ofSeconds(3);
 
   private final Peers peers;
   private final Standing standing;
   private final LogFolder files;
   private final BooleanSupplier appending;
+  private final Candidacy candidacy;
   private final SnapshotSender snapshots;
   private final Engine.Listener listener;
   private volatile @Nullable RaftServer server;
   private LeaderProof proof;
+  private @Nullable Canvass canvass;
 
   /** Ratis makes one by reflection, from the class's name. */
   public static final class Type implements RpcType {
@@ -67,12 +71,14 @@ final class Transport implements ServerFactory, RaftServerRpc {
       Standing standing,
       LogFolder files,
       BooleanSupplier appending,
+      Candidacy candidacy,
       SnapshotSender snapshots,
       Engine.Listener listener) {
     this.peers = peers;
     this.standing = standing;
     this.files = files;
     this.appending = appending;
+    this.candidacy = candidacy;
     this.snapshots = snapshots;
     this.listener = listener;
     proof = new LeaderProof(-1, peers.quorum());
@@ -95,14 +101,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-    return new Replicator(
-        division,
-        state,
-        follower,
-        proof(division.getInfo().getCurrentTerm()),
-        peers,
-        standing,
-        snapshots);
+    LeaderProof ofTerm = proof(division.getInfo().getCurrentTerm());
+    FollowerLink link =
+        new FollowerLink(state, follower, ofTerm, peers, standing, snapshots.headway());
+    return new Replicator(division, state, follower, ofTerm, link, snapshots);
   }
 
   @Override
@@ -116,15 +118,15 @@ final class Transport implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     String member = request.getServerRequest().getReplyId().toStringUtf8();
     // Until a truncation has run, the flush index counts the entries that it will remove. As
-    // leader,
-    // this member would take that for its own copy of the entries that it logs in their places.
+    // leader, this member would take that for its own copy of the entries that it logs in their
+    // places.
     if (appending.getAsBoolean()) {
       throw new IOException(peers.self() + " does not stand while it is syncing its log");
     }
     Ballot ballot = standing.ballot(request.getCandidateTerm(), request.getPreVote());
     // An entry that is committed but not applied may have moved the member that is asked.
     if (ballot == null && standing.voter() && appliedAllCommitted()) {
-      return parse(askForVote(member, request, false));
+      return parse(askForVote(member, request, Map.of()));
     }
     if (ballot == null || !ballot.electorate().containsKey(member)) {
       throw new IOException(peers.self() + " may not ask " + member + " for a vote");
@@ -145,7 +147,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   private RequestVoteReplyProto voteInBallot(
       String member, RequestVoteRequestProto request, Ballot ballot) throws IOException {
-    RaftAnswer answer = askForVote(member, request, true);
+    RaftAnswer answer = askForVote(member, request, ballot.electorate());
     RequestVoteReplyProto reply = parse(answer);
     if (!reply.getServerReply().getSuccess()) {
       return reply;
@@ -164,19 +166,61 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return reply.toBuilder().clearLastEntry().build();
   }
 
-  private RaftAnswer askForVote(String member, RequestVoteRequestProto request, boolean unanimous)
+  /**
+   * @param electorate that of the ballot, or empty in an ordinary election
+   */
+  private RaftAnswer askForVote(
+      String member, RequestVoteRequestProto request, Map<String, Long> electorate)
       throws IOException {
-    files.sync();
+    Canvass ahead = canvassFor(request, electorate);
+    if (ahead != null) {
+      return request.getPreVote() ? ahead.preVote(member, request) : ahead.vote(member);
+    }
+    if (!request.getPreVote()) {
+      files.sync();
+    }
+    return call(member, request, !electorate.isEmpty(), VOTE_TIMEOUT);
+  }
+
+  /** Null if the members are to be asked directly. Throws if they are not to be asked at all. */
+  private synchronized @Nullable Canvass canvassFor(
+      RequestVoteRequestProto request, Map<String, Long> electorate) throws IOException {
+    if (canvass != null && canvass.covers(request, electorate) && !canvass.isLost()) {
+      return canvass;
+    }
+    canvass = null;
+    if (!request.getPreVote()) {
+      return null;
+    }
+    // A ballot has one candidate, which is in nobody's way.
+    boolean unanimous = !electorate.isEmpty();
+    if (!unanimous && candidacy.abstains()) {
+      throw new IOException(peers.self() + " leaves this election to the others");
+    }
+    if (candidacy.canvasses()) {
+      canvass =
+          new Canvass(
+              request,
+              electorate,
+              peers,
+              (member, asked) -> call(member, asked, unanimous, CANVASS_TIMEOUT));
+    }
+    return canvass;
+  }
+
+  private RaftAnswer call(
+      String member, RequestVoteRequestProto request, boolean unanimous, Duration timeout)
+      throws IOException {
     RaftCall call =
         RaftCall.newBuilder()
             .setRoute(peers.routeTo(member))
             .setBody(wrap(request))
             .setUnanimous(unanimous)
             .build();
-    return peers.call(member, MemberMethods.VOTE, call, VOTE_TIMEOUT);
+    return peers.call(member, MemberMethods.VOTE, call, timeout);
   }
 
-  private static RequestVoteReplyProto parse(RaftAnswer answer) throws IOException {
+  static RequestVoteReplyProto parse(RaftAnswer answer) throws IOException {
     return RequestVoteReplyProto.parseFrom(answer.getBody().asReadOnlyByteBuffer());
   }
 

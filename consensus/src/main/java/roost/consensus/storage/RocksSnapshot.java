@@ -1,5 +1,7 @@
 package roost.consensus.storage;
 
+import java.io.UncheckedIOException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -14,9 +16,12 @@ final class RocksSnapshot implements View.Snapshot {
   private final org.rocksdb.Snapshot moment;
   private final ReadOptions reading;
   private final Lease lease;
+  private final Function<RocksDBException, UncheckedIOException> failure;
 
   /** Takes over one share of the database's lease. */
-  RocksSnapshot(RocksDB db, Lease database) {
+  RocksSnapshot(
+      RocksDB db, Lease database, Function<RocksDBException, UncheckedIOException> failure) {
+    this.failure = failure;
     this.db = db;
     moment = db.getSnapshot();
     reading = new ReadOptions().setSnapshot(moment);
@@ -35,7 +40,7 @@ final class RocksSnapshot implements View.Snapshot {
     try {
       return db.get(reading, key);
     } catch (RocksDBException e) {
-      throw RocksStore.failure(e);
+      throw failure.apply(e);
     } finally {
       lease.release();
     }
@@ -80,7 +85,7 @@ final class RocksSnapshot implements View.Snapshot {
         try {
           iterator.status();
         } catch (RocksDBException e) {
-          throw RocksStore.failure(e);
+          throw failure.apply(e);
         }
       }
       return onKey;

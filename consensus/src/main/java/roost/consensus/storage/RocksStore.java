@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -19,6 +21,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -41,6 +44,8 @@ public final class RocksStore implements AutoCloseable {
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final Lease lease = new Lease(this::free);
   private final RocksDB db;
+  private final Path suspicion;
+  private final Consumer<Throwable> onUnreadable;
   private volatile @Nullable Path obsolete;
 
   private interface Call {
@@ -56,12 +61,39 @@ public final class RocksStore implements AutoCloseable {
   }
 
   public RocksStore(Path directory) throws IOException {
+    this(directory, _ -> {});
+  }
+
+  /**
+   * A database in which damage was once found opens only if all of it can be read.
+   *
+   * @param onUnreadable told before the reader is
+   */
+  public RocksStore(Path directory, Consumer<Throwable> onUnreadable) throws IOException {
+    this.onUnreadable = onUnreadable;
+    suspicion = directory.resolve("suspect");
     try {
       db = RocksDB.open(options, directory.toString());
     } catch (RocksDBException e) {
       freeOptions();
-      throw new IOException("Cannot open the database in " + directory + ": " + e.getMessage(), e);
+      throw cannotOpen(directory, e);
     }
+    if (Files.exists(suspicion)) {
+      try {
+        db.verifyChecksum();
+        Files.delete(suspicion);
+      } catch (RocksDBException | IOException e) {
+        close();
+        throw cannotOpen(directory, e);
+      }
+    }
+  }
+
+  private static IOException cannotOpen(Path directory, Exception cause) {
+    return new IOException(
+        "Cannot open the database in %s: %s. If it is damaged, empty the node's folder."
+            .formatted(directory, cause.getMessage()),
+        cause);
   }
 
   /** Indexes and filters are cut up and kept in the cache, so the cache bounds them too. */
@@ -95,7 +127,7 @@ public final class RocksStore implements AutoCloseable {
 
   public View.Snapshot snapshot() {
     lease.retain();
-    return new RocksSnapshot(db, lease);
+    return new RocksSnapshot(db, lease, this::unreadable);
   }
 
   /** Writes a transaction's changes in one batch. */
@@ -131,23 +163,40 @@ public final class RocksStore implements AutoCloseable {
 
   /** Reads every block, and throws if one is damaged. */
   public void verify() {
-    use(db::verifyChecksum);
+    use(db::verifyChecksum, this::unreadable);
   }
 
   private void use(Call call) {
+    use(call, this::failure);
+  }
+
+  private void use(Call call, Function<RocksDBException, UncheckedIOException> failure) {
     lease.retain();
     try {
       call.run();
     } catch (RocksDBException e) {
-      throw failure(e);
+      throw failure.apply(e);
     } finally {
       lease.release();
     }
   }
 
-  static UncheckedIOException failure(RocksDBException e) {
-    return new UncheckedIOException(
-        new IOException("The metadata database failed: " + e.getMessage(), e));
+  private UncheckedIOException unreadable(RocksDBException e) {
+    UncheckedIOException failure = failure(e);
+    onUnreadable.accept(failure);
+    return failure;
+  }
+
+  private UncheckedIOException failure(RocksDBException e) {
+    if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+      try {
+        Files.write(suspicion, new byte[0]);
+      } catch (IOException unrecorded) {
+        e.addSuppressed(unrecorded);
+      }
+    }
+    String message = "The metadata database failed: " + e.getMessage();
+    return new UncheckedIOException(message, new IOException(message, e));
   }
 
   /** Closes the store, and deletes a directory once the last reader has gone. */

@@ -1,0 +1,53 @@
+package roost.consensus.raft;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Tells whether a leader is stuck: it has logged entries, and applies none. Its disk may hang, or
+ * its links may carry heartbeats and nothing larger. Thread-safe.
+ */
+final class Headway {
+  static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final long NANOS_PER_BYTE_ON_A_SLOW_LINK = 1_000_000_000 / (128 << 10);
+
+  private final Map<String, Long> transfersDueNanos = new HashMap<>();
+  private long patienceNanos = PATIENCE.toNanos();
+  private long lastApplied = -1;
+  private long movedNanos;
+
+  Headway(long nowNanos) {
+    movedNanos = nowNanos;
+  }
+
+  /** Slow is not stuck, so a transfer gets the time that its size calls for. */
+  synchronized void sending(String member, long bytes, long nowNanos) {
+    transfersDueNanos.put(member, nowNanos + bytes * NANOS_PER_BYTE_ON_A_SLOW_LINK);
+  }
+
+  synchronized void doneSending(String member) {
+    transfersDueNanos.remove(member);
+  }
+
+  /** Asked again and again, in every role. */
+  synchronized boolean isStuck(boolean leading, long applied, long logged, long nowNanos) {
+    boolean moved = applied != lastApplied;
+    lastApplied = applied;
+    if (moved && leading) {
+      patienceNanos = PATIENCE.toNanos();
+    }
+    if (moved || !leading || applied >= logged) {
+      movedNanos = nowNanos;
+    }
+    if (nowNanos - movedNanos <= patienceNanos
+        || transfersDueNanos.values().stream().anyMatch(due -> due - nowNanos > 0)) {
+      return false;
+    }
+    // If every leader is this slow, one must be left to finish.
+    patienceNanos *= 2;
+    movedNanos = nowNanos;
+    return true;
+  }
+}

@@ -1,0 +1,103 @@
+package roost.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.consensus.raft.Limits;
+
+/** A member that runs, but can't do its work, makes way for the others. */
+class SickMemberTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  @TempDir Path root;
+
+  @Test
+  void aLeaderThatCanSendOnlyHeartbeatsIsReplaced() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      TestNode sick = group.leader();
+      for (String follower : group.followers()) {
+        group.relay(sick.name, follower).loseLargePackets();
+      }
+
+      var _ = sick.member.propose(new byte[10_000]);
+
+      group.awaitTrue("another leader", () -> !group.leader().name.equals(sick.name));
+      group.write(10);
+    }
+  }
+
+  @Test
+  void aMemberStopsWhenAReadMeetsDamageAndDoesNotStartAgain() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1).startAll()) {
+      fillATable(group);
+      damageLargestTable(group.folder("a"));
+      TestNode damaged = group.leader();
+
+      try (View.Snapshot state = damaged.member.readLocal()) {
+        assertThatThrownBy(() -> TestNode.commands(state)).isInstanceOf(UncheckedIOException.class);
+      }
+
+      assertThat(damaged.failure).isDone();
+      group.stopAll();
+      assertThatThrownBy(group::startAll).hasMessageContaining("Cannot open the database");
+    }
+  }
+
+  @Test
+  void aLeaderWhoseSnapshotIsDamagedStops() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, new Limits(8 << 10, 64 << 10)).startAll()) {
+      fillATable(group);
+      TestNode leader = group.leader();
+      List<String> emptied = group.followers().subList(0, 1);
+      group.stop(emptied);
+      group.wipe(emptied);
+      damageLargestTable(group.folder(leader.name));
+
+      group.start(emptied);
+
+      assertThat(leader.failure)
+          .succeedsWithin(PATIENCE, THROWABLE)
+          .hasStackTraceContaining("The metadata database failed");
+    }
+  }
+
+  /** The restart writes the state to a table, and leaves none of it in memory. */
+  private static void fillATable(TestGroup group) throws IOException {
+    byte[] command = new byte[20_000];
+    Random random = new Random(1);
+    for (int i = 0; i < 30; i++) {
+      random.nextBytes(command);
+      group.leader().member.propose(command).join();
+    }
+    group.stopAll();
+    group.startAll();
+  }
+
+  private static void damageLargestTable(Path folder) throws IOException {
+    Path table;
+    try (Stream<Path> files = Files.walk(folder)) {
+      table =
+          files
+              .filter(file -> file.toString().endsWith(".sst"))
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow();
+    }
+    try (RandomAccessFile bytes = new RandomAccessFile(table.toFile(), "rw")) {
+      bytes.seek(bytes.length() / 2);
+      bytes.writeLong(0);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package roost.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class HeadwayTest {
+  private final Headway headway = new Headway(0);
+
+  @Test
+  void onlyTheTimeWithEntriesWaitingCounts() {
+    assertThat(stuckAt(0, 5, 5)).isFalse();
+    assertThat(stuckAt(100, 5, 5)).isFalse();
+    assertThat(stuckAt(109, 5, 7)).isFalse();
+    assertThat(stuckAt(110, 6, 7)).isFalse();
+    assertThat(stuckAt(119, 6, 7)).isFalse();
+    assertThat(stuckAt(121, 6, 7)).isTrue();
+  }
+
+  @Test
+  void aLargeTransferGetsTheTimeOfASlowLink() {
+    assertThat(stuckAt(0, 5, 6)).isFalse();
+    headway.sending("b", 4 << 20, 0);
+
+    assertThat(stuckAt(30, 5, 6)).isFalse();
+    assertThat(stuckAt(33, 5, 6)).isTrue();
+  }
+
+  @Test
+  void patienceDoublesUntilALeaderGetsOn() {
+    assertThat(stuckAt(0, 5, 6)).isFalse();
+    assertThat(stuckAt(11, 5, 6)).isTrue();
+    assertThat(stuckAt(30, 5, 7)).isFalse();
+    assertThat(stuckAt(32, 5, 7)).isTrue();
+
+    assertThat(stuckAt(40, 6, 7)).isFalse();
+    assertThat(stuckAt(51, 6, 7)).isTrue();
+  }
+
+  private boolean stuckAt(long second, long applied, long logged) {
+    return headway.isStuck(true, applied, logged, Duration.ofSeconds(second).toNanos());
+  }
+}
