@@ -116,14 +116,7 @@ class OperatorTest {
   @Test
   void aLostMemberIsReplacedByOneAtANewAddress() throws IOException {
     try (TestGroup group = new TestGroup(root, 3)) {
-      SortedMap<String, String> addresses = new TreeMap<>();
-      for (String name : group.names) {
-        addresses.put(name, group.relay("to " + name, name).address());
-      }
-      for (String name : group.names) {
-        group.start(name, addresses);
-      }
-      group.awaitCaughtUp();
+      SortedMap<String, String> addresses = group.startAtSharedAddresses();
       group.write(10);
       String leader = group.leader().name;
       String lost = group.followers().getFirst();

@@ -79,6 +79,19 @@ final class TestGroup implements AutoCloseable {
     running.put(name, new TestNode(new MemberConfig(name, folder(name), addresses), limits));
   }
 
+  /** Starts all with one list of addresses, by ways that are named "to a", "to b"... */
+  SortedMap<String, String> startAtSharedAddresses() throws IOException {
+    SortedMap<String, String> addresses = new TreeMap<>();
+    for (String name : names) {
+      addresses.put(name, relay("to " + name, name).address());
+    }
+    for (String name : names) {
+      start(name, addresses);
+    }
+    awaitCaughtUp();
+    return addresses;
+  }
+
   /** The way to a member from somewhere, which is cut if either end is isolated. */
   Relay relay(String from, String to) throws IOException {
     String way = from + ">" + to;

@@ -1,5 +1,6 @@
 package roost.wire;
 
+import roost.wire.proto.MemberMove;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -30,7 +31,7 @@ public final class Census {
 
   /**
    * Asks each metadata node directly, so that it answers without a quorum too. One that is silent
-   * is also sought where the others say that it has moved.
+   * or was replaced is also sought where the others say that it has moved.
    */
   public static Census take(Map<String, String> addressesByName, Rpc rpc) {
     Census census = new Census();
@@ -39,40 +40,62 @@ public final class Census {
     return census;
   }
 
+  /** A status counts for the node that gives it, since a file may list them in another order. */
   private void askAll(Map<String, String> addressesByName, Rpc rpc) {
     addresses.putAll(addressesByName);
-    unanswered.keySet().removeAll(addressesByName.keySet());
+    members.keySet().removeAll(addressesByName.keySet());
+    Map<String, MemberStatus> answers = new ConcurrentSkipListMap<>();
     try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-      addressesByName.forEach((name, address) -> askers.execute(() -> ask(name, address, rpc)));
+      addressesByName.forEach(
+          (name, address) -> askers.execute(() -> ask(name, address, rpc, answers)));
     }
+    answers.forEach(
+        (asked, status) -> {
+          String name = status.getName();
+          if (!name.equals(asked)) {
+            unanswered.put(asked, "'" + name + "' answers at this address");
+          }
+          if (name.equals(asked) || (addresses.containsKey(name) && !members.containsKey(name))) {
+            members.put(name, status);
+            addresses.put(name, addressesByName.get(asked));
+          }
+        });
+    unanswered.keySet().removeAll(members.keySet());
   }
 
   private Map<String, String> moved() {
     Map<String, String> moved = new TreeMap<>();
     for (MemberStatus member : members.values()) {
       if (member.getCaughtUp()) {
-        moved.putAll(member.getMovedMap());
+        member.getMovedMap().forEach(
+                (name, address) -> {
+                  if (unanswered.containsKey(name) || isRetired(name, member)) {
+                    moved.put(name, address);
+                  }
+                });
       }
     }
-    moved.keySet().retainAll(unanswered.keySet());
     moved.entrySet().removeAll(addresses.entrySet());
     return moved;
   }
 
-  private void ask(String name, String address, Rpc rpc) {
+  private boolean isRetired(String name, MemberStatus witness) {
+    MemberMove move = witness.getMovesOrDefault(name, MemberMove.getDefaultInstance());
+    return move.getRetiredList().contains(addresses.get(name));
+  }
+
+  private void ask(String name, String address, Rpc rpc, Map<String, MemberStatus> answers) {
     Empty nothing = Empty.getDefaultInstance();
     try {
       MemberStatus status = rpc.call(address, MemberMethods.STATUS, nothing, TIMEOUT);
-      members.put(name, status);
+      answers.put(name, status);
       if (status.getLeader()) {
         WorkerList list = rpc.call(address, MetaMethods.WORKERS, nothing, TIMEOUT);
         list.getWorkersList().forEach(worker -> workers.put(worker.getWorker().getName(), worker));
         workerList = list;
       }
     } catch (IOException e) {
-      if (!members.containsKey(name)) {
-        unanswered.put(name, String.valueOf(e.getMessage()));
-      }
+      unanswered.put(name, String.valueOf(e.getMessage()));
     }
   }
 

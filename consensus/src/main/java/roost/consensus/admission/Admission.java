@@ -47,13 +47,22 @@ public final class Admission {
    * Too few voters, and some members are away.
    *
    * @param foreign those of the absent that answered, but from a folder of another group
+   * @param leader one of the absent whom another member follows, or empty
+   * @param recoverable whether enough answered for a recovery
    */
-  public record AwaitMembers(List<String> absent, List<String> foreign) implements Step {
+  public record AwaitMembers(
+      List<String> absent, List<String> foreign, String leader, boolean recoverable)
+      implements Step {
     public String reason() {
+      if (!leader.isEmpty()) {
+        return "its link to " + leader + ", which leads";
+      }
       String reason =
-          ("%s to start, since any folder here may be out of date. If they are lost, run"
-                  + " `roost meta recover`")
-              .formatted(String.join(", ", absent));
+          String.join(", ", absent)
+              + (recoverable
+                  ? " to start, since any folder here may be out of date. If they are lost, run"
+                      + " `roost meta recover`"
+                  : " to answer. If they are running, this node is cut off from them");
       return foreign.isEmpty()
           ? reason
           : reason + ". Another cluster's folder is in use on " + String.join(", ", foreign);
@@ -87,8 +96,14 @@ public final class Admission {
       return new AwaitElection();
     }
     List<String> absent = members.stream().filter(name -> !electorate.containsKey(name)).toList();
-    if (present.size() < quorum || !excused.containsAll(absent)) {
-      return new AwaitMembers(absent, foreign);
+    String leader =
+        present.stream()
+            .map(MemberStatus::getFollows)
+            .filter(absent::contains)
+            .findAny()
+            .orElse("");
+    if (present.size() < quorum || !excused.containsAll(absent) || !leader.isEmpty()) {
+      return new AwaitMembers(absent, foreign, leader, present.size() >= quorum);
     }
     return new Restart(Collections.max(present, BEST_LOG_LAST).getName(), electorate);
   }

@@ -3,9 +3,11 @@ package roost.consensus.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,6 +17,8 @@ import roost.consensus.admission.Standing;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.JoinRequest;
+import roost.wire.proto.MemberChange;
+import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberStatus;
 
 /** Carries out {@link Admission}'s decisions: gets this member admitted, and the group a leader. */
@@ -31,11 +35,20 @@ final class AdmissionDriver {
   private final Replica replica;
   private final Engine engine;
   private final Gate gate;
+  private final Proposer proposer;
   private volatile Set<String> excused = Set.of();
   private volatile String waitingFor = "the other members to answer";
   private @Nullable TermIndex admission;
+  private CompletableFuture<?> loggingMove = CompletableFuture.completedFuture(true);
 
-  AdmissionDriver(Peers peers, Standing standing, Replica replica, Engine engine, Gate gate) {
+  AdmissionDriver(
+      Peers peers,
+      Standing standing,
+      Replica replica,
+      Engine engine,
+      Gate gate,
+      Proposer proposer) {
+    this.proposer = proposer;
     this.peers = peers;
     this.standing = standing;
     this.replica = replica;
@@ -44,11 +57,16 @@ final class AdmissionDriver {
   }
 
   MemberStatus status() throws IOException {
-    return engine.with(ratis -> status(ratis.role(), ratis.lastEntry()));
+    return engine.with(this::status);
   }
 
-  private MemberStatus status(Role role, TermIndex lastEntry) {
-    long applied = replica.applied().getIndex();
+  private MemberStatus status(Ratis ratis) {
+    Role role = ratis.role();
+    TermIndex lastEntry = ratis.lastEntry();
+    TermIndex position = replica.applied();
+    long applied = position.getIndex();
+    Map<String, MemberMove> moves = new HashMap<>(replica.roster().getMovesMap());
+    ratis.movesAfter(position).forEach(move -> moves.put(move.getName(), move));
     boolean settled = standing.voter() && !role.leader().isEmpty();
     boolean caughtUp = settled && gate.leaderCommit() - applied <= TOLERATED_LAG;
     boolean leader = standing.voter() && role.proof() != null;
@@ -64,6 +82,7 @@ final class AdmissionDriver {
         .setLastEntry(Positions.toWire(lastEntry))
         .setGroup(peers.group())
         .putAllMoved(peers.moved())
+        .putAllMoves(moves)
         .build();
   }
 
@@ -81,14 +100,24 @@ final class AdmissionDriver {
   }
 
   Admission.Step decide(Set<String> without) throws IOException {
+    List<MemberStatus> answers = survey();
+    if (!standing.voter() && new Whereabouts(peers).seek(answers)) {
+      answers = survey();
+    }
+    return Admission.decide(peers.names(), peers.group(), answers, without);
+  }
+
+  private List<MemberStatus> survey() throws IOException {
     List<MemberStatus> answers = new ArrayList<>(peers.statuses());
     answers.add(status());
-    return Admission.decide(peers.names(), peers.group(), answers, without);
+    return answers;
   }
 
   /** Does what is due. One thread calls it, again and again. */
   void step() throws IOException, InterruptedException {
-    String leader = engine.role().leader();
+    Role role = engine.role();
+    settleAddresses(role);
+    String leader = role.leader();
     Admission.Step step = leader.isEmpty() ? decide(excused) : new Admission.Follow(leader);
     boolean candidate =
         step instanceof Admission.Restart restart && restart.candidate().equals(peers.self());
@@ -109,6 +138,22 @@ final class AdmissionDriver {
           engine.with(Ratis::standNow);
         }
       }
+    }
+  }
+
+  /** Under a leader only the log says where members are, so the leader logs where it found them. */
+  private void settleAddresses(Role role) {
+    if (role.proof() != null && loggingMove.isDone()) {
+      List<MemberMove> moves = peers.unloggedMoves();
+      if (moves.isEmpty()) {
+        peers.forgetSightings();
+      } else {
+        loggingMove =
+            proposer.propose(
+                Replica.entry(MemberChange.newBuilder().setMove(moves.getFirst()).build()));
+      }
+    } else if (!role.leader().isEmpty() && !role.leader().equals(peers.self())) {
+      peers.forgetSightings();
     }
   }
 

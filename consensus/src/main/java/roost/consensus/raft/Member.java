@@ -84,8 +84,8 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     standing = new Standing(config.name(), ByteBuffer.wrap(Nonces.next()).getLong());
     engine = new Engine(folder, replica, peers, standing, limits, new Events());
     gate = new Gate(peers, standing, replica, engine);
-    driver = new AdmissionDriver(peers, standing, replica, engine, gate);
     proposer = new Proposer(peers, engine);
+    driver = new AdmissionDriver(peers, standing, replica, engine, gate, proposer);
     readIndex = new ReadIndex(peers, engine);
   }
 
@@ -101,6 +101,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.STATUS, _ -> status());
     server.handle(MemberMethods.RECOVER, membership::recover);
     server.handle(MemberMethods.REPLACE, membership::replace);
+    server.handle(MemberMethods.MOVED, membership::moved);
     server.handle(MemberMethods.JOIN, membership::join);
     server.handle(MemberMethods.VOTE, gate::vote);
     server.handle(MemberMethods.APPEND, gate::append);

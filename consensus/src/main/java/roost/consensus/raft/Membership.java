@@ -15,8 +15,8 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JoinRequest;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberChange;
-import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.MovedMembers;
 import roost.wire.proto.RecoverReply;
 import roost.wire.proto.ReplaceRequest;
 import roost.wire.rpc.Addresses;
@@ -43,6 +43,7 @@ final class Membership {
   LogPosition join(JoinRequest request) throws IOException {
     peers.check(request.getRoute());
     String name = known(request.getName());
+    requireLoggedAddresses();
     // Otherwise the admission could reach another node of that name, which it must shut out.
     if (peers
         .status(name)
@@ -55,6 +56,13 @@ final class Membership {
     return proposer.commit(MemberChange.newBuilder().setAdmit(request).build());
   }
 
+  MovedMembers moved(Empty request) throws IOException {
+    if (!driver.status().getCaughtUp()) {
+      throw peers.notLeader(engine.role());
+    }
+    return peers.movedMembers();
+  }
+
   Empty replace(ReplaceRequest request) throws IOException {
     String name = known(request.getName());
     String address = request.getAddress();
@@ -62,6 +70,7 @@ final class Membership {
     if (role.proof() == null) {
       throw peers.notLeader(role);
     }
+    requireLoggedAddresses();
     String old = peers.address(name);
     if (old.equals(address)) {
       return Empty.getDefaultInstance();
@@ -71,14 +80,17 @@ final class Membership {
       throw invalid(
           "%s still answers at %s, so it was not replaced. Stop it first.".formatted(name, old));
     }
-    Set<String> retired = new TreeSet<>(peers.retired(name));
-    retired.add(old);
-    retired.remove(address);
-    MemberMove move =
-        MemberMove.newBuilder().setName(name).addAllRetired(retired).setAddress(address).build();
-    proposer.commit(MemberChange.newBuilder().setMove(move).build());
+    proposer.commit(MemberChange.newBuilder().setMove(peers.move(name, address)).build());
     LOG.info("{} has moved from {} to {}", name, old, address);
     return Empty.getDefaultInstance();
+  }
+
+  /** An admission must follow the move that shuts out the last node of that name. */
+  private void requireLoggedAddresses() throws RoostException {
+    if (peers.hasSightings()) {
+      throw new RoostException(
+          ErrorCode.NOT_LEADER, peers.self() + " has yet to log where it found the members");
+    }
   }
 
   private void checkFree(String address) throws RoostException {
@@ -99,6 +111,9 @@ final class Membership {
     return switch (driver.decide(peers.names())) {
       case Admission.Follow follow -> RecoverReply.newBuilder().setLeader(follow.leader()).build();
       case Admission.AwaitElection _ -> RecoverReply.newBuilder().setLeader(awaitLeader()).build();
+      case Admission.AwaitMembers members when !members.leader().isEmpty() ->
+          throw new RoostException(
+              ErrorCode.NOT_LEADER, peers.self() + " waits for " + members.reason());
       case Admission.AwaitMembers members ->
           throw new RoostException(
               ErrorCode.UNAVAILABLE,

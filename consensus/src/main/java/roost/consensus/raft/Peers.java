@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import roost.consensus.MemberConfig;
 import roost.consensus.admission.Admission;
@@ -21,6 +23,7 @@ import roost.wire.proto.Failure;
 import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberRoute;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.MovedMembers;
 import roost.wire.proto.Roster;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Method;
@@ -33,6 +36,9 @@ final class Peers {
   private final MemberConfig config;
   private final Rpc rpc;
   private final Supplier<Roster> roster;
+
+  /** By name, where {@link Whereabouts} has found members. */
+  private final Map<String, String> sightings = new ConcurrentHashMap<>();
 
   Peers(MemberConfig config, Rpc rpc, Supplier<Roster> roster) {
     this.config = config;
@@ -58,8 +64,44 @@ final class Peers {
 
   /** The configured address, unless an operator has replaced the node there. */
   String address(String name) {
-    String configured = Objects.requireNonNull(config.addressesByName().get(name), name);
-    return retired(name).contains(configured) ? lastMove(name).getAddress() : configured;
+    return sightings.getOrDefault(name, addressAfter(lastMove(name)));
+  }
+
+  String addressAfter(MemberMove move) {
+    String configured = configured(move.getName());
+    return move.getRetiredList().contains(configured) ? move.getAddress() : configured;
+  }
+
+  String configured(String name) {
+    return Objects.requireNonNull(config.addressesByName().get(name), name);
+  }
+
+  void find(String name, String address) {
+    sightings.put(name, address);
+  }
+
+  boolean hasSightings() {
+    return !sightings.isEmpty();
+  }
+
+  void forgetSightings() {
+    sightings.clear();
+  }
+
+  /** The moves that would bring the state into line with where members were found. */
+  List<MemberMove> unloggedMoves() {
+    return sightings.keySet().stream()
+        .filter(name -> !address(name).equals(addressAfter(lastMove(name))))
+        .map(name -> move(name, address(name)))
+        .toList();
+  }
+
+  MemberMove move(String name, String address) {
+    Set<String> retired = new TreeSet<>(lastMove(name).getRetiredList());
+    retired.add(addressAfter(lastMove(name)));
+    retired.add(address(name));
+    retired.remove(address);
+    return MemberMove.newBuilder().setName(name).addAllRetired(retired).setAddress(address).build();
   }
 
   /** By name, where the replaced members are now. */
@@ -67,12 +109,16 @@ final class Peers {
     return roster.get().getMovesMap().keySet().stream().collect(toMap(name -> name, this::address));
   }
 
-  List<String> retired(String name) {
-    return lastMove(name).getRetiredList();
+  MovedMembers movedMembers() {
+    MovedMembers.Builder members = MovedMembers.newBuilder();
+    for (MemberMove move : roster.get().getMovesMap().values()) {
+      members.addAllRetired(move.getRetiredList()).addPresent(address(move.getName()));
+    }
+    return members.build();
   }
 
   private MemberMove lastMove(String name) {
-    return roster.get().getMovesOrDefault(name, MemberMove.getDefaultInstance());
+    return roster.get().getMovesOrDefault(name, MemberMove.newBuilder().setName(name).build());
   }
 
   /** The error that sends a caller on to the leader, if another member is known to lead. */
@@ -118,9 +164,13 @@ final class Peers {
 
   /** Empty if the member doesn't answer. */
   Optional<MemberStatus> status(String name) {
+    return status(name, address(name));
+  }
+
+  Optional<MemberStatus> status(String name, String address) {
     try {
       return Optional.of(
-              call(name, MemberMethods.STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT))
+              rpc.call(address, MemberMethods.STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT))
           .filter(status -> status.getName().equals(name));
     } catch (RoostException absent) {
       return Optional.empty();

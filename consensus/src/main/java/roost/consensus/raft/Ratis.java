@@ -3,12 +3,16 @@ package roost.consensus.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -40,6 +44,7 @@ import roost.consensus.admission.Standing;
 import roost.consensus.storage.MemberFolder;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.MemberMove;
 
 /** One run of a Ratis server. Its configuration never changes: the peer ids are the names. */
 final class Ratis implements AutoCloseable {
@@ -50,6 +55,7 @@ final class Ratis implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final Headway headway = new Headway(System.nanoTime());
   private final Candidacy candidacy = new Candidacy();
+  private final NavigableMap<TermIndex, MemberMove> movesAtStart = new TreeMap<>();
   private final Peers peers;
   private final Engine.Listener listener;
   private final LogFolder files;
@@ -107,10 +113,27 @@ final class Ratis implements AutoCloseable {
         skipTerms(behind);
       }
       files.syncPath();
+      findMoves();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw cannotOpen(current, e);
     }
+  }
+
+  private void findMoves() throws IOException {
+    for (long index = trimmer.floor().getIndex() + 1; index < log().getNextIndex(); index++) {
+      LogEntryProto entry = log().get(index);
+      Replica.moveIn(entry.getStateMachineLogEntry().getLogData())
+          .ifPresent(move -> movesAtStart.put(TermIndex.valueOf(entry), move));
+    }
+  }
+
+  /** In order, the moves that the start found in the log, and that still wait to be applied. */
+  List<MemberMove> movesAfter(TermIndex applied) {
+    return movesAtStart.tailMap(applied, false).entrySet().stream()
+        .filter(move -> log().contains(move.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   private static IOException cannotOpen(MemberFolder.ReplicaFolder folder, Exception cause) {

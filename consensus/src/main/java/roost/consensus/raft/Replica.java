@@ -3,6 +3,7 @@ package roost.consensus.raft;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -13,6 +14,7 @@ import roost.consensus.storage.BufferedTransaction;
 import roost.consensus.storage.RocksStore;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberChange;
+import roost.wire.proto.MemberMove;
 import roost.wire.proto.Roster;
 
 /**
@@ -47,6 +49,16 @@ public final class Replica implements AutoCloseable {
   private static ByteString tagged(byte kind, byte[] body) {
     return UnsafeByteOperations.unsafeWrap(
         ByteBuffer.allocate(1 + body.length).put(kind).put(body).array());
+  }
+
+  static Optional<MemberMove> moveIn(ByteString entry) throws IOException {
+    return entry.isEmpty() || entry.byteAt(0) != MEMBER_CHANGE
+        ? Optional.empty()
+        : Optional.of(changeIn(entry)).filter(MemberChange::hasMove).map(MemberChange::getMove);
+  }
+
+  private static MemberChange changeIn(ByteString entry) throws IOException {
+    return MemberChange.parseFrom(entry.substring(1).toByteArray());
   }
 
   static TermIndex appliedIn(View state) throws IOException {
@@ -112,7 +124,7 @@ public final class Replica implements AutoCloseable {
             machine.apply(
                 at.getTerm(), at.getIndex(), entry.substring(1).toByteArray(), transaction);
       } else if (!entry.isEmpty()) {
-        roster = changed(MemberChange.parseFrom(entry.substring(1).toByteArray()));
+        roster = changed(changeIn(entry));
         transaction.put(ROSTER_KEY, roster.toByteArray());
       }
       transaction.put(APPLIED_KEY, position);

@@ -50,7 +50,7 @@ class AdmissionTest {
   @Test
   void fourWithTwoVotersWaitForTheFifth() {
     assertThat(decide(Set.of(), member("a", 1, 5), member("b", 1, 5), voter("c"), voter("d")))
-        .isEqualTo(new Admission.AwaitMembers(List.of("e"), List.of()));
+        .isEqualTo(new Admission.AwaitMembers(List.of("e"), List.of(), "", true));
   }
 
   @Test
@@ -72,7 +72,19 @@ class AdmissionTest {
     assertThat(decide(Set.of("d", "e"), empty("a"), member("b", 1, 1), empty("c")))
         .isEqualTo(new Admission.Restart("b", Map.of("a", 97L, "b", 98L, "c", 99L)));
     assertThat(decide(Set.of("c", "d", "e"), empty("a"), member("b", 1, 1)))
-        .isEqualTo(new Admission.AwaitMembers(List.of("c", "d", "e"), List.of()));
+        .isEqualTo(new Admission.AwaitMembers(List.of("c", "d", "e"), List.of(), "", false));
+  }
+
+  @Test
+  void aMemberThatIsCutOffAdvisesNoRecovery() {
+    assertThat(
+            List.of(
+                decide(Set.of(), voter("a")),
+                decide(Set.of("d", "e"), empty("a"), empty("b"), voter("c").setFollows("e"))))
+        .map(step -> ((Admission.AwaitMembers) step).reason())
+        .containsExactly(
+            "b, c, d, e to answer. If they are running, this node is cut off from them",
+            "its link to e, which leads");
   }
 
   @Test
@@ -85,7 +97,7 @@ class AdmissionTest {
                 empty("c"),
                 empty("d"),
                 voter("e").setGroup(8).setFollows("e")))
-        .isEqualTo(new Admission.AwaitMembers(List.of("e"), List.of("e")));
+        .isEqualTo(new Admission.AwaitMembers(List.of("e"), List.of("e"), "", true));
   }
 
   @Test

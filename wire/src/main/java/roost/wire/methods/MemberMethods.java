@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import roost.wire.proto.MovedMembers;
 import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JoinRequest;
@@ -47,6 +48,10 @@ public final class MemberMethods {
   /** A stream of the whole state, which any member serves. */
   public static final Method<Empty, StatePage> BACKUP =
       new Method<>(28, Role.ADMIN, Empty::parser, StatePage::parser);
+
+  /** Any member that has caught up serves it. */
+  public static final Method<Empty, MovedMembers> MOVED =
+      new Method<>(29, Role.TASK, Empty::parser, MovedMembers::parser);
 
   private MemberMethods() {}
 }
