@@ -52,6 +52,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private volatile @Nullable RaftServer server;
   private LeaderProof proof;
   private @Nullable Canvass canvass;
+  private long lastPreVoteTerm = -1;
 
   /** Ratis makes one by reflection, from the class's name. */
   public static final class Type implements RpcType {
@@ -190,8 +191,13 @@ final class Transport implements ServerFactory, RaftServerRpc {
     }
     canvass = null;
     if (!request.getPreVote()) {
+      // Once told to stand at once, Ratis skips the pre-votes until it is refused.
+      if (candidacy.canvasses() && request.getCandidateTerm() != lastPreVoteTerm + 1) {
+        throw new IOException(peers.self() + " must ask for pre-votes first");
+      }
       return null;
     }
+    lastPreVoteTerm = request.getCandidateTerm();
     // A ballot has one candidate, which is in nobody's way.
     boolean unanimous = !electorate.isEmpty();
     if (!unanimous && candidacy.abstains()) {

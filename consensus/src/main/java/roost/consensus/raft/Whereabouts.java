@@ -4,6 +4,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import roost.consensus.admission.Admission;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberStatus;
 
@@ -21,7 +23,7 @@ record Whereabouts(Peers peers) {
    *
    * @param answers the statuses of the members that answered, this one included
    */
-  boolean seek(List<MemberStatus> answers) {
+  boolean seek(List<MemberStatus> answers) throws RoostException {
     List<MemberStatus> present =
         answers.stream()
             .filter(member -> Admission.sameGroup(peers.group(), member.getGroup()))
@@ -41,7 +43,7 @@ record Whereabouts(Peers peers) {
     return changed;
   }
 
-  private String locate(MemberMove move, Optional<MemberStatus> answer) {
+  private String locate(MemberMove move, Optional<MemberStatus> answer) throws RoostException {
     String name = move.getName();
     String logged = peers.addressAfter(move);
     String configured = peers.configured(name);
@@ -50,9 +52,17 @@ record Whereabouts(Peers peers) {
     if (answersThere || logged.equals(configured)) {
       return logged;
     }
-    return peers.status(name, configured).filter(found -> hasMovedBack(found, move)).isPresent()
-        ? configured
-        : logged;
+    Optional<MemberStatus> atConfigured = peers.status(name, configured);
+    if (atConfigured.isPresent()) {
+      return hasMovedBack(atConfigured.get(), move) ? configured : logged;
+    }
+    if (peers.status(name, logged).isPresent()) {
+      return logged;
+    }
+    if (name.equals(peers.self())) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, name + " does not answer at its address yet");
+    }
+    return peers.address(name);
   }
 
   /** The node that was replaced there never got the move. Its successor has it, or starts empty. */

@@ -23,6 +23,7 @@ class SlowVoteTest extends LoneMember {
     ratis = startRatis();
     if (ballot) {
       standing.standBefore(Map.of(NAME, standing.incarnation(), "b", 0L, "c", 0L));
+      assertThat(ratis.standNow()).isTrue();
     } else {
       standing.admit();
     }
