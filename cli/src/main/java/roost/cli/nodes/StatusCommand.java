@@ -71,7 +71,8 @@ public final class StatusCommand implements Callable<Integer> {
           .forEach(at -> System.out.println("  " + WebAddresses.url(at, config.tls())));
     }
     List<String> states = rows.stream().map(Row::state).toList();
-    return states.contains(LEADER) && List.of(LEADER, READY, DRAINING, DRAINED).containsAll(states)
+    return census.workerList() != null
+            && List.of(LEADER, READY, DRAINING, DRAINED).containsAll(states)
         ? 0
         : 1;
   }
@@ -86,7 +87,12 @@ public final class StatusCommand implements Callable<Integer> {
     }
     WorkerList workers = census.workerList();
     return member.getLeader()
-        ? new Row(name, null, address, LEADER, workers == null ? "" : unsettled(workers))
+        ? new Row(
+            name,
+            null,
+            address,
+            LEADER,
+            workers == null ? "it did not list the workers" : unsettled(workers))
         : new Row(name, null, address, READY, "");
   }
 

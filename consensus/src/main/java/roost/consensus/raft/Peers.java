@@ -80,6 +80,10 @@ final class Peers {
     sightings.put(name, address);
   }
 
+  Optional<String> sighting(String name) {
+    return Optional.ofNullable(sightings.get(name));
+  }
+
   boolean hasSightings() {
     return !sightings.isEmpty();
   }

@@ -35,10 +35,8 @@ record Whereabouts(Peers peers) {
       Optional<MemberStatus> answer =
           present.stream().filter(member -> member.getName().equals(name)).findAny();
       String address = locate(move, answer);
-      if (!address.equals(peers.address(name))) {
-        peers.find(name, address);
-        changed = true;
-      }
+      changed |= !address.equals(peers.address(name));
+      peers.find(name, address);
     }
     return changed;
   }
@@ -62,7 +60,7 @@ record Whereabouts(Peers peers) {
     if (name.equals(peers.self())) {
       throw new RoostException(ErrorCode.UNAVAILABLE, name + " does not answer at its address yet");
     }
-    return peers.address(name);
+    return peers.sighting(name).orElse(logged);
   }
 
   /** The node that was replaced there never got the move. Its successor has it, or starts empty. */

@@ -55,7 +55,11 @@ final class MadeUpCluster implements AutoCloseable {
         MemberMethods.STATUS,
         _ -> {
           overviews.incrementAndGet();
-          return MemberStatus.newBuilder().setName("meta1").setLeader(leads).setCaughtUp(leads).build();
+          return MemberStatus.newBuilder()
+              .setName("meta1")
+              .setLeader(leads)
+              .setCaughtUp(leads)
+              .build();
         });
     server.handle(MetaMethods.WORKERS, _ -> workers);
     server.handle(
