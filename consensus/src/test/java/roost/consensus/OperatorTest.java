@@ -109,6 +109,28 @@ class OperatorTest {
     }
   }
 
+  @Test
+  void ofRecoveriesThatShareNoFolderTheLastGoesOn() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5).startAll()) {
+      group.write(10);
+      group.assertAllHoldAcknowledged();
+      group.stopAll();
+      long lastTerm = 0;
+      for (String survivor : List.of("a", "b", "c")) {
+        group.stopAll();
+        group.wipe(List.of("d", "e"));
+        group.start(List.of(survivor, "d", "e"));
+        recover(group, survivor);
+        assertThat(lastTerm(group)).isGreaterThan(lastTerm);
+        lastTerm = lastTerm(group);
+      }
+      group.write(10);
+      group.stopAll();
+
+      group.startAll().assertAllHoldAcknowledged();
+    }
+  }
+
   private static long lastTerm(TestGroup group) {
     return group.leader().status().getLastEntry().getTerm();
   }

@@ -7,16 +7,15 @@ import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.consensus.raft.Limits;
+import roost.folders.Trees;
 
 /** A member that runs, but can't do its work, makes way for the others. */
 class SickMemberTest {
@@ -43,8 +42,11 @@ class SickMemberTest {
   void aMemberStopsWhenAReadMeetsDamageAndDoesNotStartAgain() throws IOException {
     try (TestGroup group = new TestGroup(root, 1).startAll()) {
       fillATable(group);
+      // A running database may be about to replace the table.
+      group.stopAll();
       damageLargestTable(group.folder("a"));
-      TestNode damaged = group.leader();
+      group.start(group.names);
+      TestNode damaged = group.node("a");
 
       try (View.Snapshot state = damaged.member.readLocal()) {
         assertThatThrownBy(() -> TestNode.commands(state)).isInstanceOf(UncheckedIOException.class);
@@ -87,14 +89,11 @@ class SickMemberTest {
   }
 
   private static void damageLargestTable(Path folder) throws IOException {
-    Path table;
-    try (Stream<Path> files = Files.walk(folder)) {
-      table =
-          files
-              .filter(file -> file.toString().endsWith(".sst"))
-              .max(Comparator.comparingLong(file -> file.toFile().length()))
-              .orElseThrow();
-    }
+    Path table =
+        Trees.list(folder.resolve("replica-1/state")).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
     try (RandomAccessFile bytes = new RandomAccessFile(table.toFile(), "rw")) {
       bytes.seek(bytes.length() / 2);
       bytes.writeLong(0);

@@ -1,6 +1,5 @@
 package roost.wire;
 
-import roost.wire.proto.MemberMove;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;
+import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
@@ -67,7 +67,9 @@ public final class Census {
     Map<String, String> moved = new TreeMap<>();
     for (MemberStatus member : members.values()) {
       if (member.getCaughtUp()) {
-        member.getMovedMap().forEach(
+        member
+            .getMovedMap()
+            .forEach(
                 (name, address) -> {
                   if (unanswered.containsKey(name) || isRetired(name, member)) {
                     moved.put(name, address);

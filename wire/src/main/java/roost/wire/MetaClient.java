@@ -36,7 +36,7 @@ public final class MetaClient {
   private record Target(String address, boolean guess) {}
 
   private final Rpc rpc;
-  private final List<String> members;
+  private final MemberList members;
   private final Duration patience;
   private final CommandDates dates;
   private volatile Target current;
@@ -48,14 +48,20 @@ public final class MetaClient {
   /** A client that gives up on a call after {@code patience}. */
   public MetaClient(Rpc rpc, List<String> members, Duration patience) {
     this.rpc = rpc;
-    this.members = List.copyOf(members);
+    this.members = new MemberList(rpc, members);
     this.patience = patience;
     this.dates = new CommandDates(rpc);
     this.current = new Target(members.getFirst(), true);
+    this.members.keepFresh(() -> current.address());
   }
 
   public Rpc rpc() {
     return rpc;
+  }
+
+  /** Where the metadata nodes are now, as far as this client has heard. */
+  public List<String> members() {
+    return members.addresses();
   }
 
   /** Calls a method that is safe to repeat. Fails with UNAVAILABLE if no member serves it. */
@@ -109,7 +115,7 @@ public final class MetaClient {
   private String choose() throws InterruptedIOException {
     Target target = current;
     if (target.guess()) {
-      target = new Target(firstToRespond(members.indexOf(target.address())), false);
+      target = new Target(firstToRespond(target.address()), false);
       current = target;
     }
     return target.address();
@@ -119,7 +125,9 @@ public final class MetaClient {
    * Knocks at one member after another, giving each a head start, so that a silent one costs no
    * timeout. No request is sent, so nothing can be applied twice.
    */
-  private String firstToRespond(int from) throws InterruptedIOException {
+  private String firstToRespond(String start) throws InterruptedIOException {
+    List<String> members = members();
+    int from = Math.max(0, members.indexOf(start));
     BlockingQueue<String> responded = new ArrayBlockingQueue<>(members.size());
     try {
       for (int i = 0; i < members.size(); i++) {
@@ -153,6 +161,7 @@ public final class MetaClient {
     }
     if (current.address().equals(failed)) {
       boolean follow = !hint.isEmpty() && !hint.equals(failed) && tries % 4 != 3;
+      List<String> members = members();
       String next = members.get((members.indexOf(failed) + 1) % members.size());
       current = follow ? new Target(hint, false) : new Target(next, true);
     }
@@ -160,7 +169,7 @@ public final class MetaClient {
 
   private void pause(int tries) throws InterruptedIOException {
     try {
-      Thread.sleep(Math.clamp(10L * (tries - members.size()), 0, LONGEST_PAUSE_MILLIS));
+      Thread.sleep(Math.clamp(10L * (tries - members().size()), 0, LONGEST_PAUSE_MILLIS));
     } catch (InterruptedException e) {
       throw interrupted();
     }

@@ -17,10 +17,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
+import roost.wire.proto.MovedMembers;
 import roost.wire.proto.Reply;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
@@ -114,6 +117,27 @@ class MetaClientTest {
         assertThat(caller.getInputStream().readAllBytes()).isEmpty();
       }
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void anIdleClientOutlivesEveryAddressThatItWasGiven() throws Exception {
+    String successor = member(_ -> Reply.getDefaultInstance());
+    MetaClient client;
+    try (RpcServer old = new RpcServer("127.0.0.1:0", "secret")) {
+      old.handle(
+          MemberMethods.MOVED,
+          _ -> MovedMembers.newBuilder().addRetired(old.address()).addPresent(successor).build());
+      old.start();
+      client = new MetaClient(rpc, List.of(old.address()));
+      while (!client.members().equals(List.of(successor))) {
+        Thread.sleep(50);
+      }
+    }
+
+    client.mutate(Command.newBuilder());
+
+    assertThat(ids).isNotEmpty();
   }
 
   private ErrorCode outcome(String... members) {

@@ -1,6 +1,8 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -23,8 +25,13 @@ public final class Divergence extends IOException {
             .formatted(applied, leaderTerm));
   }
 
-  static long termsForRecovery() {
-    return SKIPPED_TERMS + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS);
+  /**
+   * How many terms a recovery skips. Two that share no folder know nothing of each other, so only
+   * the time can give the later one the higher term, and with it the last word.
+   */
+  static long termsForRecovery(long term, Instant now) {
+    long least = SKIPPED_TERMS + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS);
+    return Math.max(least, ChronoUnit.MICROS.between(Instant.EPOCH, now) - term);
   }
 
   /** Half will do, since the absent members may have been some terms ahead of the recovery. */

@@ -2,6 +2,7 @@ package roost.consensus.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
@@ -142,7 +143,9 @@ final class Membership {
     try {
       if (!absent.isEmpty()) {
         LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
-        engine.with(ratis -> ratis.skipTerms(Divergence.termsForRecovery()));
+        engine.with(
+            ratis ->
+                ratis.skipTerms(Divergence.termsForRecovery(ratis.role().term(), Instant.now())));
         driver.excuse(absent);
       }
       return RecoverReply.newBuilder().setLeader(awaitLeader()).addAllAbsent(absent).build();

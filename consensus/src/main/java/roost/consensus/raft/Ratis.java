@@ -176,7 +176,11 @@ final class Ratis implements AutoCloseable {
    */
   private AppendEntriesReplyProto confirm(
       AppendEntriesRequestProto request, AppendEntriesReplyProto success) throws IOException {
-    long term = division.getInfo().getCurrentTerm();
+    long term;
+    // A vote compares the logs first, and raises the term later.
+    synchronized (voteLock()) {
+      term = division.getInfo().getCurrentTerm();
+    }
     if (term != request.getLeaderTerm()) {
       return success.toBuilder().setResult(AppendResult.NOT_LEADER).setTerm(term).build();
     }
@@ -193,6 +197,11 @@ final class Ratis implements AutoCloseable {
       throw e;
     }
     return success;
+  }
+
+  /** The monitor that Ratis holds throughout a vote. */
+  Object voteLock() {
+    return division;
   }
 
   private CompletableFuture<AppendEntriesReplyProto> startAppend(AppendEntriesRequestProto request)

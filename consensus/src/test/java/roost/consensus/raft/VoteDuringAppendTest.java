@@ -1,6 +1,7 @@
 package roost.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,8 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -63,6 +66,19 @@ class VoteDuringAppendTest extends LoneMember {
 
     assertThat(acknowledged.get() && granted).isFalse();
     assertThat(ratis.role().term()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void entriesAreNotAcknowledgedWhileAVoteIsBeingDecided() throws Exception {
+    FutureTask<Boolean> acknowledged = appendUpTo(Step.LOGGED_IN_MEMORY, entries(1, 2));
+
+    synchronized (ratis.voteLock()) {
+      released.complete(true);
+      assertThatThrownBy(() -> acknowledged.get(1, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+    }
+
+    assertThat(acknowledged.get()).isTrue();
   }
 
   private FutureTask<Boolean> appendUpTo(Step step, AppendEntriesRequestProto request)

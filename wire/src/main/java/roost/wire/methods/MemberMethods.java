@@ -1,12 +1,12 @@
 package roost.wire.methods;
 
-import roost.wire.proto.MovedMembers;
 import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JoinRequest;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberRoute;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.MovedMembers;
 import roost.wire.proto.RaftAnswer;
 import roost.wire.proto.RaftCall;
 import roost.wire.proto.RecoverReply;

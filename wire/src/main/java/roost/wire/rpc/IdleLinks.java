@@ -75,6 +75,10 @@ final class IdleLinks {
     }
   }
 
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
   synchronized void close() {
     closed = true;
     byPeer.values().forEach(this::discard);

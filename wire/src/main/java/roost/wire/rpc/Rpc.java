@@ -197,6 +197,10 @@ public final class Rpc implements AutoCloseable {
     }
   }
 
+  public boolean isClosed() {
+    return idle.isClosed();
+  }
+
   @Override
   public void close() {
     idle.close();
