@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.ClientConfig;
 import roost.system.TestCluster.Outcome;
+import roost.testing.KnownBug;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.access.Role;
@@ -110,10 +111,9 @@ class SecurityTest {
 
   @Test
   void everyMethodAboveACallersRoleIsRefused() throws Exception {
-    ClientConfig node = cluster.config("node/node.conf");
     Map<Role, ClientConfig> callers =
         Map.of(
-            Role.TASK, node.with(Security.of(node.secret()).taskCredential()),
+            Role.TASK, asATask(),
             Role.ANALYST, cluster.config("ann.conf"),
             Role.ADMIN, cluster.config("admin.conf"));
     for (Map.Entry<Role, ClientConfig> caller : callers.entrySet()) {
@@ -216,6 +216,41 @@ class SecurityTest {
   }
 
   @Test
+  @KnownBug("a task's credential is tied to no job, and never expires")
+  void aTasksCredentialReadsNothingWhileNoJobOfItsRuns() throws IOException {
+    try (Rpc rpc = asATask().rpc()) {
+      var stat = StatRequest.newBuilder().setPath("/kept/text").build();
+
+      assertThatThrownBy(() -> new MetaClient(rpc, cluster.metas).call(MetaMethods.STAT, stat))
+          .isInstanceOf(RoostException.class);
+    }
+  }
+
+  @Test
+  @KnownBug("a task's credential acts for every running job")
+  void aTaskMakesNothingInTheNameOfAnotherJobsOwner() throws IOException {
+    String job =
+        as("ann", "stream", "--input=/kept", "--output=/slow", "--mapper=sleep 200", "--detach")
+            .out()
+            .strip();
+    try (Rpc rpc = asATask().rpc()) {
+      Command.Builder forged = Command.newBuilder();
+      forged.getCreateFilesBuilder().setJob(Long.parseLong(job)).addFolders("/forged");
+
+      assertThatThrownBy(() -> new MetaClient(rpc, cluster.metas).mutate(forged))
+          .isInstanceOf(RoostException.class);
+    } finally {
+      as("ann", "job", "cancel", job);
+    }
+  }
+
+  @Test
+  @KnownBug("jobs on one worker are not kept from each other's files")
+  void aJobCannotWriteBesideItsOwnWorkingFolder() {
+    assertThat(job("if test -w \"${PWD%/tasks/*}/tasks\"; then echo writable; fi")).isEmpty();
+  }
+
+  @Test
   void aJobReachesNeitherTheSecretNorTheWorker() throws IOException {
     Path nodeFile = cluster.nodeFile();
     long worker = cluster.nodes.getLast().pid();
@@ -279,6 +314,12 @@ class SecurityTest {
     }
     assertThat(Files.getPosixFilePermissions(cluster.nodeFolders().resolve("w1")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** As a worker gives it to its runners. */
+  private static ClientConfig asATask() throws IOException {
+    ClientConfig node = cluster.config("node/node.conf");
+    return node.with(Security.of(node.secret()).taskCredential());
   }
 
   private static Outcome as(String user, Object... args) {

@@ -43,9 +43,13 @@ public final class Security {
     return secret.issue(ownTasks).orElseThrow();
   }
 
+  public boolean hasWithdrawn(String identity) {
+    return withdrawn.contains(identity);
+  }
+
   /** The credential that a caller must hold to pass for {@code identity}, if anyone may. */
   public Optional<Credential> expected(String identity) {
-    return withdrawn.contains(identity) ? Optional.empty() : secret.issue(identity);
+    return hasWithdrawn(identity) ? Optional.empty() : secret.issue(identity);
   }
 
   /** A caller that has proved to hold {@code credential}. */

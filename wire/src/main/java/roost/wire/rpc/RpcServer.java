@@ -126,6 +126,10 @@ public final class RpcServer implements AutoCloseable {
     Service relayed =
         (call, caller, _) -> {
           OnBehalf behalf = request(Detours.ON_BEHALF, call, caller);
+          // The relay may not have restarted since a withdrawal.
+          if (security.hasWithdrawn(behalf.getIdentity())) {
+            throw new RoostException(ErrorCode.DENIED, "The caller's credential was withdrawn");
+          }
           call.send(Empty.getDefaultInstance());
           // What follows must never be served under the relay's own role.
           try (Link link = call.link()) {

@@ -8,12 +8,14 @@ import static roost.wire.rpc.EchoServer.TIMEOUT;
 import static roost.wire.rpc.EchoServer.WORDS;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import roost.wire.RoostException;
 import roost.wire.access.Credential;
 import roost.wire.access.Role;
+import roost.wire.access.Security;
 import roost.wire.access.Tls;
 import roost.wire.proto.Counter;
 import roost.wire.proto.Detour;
@@ -31,7 +33,7 @@ class DetourTest {
 
   @BeforeEach
   void start() throws IOException {
-    leader = new RpcServer("127.0.0.1:0", SECRET);
+    leader = new RpcServer("127.0.0.1:0", new Security(SECRET, Tls.ON, List.of("gone")));
     leader.handle(ECHO, words -> words);
     leader.handle(FOR_NODES, words -> words);
     leader.relayTo(() -> "", nodes);
@@ -51,7 +53,7 @@ class DetourTest {
 
   @Test
   void aRelayedCallerKeepsItsOwnRole() throws IOException {
-    try (Exchange joined = join(leader.address())) {
+    try (Exchange joined = join(admin, leader.address())) {
       Counter large = Counter.newBuilder().setName("x".repeat(1_000_000)).build();
       assertThat(call(joined, ECHO, large)).isEqualTo(large);
       assertThatThrownBy(() -> call(joined, FOR_NODES, WORDS)).hasMessageContaining("'admin'");
@@ -62,21 +64,29 @@ class DetourTest {
   }
 
   @Test
+  void theLeaderRefusesAnAnalystWhoseWithdrawalTheRelayHasNotHeardOf() {
+    try (Rpc gone = new Rpc(Credential.parse(SECRET).issue("analyst:gone").orElseThrow(), Tls.ON)) {
+      assertThatThrownBy(() -> join(gone, leader.address())).hasMessageContaining("withdrawn");
+    }
+  }
+
+  @Test
   void onlyTheLeaderIsRelayedTo() {
-    assertThatThrownBy(() -> join(follower.address())).hasMessageContaining("does not follow");
+    assertThatThrownBy(() -> join(admin, follower.address()))
+        .hasMessageContaining("does not follow");
   }
 
   @Test
   void theLeadersEndReachesTheCaller() throws IOException {
-    try (Exchange joined = join(leader.address())) {
+    try (Exchange joined = join(admin, leader.address())) {
       leader.close();
       assertThatThrownBy(() -> joined.receive(Empty.parser())).hasMessageContaining("closed");
     }
   }
 
-  private Exchange join(String to) throws RoostException {
+  private Exchange join(Rpc caller, String to) throws RoostException {
     Detour request = Detour.newBuilder().setTo(to).build();
-    Exchange exchange = admin.open(follower.address(), Detours.JOIN, request, TIMEOUT);
+    Exchange exchange = caller.open(follower.address(), Detours.JOIN, request, TIMEOUT);
     exchange.receive(Empty.parser());
     return exchange;
   }
