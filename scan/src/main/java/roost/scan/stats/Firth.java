@@ -11,8 +11,11 @@ final class Firth {
   /** The squared length of all further steps together, in standard errors. */
   private static final double CONVERGED = 1e-5;
 
-  /** A step this short ends a fit even if the last was no longer. */
+  /** A step this short is near the peak even if the last was no longer. */
   private static final double STILL = 1e-12;
+
+  /** In log odds. A level of two samples gives a symmetry that would hold the fit at a saddle. */
+  private static final double NUDGE = 0.01;
 
   private final LogisticModel model;
   private final Regression regression;
@@ -36,6 +39,7 @@ final class Firth {
   /** Sets the result's beta and standard error. */
   void fit(Result result) {
     result.beta = 0;
+    nudge();
     double before = Double.POSITIVE_INFINITY;
     for (int round = 0; round < MAX_ROUNDS; round++) {
       double variance = weigh();
@@ -44,7 +48,7 @@ final class Firth {
       double rise = slope();
       double scale = rise / curvature(step);
       double length = rise * scale;
-      if (!(length > STILL)) {
+      if (!(length > 0)) {
         return;
       }
       for (int i = 0; i < step.length; i++) {
@@ -52,13 +56,24 @@ final class Firth {
       }
       // Steps shrink by a steady factor, which is near 1 where the likelihood is flat.
       double shrinking = 1 - Math.sqrt(length / before);
-      if (round > 0 && shrinking > 0 && length < CONVERGED * shrinking * shrinking) {
+      boolean near = round > 0 && shrinking > 0 && length < CONVERGED * shrinking * shrinking;
+      if ((near || length < STILL) && model.hardlyMoves(step)) {
         result.beta += scale * betaStep;
         return;
       }
       result.beta += model.climb(step, length, this::slope) * scale * betaStep;
       before = length;
     }
+  }
+
+  private void nudge() {
+    regression.weigh(model.weights);
+    for (int i = 0; i < scratch.length; i++) {
+      double scattered = Math.scalb((double) (i * 0x9E3779B9), -31);
+      scratch[i] = NUDGE * scattered * model.weights[i];
+    }
+    regression.fit(scratch, step);
+    model.move(1, step);
   }
 
   /** Sets the adjusted genotype and the leverages, and returns Σwg̃². */

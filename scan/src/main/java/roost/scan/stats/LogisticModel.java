@@ -8,6 +8,7 @@ final class LogisticModel {
   private static final double MAX_MOVE = 3;
 
   private static final double REMOTE = 10;
+  private static final double SLIGHT_MOVE = 3e-3;
   private static final int MAX_HALVINGS = 30;
 
   final boolean[] cases;
@@ -82,7 +83,7 @@ final class LogisticModel {
     double share = 1;
     for (int i = 0; i < step.length; i++) {
       if (share * Math.abs(step[i]) > MAX_MOVE) {
-        double allowed = MAX_MOVE + Math.max(0, Math.abs(logOdds[i]) - REMOTE);
+        double allowed = MAX_MOVE + remoteness(i);
         share = Math.min(share, allowed / Math.abs(step[i]));
       }
     }
@@ -92,6 +93,20 @@ final class LogisticModel {
       move(-share, step);
     }
     return share;
+  }
+
+  private double remoteness(int i) {
+    return Math.max(0, Math.abs(logOdds[i]) - REMOTE);
+  }
+
+  /** A sample of little weight adds nothing to a step's length, yet may be on its way to much. */
+  boolean hardlyMoves(double[] step) {
+    for (int i = 0; i < step.length; i++) {
+      if (Math.abs(step[i]) > SLIGHT_MOVE * (1 + remoteness(i) / REMOTE)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void move(double share, double[] step) {

@@ -195,8 +195,8 @@ class CaseControlRowsTest {
     people(7000);
     y = cohort.phenotype("Y", i -> i < 5000 ? Double.NaN : cohort.isCase(risk[i] / 3 - 1));
     cohort.batches(5000, 7000);
-    for (int variant = 0; variant < 10; variant++) {
-      cohort.variant(i -> cohort.imputed(i < 5000 ? 0.2 : y[i] == 1 ? 0.87 : 0.8, 0.5));
+    for (int variant = 0; variant < 20; variant++) {
+      cohort.variant(i -> cohort.imputed(i < 5000 ? 0.2 : y[i] == 1 ? 0.85 : 0.82, 0.5));
     }
     assertRowsMatch();
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,7 +26,17 @@ class RandomDesignsTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("seeds")
   void everyRowIsThatOfAFullFit(long seed) throws IOException {
-    Cohort cohort = new RandomDesign(seed, Integer.getInteger("samples", 2500), 30).cohort;
+    assertRowsMatch(seed, Integer.getInteger("samples", 2500));
+  }
+
+  /** The steps lead to a saddle, which only rounding would make them leave. */
+  @Test
+  void firthsFitGoesOnPastASaddle() throws IOException {
+    assertRowsMatch(501_943, 1500);
+  }
+
+  private void assertRowsMatch(long seed, int samples) throws IOException {
+    Cohort cohort = new RandomDesign(seed, samples, 30).cohort;
     Reduction reduction = new Reduction(cohort, folder);
     try {
       reduction.run();
