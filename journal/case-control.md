@@ -1,5 +1,7 @@
 # Valid case/control results at the price of a few linear ones
 
+These shortcuts [were wrong on other designs, and are gone](bugs/case-control-shortcuts.md).
+
 **Problem.** The null model was fitted once, on the table. With 100,000 rows of which 1,652 were genotyped, 2,000 null variants gave λ = 14 and 303
 genome-wide hits. At 1 case in 100, two thirds of the rows had no P, and an odds ratio of 4 was printed as 105. The right answer needs a logistic fit on each
 variant's called samples, a saddlepoint, and Firth's fit. One such null fit takes about 80 ms at 200,000 samples, where a row may take 0.1.
