@@ -15,8 +15,10 @@ import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.JobHome;
 import roost.shuffle.home.Lots;
 import roost.shuffle.kept.KeptShuffle;
+import roost.shuffle.kept.NotesRelay;
 import roost.shuffle.source.JobLog;
 import roost.shuffle.source.JobSource;
+import roost.shuffle.source.Shelf;
 import roost.shuffle.streams.Pulse;
 import roost.shuffle.streams.Uplink;
 import roost.wire.Layout;
@@ -28,6 +30,7 @@ import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.OutputsMissing;
 import roost.wire.proto.PartitionHome;
+import roost.wire.proto.ReadNotes;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.SectionPiece;
 import roost.wire.proto.WorkerEvent;
@@ -50,7 +53,8 @@ public final class JobShuffle implements AutoCloseable {
   private final ShuffleFolder scratch;
   private final Uplink uplink;
   private final Readers readers;
-  private volatile List<PartitionHome> homes = List.of();
+  private final NotesRelay notes;
+  private volatile JobSetup setup = JobSetup.getDefaultInstance();
   private volatile @Nullable Parts parts;
   private @Nullable MapOutputs named;
 
@@ -66,6 +70,7 @@ public final class JobShuffle implements AutoCloseable {
     this.scheduler = scheduler;
     this.onClose = onClose;
     readers = new Readers(services.rpc());
+    notes = new NotesRelay(services.rpc(), services.self().getRack());
     uplink = new Uplink(services.self().getRack(), services.throttle());
   }
 
@@ -77,10 +82,10 @@ public final class JobShuffle implements AutoCloseable {
     Layout layout = new Layout(job, setup.getReduces());
     Parts known = parts != null ? parts : open(job, layout);
     parts = known;
-    homes = setup.getHomesList();
+    this.setup = setup;
     Set<Integer> own = new HashSet<>();
     Set<Integer> elsewhere = new HashSet<>();
-    for (PartitionHome home : homes) {
+    for (PartitionHome home : setup.getHomesList()) {
       boolean here = home.getWorker().getName().equals(services.self().getName());
       (here ? own : elsewhere).addAll(home.getPartitionsList());
     }
@@ -99,8 +104,14 @@ public final class JobShuffle implements AutoCloseable {
             : null;
     JobSource source =
         kept == null
-            ? new JobSource(services.outputs(), scratch, layout.partitions(), (_, _) -> false)
-            : new JobSource(services.outputs(), kept.folder(), layout.partitions(), kept::keep);
+            ? new JobSource(
+                services.outputs(),
+                services.outputs().shelf(scratch, Shelf.NO_NOTICES),
+                scratch,
+                layout.partitions(),
+                (_, _) -> false)
+            : new JobSource(
+                services.outputs(), kept.shelf(), scratch, layout.partitions(), kept::keep);
     JobHome.Shelves shelves =
         kept == null
             ? new JobHome.Shelves(records, () -> true, notices, layout.notices())
@@ -181,14 +192,30 @@ public final class JobShuffle implements AutoCloseable {
   }
 
   void put(long output, Exchange runner) throws IOException, InterruptedException {
+    if (setup.getMaps() > services.mostMaps()) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "%s has memory for the shuffle of %,d maps, not %,d. Lower --maps, or raise its --memory."
+              .formatted(services.self().getName(), services.mostMaps(), setup.getMaps()));
+    }
     parts().source.put(output, runner);
+  }
+
+  void readNotes(ReadNotes request, Exchange runner) throws RoostException {
+    JobSetup known = setup;
+    WorkerInfo source =
+        known.getMappersList().stream()
+            .filter(mapper -> mapper.getName().equals(request.getSource()))
+            .findFirst()
+            .orElseThrow(() -> new RoostException(ErrorCode.UNAVAILABLE, "That source has gone"));
+    notes.relay(request, new Layout(known.getJob(), known.getReduces()).notes(), source, runner);
   }
 
   /** Serves a partition from here, or passes it on from its home if a runner asks. */
   void read(ReadPartition request, Exchange reader, boolean passOn)
       throws IOException, InterruptedException {
     WorkerInfo home =
-        homes.stream()
+        setup.getHomesList().stream()
             .filter(each -> each.getPartitionsList().contains(request.getPartition()))
             .map(PartitionHome::getWorker)
             .findFirst()

@@ -19,4 +19,5 @@ record Services(
     HomeMemory memory,
     Puller puller,
     KeptShuffles kept,
-    int batchBytes) {}
+    int batchBytes,
+    long mostMaps) {}

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ import roost.wire.proto.LiveOutputs;
 import roost.wire.proto.OutputEnd;
 import roost.wire.proto.Pull;
 import roost.wire.proto.PutMapOutput;
+import roost.wire.proto.ReadNotes;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.proto.WorkerInfo;
@@ -57,6 +59,14 @@ public final class Shuffle implements Closeable {
 
   /** A task may take its time. If it hangs it is killed, which closes its streams. */
   private static final Duration TASK_TIMEOUT = Duration.ofDays(365);
+
+  /** For the lists of what is kept, with an eighth as much as the shuffle's memory on top. */
+  private static final long LEAST_FOR_KEPT_LISTS = 32 << 20;
+
+  /** What a home and a source hold for each map of a job, and what any worker has to spare. */
+  private static final int BYTES_PER_MAP = 1000;
+
+  private static final long LEAST_FOR_MAPS = 200_000_000;
 
   private final Services services;
   private final Mirrors mirrors;
@@ -85,10 +95,21 @@ public final class Shuffle implements Closeable {
     Disks disks = new Disks(folder.disks(), throttle);
     Outputs outputs = new Outputs(sourceBytes);
     HomeMemory memory = new HomeMemory(memoryBytes - sourceBytes, slots);
-    KeptShuffles kept = new KeptShuffles(disks, outputs, memory);
+    KeptShuffles kept =
+        new KeptShuffles(disks, outputs, memory, LEAST_FOR_KEPT_LISTS + memoryBytes / 8);
     Puller puller = new Puller(meta.rpc(), self.getRack(), memory);
     services =
-        new Services(self, meta.rpc(), throttle, disks, outputs, memory, puller, kept, batchBytes);
+        new Services(
+            self,
+            meta.rpc(),
+            throttle,
+            disks,
+            outputs,
+            memory,
+            puller,
+            kept,
+            batchBytes,
+            Math.max(LEAST_FOR_MAPS, memoryBytes) / BYTES_PER_MAP);
     mirrors = new Mirrors(self, kept, outputs, meta, throttle);
     sweeper = new Sweeper(kept, outputs, mirrors, meta);
     finishSaving = new Thread(kept::close);
@@ -99,6 +120,7 @@ public final class Shuffle implements Closeable {
     server.stream(RunnerMethods.PUT_MAP_OUTPUT, this::put);
     server.stream(RunnerMethods.READ_PARTITION, (request, runner) -> read(request, runner, true));
     server.handle(RunnerMethods.FIND_KEPT, request -> KeptSearch.ask(services.rpc(), request));
+    server.stream(RunnerMethods.READ_NOTES, this::readNotes);
     server.stream(ShuffleMethods.PULL, this::answerPull);
     server.stream(ShuffleMethods.READ_SECTION, (request, peer) -> read(request, peer, false));
     server.handle(
@@ -155,7 +177,15 @@ public final class Shuffle implements Closeable {
     job(request.getJob()).read(request, reader, fromRunner);
   }
 
+  private void readNotes(ReadNotes request, Exchange runner) throws IOException {
+    runner.timeout(TASK_TIMEOUT);
+    job(request.getJob()).readNotes(request, runner);
+  }
+
   private void answerPull(Pull pull, Exchange home) throws IOException {
+    if (pull.getAdopting()) {
+      pull.getWantedList().forEach(wanted -> services.kept().adopted(Set.of(wanted.getOutput())));
+    }
     home.timeout(HOME_TIMEOUT);
     JobShuffle job = jobs.get(pull.getJob());
     new PullAnswer(services.outputs(), pull, home, uplink).send(job == null ? null : job.log());
@@ -189,5 +219,6 @@ public final class Shuffle implements Closeable {
     services.kept().close();
     Runtime.getRuntime().removeShutdownHook(finishSaving);
     services.memory().close();
+    services.disks().close();
   }
 }

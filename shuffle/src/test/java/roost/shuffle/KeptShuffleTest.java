@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.TempDirDeletionStrategy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.folders.WorkerFolder;
@@ -38,9 +37,7 @@ class KeptShuffleTest {
   private static final List<String> PARTITIONS = List.of("3", "6");
   private static final int MAPS = 6;
 
-  // A stopped worker's sweeper finishes its step, where a real worker's process would have ended.
-  @TempDir(deletionStrategy = TempDirDeletionStrategy.IgnoreFailures.class)
-  Path folder;
+  @TempDir Path folder;
 
   private TestCluster cluster;
   private final List<Integer> files = new ArrayList<>(IntStream.range(0, 30).boxed().toList());

@@ -64,6 +64,7 @@ final class TestCluster implements AutoCloseable {
 
     Worker(Path folder, String rack) throws IOException {
       this.folder = Files.createDirectories(folder);
+      Files.createFile(folder.resolve(WorkerFolder.IDENTITY));
       String name = folder.getFileName().toString();
       info = WorkerInfo.newBuilder().setName(name).setMachine(name).setRack(rack).build();
       start();
@@ -88,7 +89,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     List<Path> files() {
-      return filesBelow(folder.toFile()).map(File::toPath).sorted().toList();
+      return filesBelow(folder.toFile())
+          .map(File::toPath)
+          .filter(file -> !file.endsWith(WorkerFolder.IDENTITY))
+          .sorted()
+          .toList();
     }
   }
 

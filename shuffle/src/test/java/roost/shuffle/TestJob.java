@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,6 +62,8 @@ final class TestJob implements AutoCloseable {
   final Set<String> barred = new HashSet<>();
   boolean mirrorsBarred;
   boolean acceptsMaps = true;
+  final AtomicBoolean throwsOnce = new AtomicBoolean();
+  int maps;
   final Layout layout;
   private final TestCluster cluster;
   private final JobRecord record;
@@ -88,6 +91,9 @@ final class TestJob implements AutoCloseable {
   }
 
   private void hear(Worker worker, WorkerEvent event) {
+    if (throwsOnce.getAndSet(false)) {
+      throw new IllegalStateException("A planted defect");
+    }
     if (event.hasReady()) {
       ready.put(worker, event.getReady());
     } else if (event.hasOutputsMissing()) {
@@ -102,7 +108,7 @@ final class TestJob implements AutoCloseable {
   /** Gives the partitions of workers that are down to others, and tells everybody. */
   void setUp() {
     List<Worker> live = live();
-    JobSetup.Builder setup = JobSetup.newBuilder().setJob(record).setReduces(reduces);
+    JobSetup.Builder setup = JobSetup.newBuilder().setJob(record).setReduces(reduces).setMaps(maps);
     Arrays.setAll(homes, p -> homes[p].up ? homes[p] : live.get(p % live.size()));
     for (Worker worker : live) {
       PartitionHome.Builder home =
@@ -126,7 +132,7 @@ final class TestJob implements AutoCloseable {
         cluster.rpc.open(
             worker.info.getAddress(), RunnerMethods.PUT_MAP_OUTPUT, request, Duration.ofMinutes(1));
     exchange.timeout(Duration.ofMinutes(1), Duration.ofMinutes(1));
-    return new MapOutput(id, exchange, layout.partitions(), shuffles.get(worker).batchBytes());
+    return new MapOutput(id, exchange, layout, shuffles.get(worker).batchBytes());
   }
 
   static void emit(MapOutput output, Origin origin, List<Pair> pairs) throws IOException {

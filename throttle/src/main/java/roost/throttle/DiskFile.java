@@ -1,22 +1,19 @@
 package roost.throttle;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import roost.wire.proto.Traffic;
 
 /**
@@ -24,13 +21,13 @@ import roost.wire.proto.Traffic;
  * cache. Thread-safe: what an append has returned can be read at once, also during later appends.
  *
  * <p>Any thread may call it. The work is done on platform threads of its own, so it blocks no
- * virtual thread's carrier, and an interrupt only ends a wait for the disk and never closes the
- * file. After a failed append the file takes no more.
+ * virtual thread's carrier, and an interrupt only ends a wait for the disk. After a failed append
+ * the file takes no more. It is open only during a call, so a worker may have any number of them.
  *
  * <p>{@link Traffic#FOREGROUND} is for what a job waits for, and {@link Traffic#REPAIR} for what
  * can wait.
  */
-public final class DiskFile implements Closeable {
+public final class DiskFile {
   private static final int MOST_TURN_BYTES = 8 << 20;
 
   /** Shorter appends gather in the page cache, so that they cost the disk one request together. */
@@ -42,7 +39,6 @@ public final class DiskFile implements Closeable {
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("disk-file").factory());
 
-  private final FileChannel channel;
   private final Throttle throttle;
   private final long id;
   private volatile Path path;
@@ -50,30 +46,26 @@ public final class DiskFile implements Closeable {
   private long writtenBack;
   private boolean failed;
 
-  private DiskFile(Path path, FileChannel channel, Throttle throttle) throws IOException {
+  private DiskFile(Path path, long size, Throttle throttle) throws IOException {
     this.path = path;
-    this.channel = channel;
+
     this.throttle = throttle;
     id = path.hashCode();
-    size = channel.size();
+    this.size = size;
     writtenBack = size;
   }
 
   /** Makes an empty file, in a folder that exists. The path tells which disk it is on. */
   public static DiskFile create(Path path, Throttle throttle) throws IOException {
-    return open(path, throttle, CREATE_NEW, READ, WRITE);
+    run(() -> Files.createFile(path));
+    return new DiskFile(path, 0, throttle);
   }
 
-  /** Opens a file for reading. */
+  /** A file that exists. */
   public static DiskFile open(Path path, Throttle throttle) throws IOException {
-    return open(path, throttle, READ);
-  }
-
-  private static DiskFile open(Path path, Throttle throttle, OpenOption... options)
-      throws IOException {
-    AtomicReference<DiskFile> file = new AtomicReference<>();
-    run(() -> file.set(new DiskFile(path, FileChannel.open(path, options), throttle)));
-    return Objects.requireNonNull(file.get());
+    AtomicLong size = new AtomicLong();
+    run(() -> size.set(Files.size(path)));
+    return new DiskFile(path, size.get(), throttle);
   }
 
   public Path path() {
@@ -131,7 +123,7 @@ public final class DiskFile implements Closeable {
     if (size > writtenBack) {
       writeBack(traffic, size);
     }
-    throttle.on(path).inTurn(traffic, id, size, 0, () -> run(() -> channel.force(false)));
+    throttle.on(path).inTurn(traffic, id, size, 0, () -> run(this::force));
     failed = false;
   }
 
@@ -141,10 +133,10 @@ public final class DiskFile implements Closeable {
     path = target;
   }
 
-  /** Does not sync. A last short append is left for Linux to write. */
-  @Override
-  public void close() throws IOException {
-    run(channel::close);
+  private void force() throws IOException {
+    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+      channel.force(false);
+    }
   }
 
   private void writeBack(Traffic traffic, long end) throws IOException {
@@ -157,20 +149,26 @@ public final class DiskFile implements Closeable {
   }
 
   private void copyIn(ByteBuffer source, long position) throws IOException {
-    for (int at = 0; at < source.limit(); ) {
-      at +=
-          channel.write(source.slice(at, Math.min(COPY_BYTES, source.limit() - at)), position + at);
+    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+      for (int at = 0; at < source.limit(); ) {
+        at +=
+            channel.write(
+                source.slice(at, Math.min(COPY_BYTES, source.limit() - at)), position + at);
+      }
     }
   }
 
   private void copyOut(long position, ByteBuffer target) throws IOException {
-    for (int at = 0; at < target.limit(); ) {
-      int read =
-          channel.read(target.slice(at, Math.min(COPY_BYTES, target.limit() - at)), position + at);
-      if (read < 0) {
-        throw tooShort(position + target.limit());
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      for (int at = 0; at < target.limit(); ) {
+        int read =
+            channel.read(
+                target.slice(at, Math.min(COPY_BYTES, target.limit() - at)), position + at);
+        if (read < 0) {
+          throw tooShort(position + target.limit());
+        }
+        at += read;
       }
-      at += read;
     }
   }
 

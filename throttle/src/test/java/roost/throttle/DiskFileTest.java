@@ -7,11 +7,13 @@ import static roost.wire.proto.Traffic.FOREGROUND;
 import static roost.wire.proto.Traffic.REPAIR;
 
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,37 +36,34 @@ class DiskFileTest {
 
   @Test
   void appendsOfAnySizeReadBackAtAnyAlignmentAlsoAfterARename() throws IOException {
-    try (DiskFile file = DiskFile.create(folder.resolve("run.new"), throttle)) {
-      int at = 0;
-      for (int length : new int[] {0, 1, 5000, 9 * MIB + 3, 70, bytes.length - 9 * MIB - 5074}) {
-        assertThat(file.append(FOREGROUND, bytes, at, length)).isEqualTo(at);
-        checkRange(file, at, length);
-        at += length;
-      }
-      file.sync(REPAIR);
-      file.moveTo(folder.resolve("run"));
-      checkRange(file, 4097, 17 * MIB);
+    DiskFile file = DiskFile.create(folder.resolve("run.new"), throttle);
+    int at = 0;
+    for (int length : new int[] {0, 1, 5000, 9 * MIB + 3, 70, bytes.length - 9 * MIB - 5074}) {
+      assertThat(file.append(FOREGROUND, bytes, at, length)).isEqualTo(at);
+      checkRange(file, at, length);
+      at += length;
     }
-    try (DiskFile file = DiskFile.open(folder.resolve("run"), throttle)) {
-      checkRange(file, 0, bytes.length);
-      assertThatThrownBy(() -> file.read(FOREGROUND, bytes.length - 1, bytes, 0, 2))
-          .isInstanceOf(EOFException.class)
-          .hasMessageContaining("run");
-    }
+    file.sync(REPAIR);
+    file.moveTo(folder.resolve("run"));
+    checkRange(file, 4097, 17 * MIB);
+    DiskFile again = DiskFile.open(folder.resolve("run"), throttle);
+    checkRange(again, 0, bytes.length);
+    assertThatThrownBy(() -> again.read(FOREGROUND, bytes.length - 1, bytes, 0, 2))
+        .isInstanceOf(EOFException.class)
+        .hasMessageContaining("run");
   }
 
   @Test
   void neitherWritingNorReadingLeavesItInThePageCache() throws IOException {
     assumeFalse(Files.getFileStore(folder).type().equals("tmpfs"));
     Path path = folder.resolve("log");
-    try (DiskFile file = DiskFile.create(path, throttle)) {
-      for (int at = 0; at < 18 * MIB; at += MIB + 11) {
-        file.append(FOREGROUND, bytes, at, MIB + 11);
-      }
-      assertThat(cachedMib(path, 16)).isZero();
-      checkRange(file, 3, 12 * MIB);
-      assertThat(cachedMib(path, 16)).isZero();
+    DiskFile file = DiskFile.create(path, throttle);
+    for (int at = 0; at < 18 * MIB; at += MIB + 11) {
+      file.append(FOREGROUND, bytes, at, MIB + 11);
     }
+    assertThat(cachedMib(path, 16)).isZero();
+    checkRange(file, 3, 12 * MIB);
+    assertThat(cachedMib(path, 16)).isZero();
   }
 
   @Test
@@ -88,14 +87,26 @@ class DiskFileTest {
   }
 
   @Test
-  void anInterruptDoesNotCloseTheFileForOthers() throws IOException {
-    try (DiskFile file = DiskFile.create(folder.resolve("log"), throttle)) {
-      file.append(FOREGROUND, bytes, 0, 1000);
-      Thread.currentThread().interrupt();
-      checkRange(file, 0, 1000);
-      assertThat(Thread.interrupted()).isTrue();
-      checkRange(file, 0, 1000);
+  void itHoldsNoDescriptorBetweenCalls() throws IOException {
+    DiskFile file = DiskFile.create(folder.resolve("log"), throttle);
+    file.append(FOREGROUND, bytes, 0, 2 * MIB);
+    file.sync(FOREGROUND);
+    checkRange(file, 0, 1000);
+
+    Path real = file.path().toRealPath();
+    for (File descriptor : Objects.requireNonNull(new File("/proc/self/fd").listFiles())) {
+      assertThat(descriptor.getCanonicalFile().toPath()).isNotEqualTo(real);
     }
+  }
+
+  @Test
+  void anInterruptDoesNotCloseTheFileForOthers() throws IOException {
+    DiskFile file = DiskFile.create(folder.resolve("log"), throttle);
+    file.append(FOREGROUND, bytes, 0, 1000);
+    Thread.currentThread().interrupt();
+    checkRange(file, 0, 1000);
+    assertThat(Thread.interrupted()).isTrue();
+    checkRange(file, 0, 1000);
   }
 
   private void checkRange(DiskFile file, int start, int length) throws IOException {

@@ -33,6 +33,11 @@ public final class Layout {
     return !boundaries.getUncut();
   }
 
+  /** Whether its pipeline is a kept one, even if this job may keep nothing. */
+  public boolean hasCells() {
+    return boundaries.hasKept();
+  }
+
   /** Whether the job reads and adds to a kept shuffle. */
   public boolean isKept() {
     return boundaries.getKept().getId() != 0;
@@ -57,6 +62,13 @@ public final class Layout {
   /** The notices' partition. */
   public int notices() {
     return boundaries.hasKept() ? boundaries.getKept().getKeysCount() + 1 : reduces;
+  }
+
+  /**
+   * In a kept shuffle, the partition of the cells' notes. It has no home, and stays in the logs.
+   */
+  public int notes() {
+    return notices() + 1;
   }
 
   /** The keys at which range partitions start, from the second on. */

@@ -12,17 +12,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.task.BlockRanges;
+import roost.shuffle.task.NotesInput;
 import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.CellNotes;
 import roost.wire.proto.Claim;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundOutput;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
+import roost.wire.proto.ReadNotes;
+import roost.wire.rpc.Exchange;
 
 /** The cells of a map that earlier jobs have mapped, and whose kept output it takes over. */
 public final class Adoption {
@@ -45,7 +51,12 @@ public final class Adoption {
   }
 
   /** A cell in an earlier output. */
-  public record Earlier(FoundOutput output, List<String> counters, KeptCell cell) {}
+  record Earlier(FoundOutput output, KeptCell cell) {}
+
+  /** Does for an adopted cell what mapping it did, apart from its records. */
+  public interface Repeater {
+    void repeat(Cell cell, CellNotes notes) throws IOException;
+  }
 
   private final Map<Address, Earlier> found = new HashMap<>();
   private final Map<Long, BitSet> claimed = new LinkedHashMap<>();
@@ -68,7 +79,7 @@ public final class Adoption {
       for (KeptCell cell : kept.getCellsList()) {
         found.put(
             new Address(cell.getBlock(), cell.getOffset(), cell.getCheck(), cell.getBytes()),
-            new Earlier(output, kept.getCountersList(), cell));
+            new Earlier(output, cell));
       }
     }
     if (!found.isEmpty()) {
@@ -129,16 +140,66 @@ public final class Adoption {
         cells);
   }
 
-  /** Null if the cell has to be mapped. */
-  public @Nullable Earlier adopt(Cell cell) {
-    Earlier earlier = found.isEmpty() ? null : found.get(Address.of(cell));
-    if (earlier != null) {
-      claimed
-          .computeIfAbsent(earlier.output.getOutput(), _ -> new BitSet())
-          .set(earlier.cell.getNumber());
-      outputsById.put(earlier.output.getOutput(), earlier.output);
+  /** Adopts the cells whose notes their sources give. Returns the others, which must be mapped. */
+  public List<Cell> adopt(Attempt attempt, List<Cell> cells, Repeater repeater) throws IOException {
+    Map<Long, Map<Integer, Integer>> placesByOutput = new LinkedHashMap<>();
+    for (int place = 0; place < cells.size(); place++) {
+      Earlier earlier = earlier(cells.get(place));
+      if (earlier != null) {
+        placesByOutput
+            .computeIfAbsent(earlier.output.getOutput(), _ -> new HashMap<>())
+            .put(earlier.cell.getNumber(), place);
+      }
     }
-    return earlier;
+    BitSet adopted = new BitSet();
+    for (Map<Integer, Integer> places : placesByOutput.values()) {
+      Earlier any = Objects.requireNonNull(earlier(cells.get(places.values().iterator().next())));
+      try (Exchange worker = attempt.faults().call(() -> openNotes(attempt, any.output))) {
+        NotesInput input = new NotesInput(worker, attempt.job().layout());
+        for (Optional<NotesInput.Noted> next = next(attempt, input);
+            next.isPresent();
+            next = next(attempt, input)) {
+          Integer place = places.get(next.get().cell());
+          if (place != null && !adopted.get(place)) {
+            adopted.set(place);
+            claim(Objects.requireNonNull(earlier(cells.get(place))));
+            repeater.repeat(cells.get(place), next.get().notes());
+          }
+        }
+      }
+    }
+    return IntStream.range(0, cells.size())
+        .filter(place -> !adopted.get(place))
+        .mapToObj(cells::get)
+        .toList();
+  }
+
+  private static Exchange openNotes(Attempt attempt, FoundOutput output) throws IOException {
+    ReadNotes request =
+        ReadNotes.newBuilder()
+            .setJob(attempt.id().getJob())
+            .setSource(output.getSource())
+            .setOutput(output.getOutput())
+            .build();
+    return attempt.machine().openShuffle(RunnerMethods.READ_NOTES, request);
+  }
+
+  private static Optional<NotesInput.Noted> next(Attempt attempt, NotesInput input)
+      throws IOException {
+    attempt.progress().step();
+    return attempt.faults().call(() -> Optional.ofNullable(input.next()));
+  }
+
+  /** Null if the cell has to be mapped. */
+  @Nullable Earlier earlier(Cell cell) {
+    return found.isEmpty() ? null : found.get(Address.of(cell));
+  }
+
+  void claim(Earlier earlier) {
+    claimed
+        .computeIfAbsent(earlier.output.getOutput(), _ -> new BitSet())
+        .set(earlier.cell.getNumber());
+    outputsById.put(earlier.output.getOutput(), earlier.output);
   }
 
   public List<Claim> claims() {

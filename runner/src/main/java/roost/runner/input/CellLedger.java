@@ -1,12 +1,12 @@
 package roost.runner.input;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import roost.wire.proto.CellNotes;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
 
@@ -15,10 +15,14 @@ import roost.wire.proto.KeptCells;
  * without reading it. Thread-safe.
  */
 public final class CellLedger {
+  /** Notes that lie together cost a later job one seek. */
+  private static final int MOST_HELD_BYTES = 1 << 20;
+
   private final KeptCells.Builder cells = KeptCells.newBuilder().setBuild(Build.id());
-  private final Map<String, Integer> counterIndexes = new HashMap<>();
-  private final Map<Integer, Long> counts = new LinkedHashMap<>();
+  private final Map<String, Long> counts = new LinkedHashMap<>();
   private final Set<ByteString> notices = new LinkedHashSet<>();
+  private final Map<Integer, CellNotes> held = new LinkedHashMap<>();
+  private long heldBytes;
 
   /** The number that the cell which is being mapped will have. */
   public synchronized int nextNumber() {
@@ -26,10 +30,7 @@ public final class CellLedger {
   }
 
   public synchronized void count(String counter, long amount) {
-    int index =
-        counterIndexes.computeIfAbsent(
-            counter, _ -> cells.addCounters(counter).getCountersCount() - 1);
-    counts.merge(index, amount, Long::sum);
+    counts.merge(counter, amount, Long::sum);
   }
 
   /** Returns whether it is new to the cell. */
@@ -40,27 +41,37 @@ public final class CellLedger {
   /** Ends a cell. An empty file has no address, and is mapped in every job. */
   public synchronized void close(Cell cell, List<ByteString> keys, long weight) {
     if (cell.isStored()) {
+      CellNotes.Builder notes =
+          CellNotes.newBuilder().addAllNotices(notices).addAllKeys(keys).setWeight(weight);
+      counts.forEach((name, count) -> notes.addCountersBuilder().setName(name).setValue(count));
+      CellNotes whole = notes.build();
+      held.put(nextNumber(), whole);
+      heldBytes += whole.getSerializedSize();
       cells.addCells(
           KeptCell.newBuilder()
               .setBlock(cell.block())
               .setOffset(cell.offset())
               .setCheck(cell.check())
               .setBytes(cell.bytes())
-              .setNumber(nextNumber())
-              .addAllCounters(counts.keySet())
-              .addAllCounts(counts.values())
-              .addAllNotices(notices)
-              .addAllKeys(keys)
-              .setWeight(weight));
+              .setNumber(nextNumber()));
     }
     counts.clear();
     notices.clear();
   }
 
-  public synchronized KeptCells cells(Map<Integer, Long> digestsByNumber) {
-    for (KeptCell.Builder cell : cells.getCellsBuilderList()) {
-      cell.setDigest(digestsByNumber.getOrDefault(cell.getNumber(), 0L));
-    }
+  public synchronized boolean holdsManyNotes() {
+    return heldBytes > MOST_HELD_BYTES;
+  }
+
+  /** Those of the cells that have ended since the last call, by their numbers. */
+  public synchronized Map<Integer, CellNotes> takeNotes() {
+    Map<Integer, CellNotes> taken = new LinkedHashMap<>(held);
+    held.clear();
+    heldBytes = 0;
+    return taken;
+  }
+
+  public synchronized KeptCells cells() {
     return cells.build();
   }
 }

@@ -3,7 +3,7 @@ package roost.runner.task;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SplittableRandom;
-import roost.wire.proto.KeptCell;
+import roost.wire.proto.CellNotes;
 import roost.wire.proto.TaskResult;
 
 /**
@@ -14,7 +14,7 @@ import roost.wire.proto.TaskResult;
 record CellKeys(List<ByteString> keys, long weight) {
   private static final int FEWEST_KEYS = 8;
 
-  /** The keys grow with the root of the output, since a worker holds those of 170,000 cells. */
+  /** The keys grow with the root of the output, since a worker keeps those of 170,000 cells. */
   private static final int ROOT_BYTES_PER_KEY = 48;
 
   /**
@@ -28,7 +28,7 @@ record CellKeys(List<ByteString> keys, long weight) {
         sample.keys(Math.clamp(most, FEWEST_KEYS, KeySample.KEYS)), sample.weight());
   }
 
-  static CellKeys of(KeptCell cell) {
+  static CellKeys of(CellNotes cell) {
     return new CellKeys(cell.getKeysList(), cell.getWeight());
   }
 

@@ -2,7 +2,6 @@ package roost.runner.task;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -19,8 +18,8 @@ import roost.runner.input.Cell;
 import roost.runner.input.CellLedger;
 import roost.shuffle.records.Origin;
 import roost.shuffle.task.Digest;
+import roost.wire.proto.CellNotes;
 import roost.wire.proto.JobRecord;
-import roost.wire.proto.KeptCell;
 
 /**
  * The map of a {@link Pipeline#keep kept} pipeline. It adopts the cells that earlier jobs have
@@ -64,29 +63,28 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   private void run() throws IOException {
     List<Cell> cells = Cell.ofAll(attempt.splits(), pipeline.input().splittable());
     Adoption adoption = Adoption.find(attempt, cells);
-    List<Cell> fresh = new ArrayList<>();
-    for (Cell cell : cells) {
-      Adoption.Earlier earlier = adoption.adopt(cell);
-      if (earlier == null) {
-        fresh.add(cell);
-      } else {
-        repeat(cell, earlier);
-      }
-    }
-    map(fresh);
+    map(adoption.adopt(attempt, cells, this::repeat));
+    sendNotes();
+    shuffle.finishKept(digest, adoption.claims(), ledger.cells());
+  }
+
+  /** Between cells, since it ends their digests. */
+  private void sendNotes() throws IOException {
     Map<Integer, Long> digests = shuffle.takeCellDigests();
     digest += digests.values().stream().mapToLong(Long::longValue).sum();
-    shuffle.finishKept(digest, adoption.claims(), ledger.cells(digests));
+    for (Map.Entry<Integer, CellNotes> cell : ledger.takeNotes().entrySet()) {
+      shuffle.note(
+          cell.getKey(),
+          cell.getValue().toBuilder().setDigest(digests.getOrDefault(cell.getKey(), 0L)).build());
+    }
   }
 
   /** Counts and posts what mapping the cell did. */
-  private void repeat(Cell cell, Adoption.Earlier earlier) throws IOException {
-    KeptCell kept = earlier.cell();
+  private void repeat(Cell cell, CellNotes kept) throws IOException {
     report(cell, CellKeys.of(kept));
     digest += kept.getDigest();
-    for (int i = 0; i < kept.getCountersCount(); i++) {
-      attempt.context().count(earlier.counters().get(kept.getCounters(i)), kept.getCounts(i));
-    }
+    kept.getCountersList()
+        .forEach(counter -> attempt.context().count(counter.getName(), counter.getValue()));
     for (ByteString notice : kept.getNoticesList()) {
       send(notice, StoredSplit.fileOf(cell.split()));
     }
@@ -114,6 +112,9 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
         CellKeys sampled = CellKeys.of(sample);
         report(cell, sampled);
         ledger.close(cell, sampled.keys(), sampled.weight());
+        if (ledger.holdsManyNotes()) {
+          sendNotes();
+        }
       }
       inCell = false;
       finishing = true;

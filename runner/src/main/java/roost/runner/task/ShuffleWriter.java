@@ -2,6 +2,7 @@ package roost.runner.task;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import roost.shuffle.records.Origin;
 import roost.shuffle.task.MapOutput;
 import roost.wire.Layout;
 import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.CellNotes;
 import roost.wire.proto.Claim;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.OutputEnd;
@@ -42,7 +44,7 @@ final class ShuffleWriter implements AutoCloseable {
         attempt
             .faults()
             .call(() -> attempt.machine().openShuffle(RunnerMethods.PUT_MAP_OUTPUT, request));
-    output = new MapOutput(id, worker, layout.partitions(), attempt.job().setup().getBatchBytes());
+    output = new MapOutput(id, worker, layout, attempt.job().setup().getBatchBytes());
     ofMap = Origin.ofMap(id, attempt.id().getTask());
     origin = ofMap;
   }
@@ -89,7 +91,11 @@ final class ShuffleWriter implements AutoCloseable {
     }
   }
 
+  /** In batches of their own, which the source can drop with the job while it keeps the others. */
   private void sendNotices() throws IOException {
+    if (layout.isKept() && !notices.isEmpty()) {
+      flush();
+    }
     for (Map.Entry<ByteString, FileId> notice : notices.entrySet()) {
       add(
           layout.notices(),
@@ -97,6 +103,7 @@ final class ShuffleWriter implements AutoCloseable {
           Bytes.of(notice.getKey().toByteArray()),
           Notices.encode(notice.getValue()));
     }
+    flush();
     notices.clear();
     noticeBytes = 0;
   }
@@ -104,7 +111,6 @@ final class ShuffleWriter implements AutoCloseable {
   /** Names the output by a digest of its records. */
   void finish() throws IOException {
     sendNotices();
-    flush();
     long digest = attempt.faults().call(output::takeDigest);
     end(OutputEnd.newBuilder().setDigest(digest), KeptCells.getDefaultInstance());
   }
@@ -115,20 +121,29 @@ final class ShuffleWriter implements AutoCloseable {
     attempt
         .faults()
         .call(output::takeDigests)
-        .forEach(
-            (from, digest) -> {
-              // Those are the notices, whose order depends on what is adopted.
-              if (!from.equals(ofMap)) {
-                byCell.merge(from.cell(), digest, Long::sum);
-              }
-            });
+        .forEach((from, digest) -> byCell.merge(from.cell(), digest, Long::sum));
     return byCell;
+  }
+
+  /** Keeps a cell's notes with its records. Each notice is a value, so that none is too long. */
+  void note(int cell, CellNotes notes) throws IOException {
+    if (!layout.isKept()) {
+      return;
+    }
+    Origin from = Origin.ofCell(output.id(), cell, new FileId(0, 0), 0);
+    List<CellNotes> pieces = new ArrayList<>();
+    notes
+        .getNoticesList()
+        .forEach(notice -> pieces.add(CellNotes.newBuilder().addNotices(notice).build()));
+    pieces.add(notes.toBuilder().clearNotices().setLast(true).build());
+    for (CellNotes piece : pieces) {
+      add(layout.notes(), from, Bytes.of(""), Bytes.of(piece.toByteArray()));
+    }
   }
 
   /** The digest covers what the attempt adopted, too. */
   void finishKept(long digest, List<Claim> claims, KeptCells cells) throws IOException {
     sendNotices();
-    flush();
     end(
         OutputEnd.newBuilder().setDigest(digest).addAllClaims(claims),
         layout.isKept() ? cells : KeptCells.getDefaultInstance());

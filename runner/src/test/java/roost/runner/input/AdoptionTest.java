@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.FoundOutput;
@@ -34,11 +34,12 @@ class AdoptionTest {
     return FoundOutput.newBuilder()
         .setOutput(id)
         .setMadeMillis(id)
-        .setCells(ledger.cells(Map.of()).toByteString());
+        .setCells(ledger.cells().toByteString());
   }
 
   private List<Cell> mapped(Adoption adoption) {
-    return cells.stream().filter(cell -> adoption.adopt(cell) == null).toList();
+    cells.stream().map(adoption::earlier).filter(Objects::nonNull).forEach(adoption::claim);
+    return cells.stream().filter(cell -> adoption.earlier(cell) == null).toList();
   }
 
   @Test

@@ -1,13 +1,16 @@
 package roost.runner.task;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,13 +28,16 @@ import roost.shuffle.JobShuffle;
 import roost.shuffle.Shuffle;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
+import roost.wire.methods.MetaMethods;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.Launch;
+import roost.wire.proto.Manifest;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
 import roost.wire.proto.WorkerInfo;
+import roost.wire.proto.WorkerList;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
@@ -52,11 +58,17 @@ class KeptMapTaskTest {
 
   @BeforeEach
   void startWorker() throws IOException {
+    if (!Files.exists(folder.resolve(WorkerFolder.IDENTITY))) {
+      Files.createFile(folder.resolve(WorkerFolder.IDENTITY));
+    }
     server = new RpcServer("127.0.0.1:0", "secret");
     worker = WorkerInfo.newBuilder().setName("w").setAddress(server.address()).build();
     meta = new MetaClient(rpc, List.of(server.address()));
-    Files.createFile(folder.resolve(WorkerFolder.IDENTITY));
-    shuffle = new Shuffle(worker, new WorkerFolder(folder), 1 << 20, 1, meta, Throttle.NONE);
+    shuffle = new Shuffle(worker, new WorkerFolder(folder), 32 << 20, 1, meta, Throttle.NONE);
+    Manifest.Builder live = Manifest.newBuilder();
+    live.addBlocksBuilder().setBlock(1).addLive(0).addLive(200L * FILES);
+    server.handle(MetaMethods.MANIFEST, _ -> live.build());
+    server.handle(MetaMethods.PEERS, _ -> WorkerList.getDefaultInstance());
     shuffle.serveOn(server);
     server.start();
     JobRecord.Builder kept = JobRecord.newBuilder().setId(1);
@@ -64,15 +76,19 @@ class KeptMapTaskTest {
     kept.getBoundariesBuilder().getKeptBuilder().setId(7).addKeys(ByteString.copyFromUtf8("5"));
     record = kept.build();
     job = shuffle.open(1, _ -> {});
-    job.setUp(JobSetup.newBuilder().setJob(record).setReduces(1).build());
+    job.setUp(JobSetup.newBuilder().setJob(record).setReduces(1).addMappers(worker).build());
   }
 
   @AfterEach
-  void stopWorker() throws IOException {
+  void stopAll() throws IOException {
+    stopWorker();
+    rpc.close();
+  }
+
+  private void stopWorker() throws IOException {
     job.close();
     server.close();
     shuffle.close();
-    rpc.close();
   }
 
   @Test
@@ -103,6 +119,49 @@ class KeptMapTaskTest {
     accept(second);
     values = file -> "value " + file;
     assertThat(map(0, FILES).getResult().getDigest()).isEqualTo(second.getResult().getDigest());
+  }
+
+  @Test
+  void aNoticeIsKeptOnlyWithItsCellWhereAPurgeFindsIt() throws IOException {
+    notices = file -> "<header " + file + ">" + "x".repeat(400_000);
+    accept(map(0, FILES - 1));
+    AttemptEnded first = map(0, FILES);
+    accept(first);
+    stopWorker();
+
+    assertThat(keptFilesWith("<header 0>"))
+        .singleElement()
+        .matches(file -> !file.endsWith("state"));
+    assertThat(keptFilesWith("<header 5>")).singleElement().isNotIn(keptFilesWith("<header 0>"));
+    startWorker();
+    AttemptEnded later = map(0, FILES);
+    assertThat(later.getUsage().getReusedInput()).isEqualTo(100 * FILES);
+    assertThat(later.getResult().getDigest()).isEqualTo(first.getResult().getDigest());
+  }
+
+  @Test
+  void theCellsOfADamagedLogAreMappedByTheFirstAttempt() throws IOException {
+    accept(map(0, 2));
+    accept(map(2, FILES));
+    stopWorker();
+    Path log = keptFilesWith("value 1").getFirst();
+    Files.writeString(
+        log, Files.readString(log, ISO_8859_1).replace("value 1", "value 9"), ISO_8859_1);
+    startWorker();
+
+    assertThat(map(0, FILES).getUsage().getReusedInput()).isEqualTo(100 * (FILES - 2));
+  }
+
+  private List<Path> keptFilesWith(String text) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> all = Files.walk(WorkerFolder.kept(folder))) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(text)) {
+          found.add(file);
+        }
+      }
+    }
+    return found;
   }
 
   private void accept(AttemptEnded ended) {

@@ -8,10 +8,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.PartitionHome;
@@ -127,14 +129,20 @@ final class Homes {
   }
 
   /** Gives a few partitions of the fullest homes to workers with far less than their share. */
-  void evenOut(List<Worker> workers) {
+  void evenOut(List<Worker> workers, Predicate<Integer> mayMove) {
     for (int moves = Math.ceilDiv(notices, PARTITIONS_PER_MOVE); moves > 0; moves--) {
       List<Worker> turns = emptiestFirst(workers);
       int fewest = count(turns.getFirst());
-      if (2L * fewest * workers.size() >= notices || count(turns.getLast()) < fewest + 2) {
+      Optional<Integer> partition =
+          turns.reversed().stream()
+              .filter(home -> count(home) >= fewest + 2)
+              .flatMap(home -> partitionsOn(home).stream())
+              .filter(each -> each < notices && mayMove.test(each))
+              .findFirst();
+      if (2L * fewest * workers.size() >= notices || partition.isEmpty()) {
         return;
       }
-      move(partitionsOn(turns.getLast()).getFirst(), turns.getFirst());
+      move(partition.get(), turns.getFirst());
     }
   }
 

@@ -70,7 +70,7 @@ final class Job {
             record.getSpec(),
             crew,
             each -> new Stage(context, roster, timeline, each, this::placeOf, this::canStart));
-    shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record);
+    shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     ranges = new Ranges(plan, tasks, shuffle.kept);
     space = new Space(context, roster, tasks, shuffle);
     recorder = new Recorder(context, id, tasks);

@@ -28,7 +28,7 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
    * A shuffle that some workers have.
    *
    * @param coveredBytes all the input that it has map output for
-   * @param sharedBytes how much of that may be this job's, to judge by placement groups
+   * @param sharedBytes how much of this job's input it has, to judge by the plan's probes
    */
   record Candidate(KeptLayout layout, long coveredBytes, long sharedBytes) {}
 

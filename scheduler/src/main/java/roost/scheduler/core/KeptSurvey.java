@@ -1,7 +1,9 @@
 package roost.scheduler.core;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,8 +13,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
+import roost.scheduler.plan.PlannedTask;
+import roost.wire.proto.FileStart;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptAnswer;
 import roost.wire.proto.KeptHolding;
@@ -35,16 +40,18 @@ final class KeptSurvey {
   private final JobRecord job;
   private final Set<Worker> awaited = new LinkedHashSet<>();
   private final Map<Worker, KeptAnswer> answers = new TreeMap<>(Comparator.comparing(Worker::name));
+  private final List<FileStart> probes;
   private long chosen;
   private long patientUntil;
   private boolean settled;
   private @Nullable Map<Integer, List<WorkerInfo>> sourcesByGroup;
 
-  KeptSurvey(Context context, Roster roster, Crew crew, JobRecord job, int reduces) {
+  KeptSurvey(Context context, Roster roster, Crew crew, JobRecord job, Plan plan) {
     this.context = context;
     this.roster = roster;
     this.crew = crew;
-    boolean keeps = reduces > 0 && job.getSpec().getRangePartitioned();
+    probes = plan.probes();
+    boolean keeps = plan.reduces() > 0 && job.getSpec().getRangePartitioned();
     this.job = keeps && !job.getSpec().getNoReuse() ? job : JobRecord.getDefaultInstance();
   }
 
@@ -61,7 +68,10 @@ final class KeptSurvey {
     if (wanted()) {
       awaited.add(worker);
       KeptQuestion.Builder question =
-          KeptQuestion.newBuilder().setJob(job.getId()).setForm(job.getSpec().getKeptForm());
+          KeptQuestion.newBuilder()
+              .setJob(job.getId())
+              .setForm(job.getSpec().getKeptForm())
+              .addAllProbes(probes);
       context.send(worker, SchedulerOrder.newBuilder().setKept(question));
     }
   }
@@ -92,8 +102,7 @@ final class KeptSurvey {
     if (!wanted()) {
       return new KeptChoice(List.of(), 0, 0, 0);
     }
-    Map<Integer, Long> input = new HashMap<>();
-    plan.maps().forEach(map -> input.merge(map.group(), map.cost(), Long::sum));
+    long input = plan.maps().stream().mapToLong(PlannedTask::cost).sum();
     Map<Long, KeptLayout> layouts = new TreeMap<>();
     answers.values().stream()
         .flatMap(answer -> answer.getShufflesList().stream())
@@ -102,22 +111,36 @@ final class KeptSurvey {
     long newId = new SplittableRandom(job.getSubmittedMillis() << 20 ^ job.getId()).nextLong() | 1;
     return new KeptChoice(
         layouts.values().stream().map(layout -> candidate(layout, input)).toList(),
-        input.values().stream().mapToLong(Long::longValue).sum(),
+        input,
         crew.inService().size(),
         newId);
   }
 
-  private KeptChoice.Candidate candidate(KeptLayout layout, Map<Integer, Long> input) {
-    Map<Integer, Long> covered = new HashMap<>();
-    for (KeptHolding holding : holdingsOf(layout.getId()).values()) {
-      holding.getInputBytesByGroupMap().forEach((g, bytes) -> covered.merge(g, bytes, Long::sum));
-    }
-    return new KeptChoice.Candidate(
-        layout,
-        covered.values().stream().mapToLong(Long::longValue).sum(),
-        covered.entrySet().stream()
-            .mapToLong(e -> Math.min(e.getValue(), input.getOrDefault(e.getKey(), 0L)))
-            .sum());
+  private KeptChoice.Candidate candidate(KeptLayout layout, long input) {
+    long covered =
+        holdingsOf(layout.getId()).values().stream()
+            .flatMap(holding -> holding.getInputBytesByGroupMap().values().stream())
+            .mapToLong(Long::longValue)
+            .sum();
+    BitSet found = found(layout.getId(), KeptHolding::getProbes);
+    found.or(found(layout.getId(), KeptHolding::getMirroredProbes));
+    double share = (double) found.cardinality() / Math.max(1, probes.size());
+    return new KeptChoice.Candidate(layout, covered, (long) Math.ceil(share * input));
+  }
+
+  private BitSet found(long id, Function<KeptHolding, ByteString> bits) {
+    BitSet found = new BitSet();
+    holdingsOf(id)
+        .values()
+        .forEach(holding -> found.or(BitSet.valueOf(bits.apply(holding).asReadOnlyByteBuffer())));
+    return found;
+  }
+
+  /** Whether a mirror stands in for some of the input. It has only its source's own partitions. */
+  boolean leansOnMirrors() {
+    BitSet mirrored = found(chosen, KeptHolding::getMirroredProbes);
+    mirrored.andNot(found(chosen, KeptHolding::getProbes));
+    return !mirrored.isEmpty();
   }
 
   /** The log has this one for the job; 0 is none. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.wire.Layout;
 import roost.wire.proto.JobRecord;
@@ -54,7 +55,8 @@ final class ShuffleTracker {
   private boolean setupChanged;
   private long outputsSentAt;
 
-  ShuffleTracker(Context context, Roster roster, Crew crew, TaskTable tasks, JobRecord record) {
+  ShuffleTracker(
+      Context context, Roster roster, Crew crew, TaskTable tasks, JobRecord record, Plan plan) {
     this.context = context;
     this.roster = roster;
     this.crew = crew;
@@ -62,7 +64,7 @@ final class ShuffleTracker {
     this.record = record;
     sources = new MapSources(record.getId(), tasks.maps.tasks.size());
     briefings = new Briefings(context, record.getId());
-    kept = new KeptSurvey(context, roster, crew, record, reduces());
+    kept = new KeptSurvey(context, roster, crew, record, plan);
     homes = new Homes(record.getId(), crew, 0, 0);
     setRecord(record);
   }
@@ -102,9 +104,14 @@ final class ShuffleTracker {
       boolean begunEarlier = !homes.isEmpty();
       kept.bestHomes().forEach(homes::keep);
       kept.sources().forEach(this::addMapper);
+      Set<Integer> homeless = Set.copyOf(homes.homeless(_ -> true));
+      // While a source is gone, only a partition's own home has that source's part of it.
+      boolean sourceIsGone =
+          kept.leansOnMirrors()
+              || homeless.stream().anyMatch(partition -> partition < homes.notices());
       houseHomeless();
       if (!begunEarlier && !crew.inService().isEmpty()) {
-        homes.evenOut(crew.inService());
+        homes.evenOut(crew.inService(), sourceIsGone ? homeless::contains : _ -> true);
       }
       setupChanged = true;
       announceSetup();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import roost.wire.Frames;
+import roost.wire.proto.FileStart;
 import roost.wire.proto.InputSplit;
 
 /** A job's tasks. Closing it frees its scratch file, after which splits can't be read. */
@@ -16,11 +17,19 @@ public final class Plan implements AutoCloseable {
   private final int reduces;
   private final Sample sample;
   private final double keyShare;
+  private final List<FileStart> probes;
   private final Spool spool;
   private final long fingerprint;
   private final Map<Integer, List<PlannedTask>> mapsByFileStarts = new HashMap<>();
 
-  Plan(List<PlannedTask> maps, int reduces, Sample sample, double keyShare, Spool spool) {
+  Plan(
+      List<PlannedTask> maps,
+      int reduces,
+      Sample sample,
+      double keyShare,
+      List<FileStart> probes,
+      Spool spool) {
+    this.probes = probes;
     this.keyShare = keyShare;
     this.maps = List.copyOf(maps);
     this.reduces = reduces;
@@ -38,7 +47,7 @@ public final class Plan implements AutoCloseable {
 
   /** Stands in for the plan of a job that could not be planned. */
   public static Plan empty() {
-    return new Plan(List.of(), 0, Sample.NONE, 1, new Spool(Path.of(""), 0));
+    return new Plan(List.of(), 0, Sample.NONE, 1, List.of(), new Spool(Path.of(""), 0));
   }
 
   public List<PlannedTask> maps() {
@@ -52,6 +61,11 @@ public final class Plan implements AutoCloseable {
   /** The share of their cells' keys that a kept pipeline's maps give, to cut its parts from. */
   public double keyShare() {
     return keyShare;
+  }
+
+  /** For a kept pipeline: files that each stand for an equal share of the input. */
+  public List<FileStart> probes() {
+    return probes;
   }
 
   /** Tells plans apart that cut the input differently. */

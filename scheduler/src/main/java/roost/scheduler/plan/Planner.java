@@ -14,6 +14,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileStart;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 
@@ -54,7 +55,7 @@ public final class Planner {
     void walk(FileSink files) throws IOException;
   }
 
-  private record Cut(List<PlannedTask> maps, Sample sample) {}
+  private record Cut(List<PlannedTask> maps, Sample sample, List<FileStart> probes) {}
 
   private final Path scratch;
   private final long memoryBytes;
@@ -81,7 +82,7 @@ public final class Planner {
       List<PlannedTask> maps = Collections.nCopies(Math.max(1, spec.getMaps()), task);
       int reduces = spec.hasReduces() ? spec.getReduces() : 1;
       Sample sample = needsBoundaries(job, reduces) ? Sample.of(job, List.of()) : Sample.NONE;
-      return new Plan(maps, reduces, sample, 1, tasks);
+      return new Plan(maps, reduces, sample, 1, List.of(), tasks);
     }
     try (Spool pieces = new Spool(scratch, 0)) {
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
@@ -100,6 +101,8 @@ public final class Planner {
     long[] bytesBefore = new long[buckets.size() + 1];
     Arrays.setAll(bytesBefore, i -> i == 0 ? 0 : bytesBefore[i - 1] + buckets.get(i - 1).bytes());
     long bytes = bytesBefore[buckets.size()];
+    long[] costBefore = new long[buckets.size()];
+    Arrays.setAll(costBefore, i -> i == 0 ? 0 : costBefore[i - 1] + buckets.get(i - 1).cost());
     int[] counts =
         apportion(buckets, spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost));
     int reduces =
@@ -118,7 +121,10 @@ public final class Planner {
                 new TaskCutter(group, spec.getSplittable(), spool).cutEvenly(pieces, counts[i]),
                 sampler == null
                     ? Sample.NONE
-                    : sampler.sample(group, pieces, bytesBefore[i], spool));
+                    : sampler.sample(group, pieces, bytesBefore[i], spool),
+                spec.getKeptForm().isEmpty()
+                    ? List.of()
+                    : new Probes(cost).among(pieces, costBefore[i]));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -135,7 +141,12 @@ public final class Planner {
         sampler == null ? Sample.NONE : Sample.of(job, cuts.stream().map(Cut::sample).toList());
     long files = (cost - bytes) / Piece.FILE_COST;
     return new Plan(
-        maps, reduces, sample, WeightedKeys.shareOfCellKeys(files, bytes, reduces), spool);
+        maps,
+        reduces,
+        sample,
+        WeightedKeys.shareOfCellKeys(files, bytes, reduces),
+        cuts.stream().flatMap(cut -> cut.probes.stream()).toList(),
+        spool);
   }
 
   private static int defaultMaps(int groups, long cost) {

@@ -2,6 +2,7 @@ package roost.scheduler.plan;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import roost.wire.proto.TaskResult;
@@ -64,7 +65,7 @@ public final class WeightedKeys {
       int rangesLeft = ranges - starts.size();
       boolean full = inRange > 0 && inRange + each.weight / 2 >= weightLeft / rangesLeft;
       if (rangesLeft > 1 && full && !each.key.equals(previous)) {
-        starts.add(each.key);
+        starts.add(shortestAfter(previous, each.key));
         weightLeft -= inRange;
         inRange = 0;
       }
@@ -72,5 +73,10 @@ public final class WeightedKeys {
       previous = each.key;
     }
     return starts;
+  }
+
+  /** A boundary outlasts the file that it came from, so it holds no more of a key than it must. */
+  private static ByteString shortestAfter(ByteString previous, ByteString key) {
+    return key.substring(0, Arrays.mismatch(previous.toByteArray(), key.toByteArray()) + 1);
   }
 }

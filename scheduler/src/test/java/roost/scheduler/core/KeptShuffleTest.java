@@ -11,6 +11,7 @@ import static roost.wire.proto.Phase.SAMPLE;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +39,13 @@ import roost.wire.proto.WorkerInfo;
 
 /** The input is 1 GiB in group 1, and tonight's four parts start at "c", "e" and "g". */
 class KeptShuffleTest {
+  private static final int PROBES = 1024;
   private static final long GIB = 1024 * MIB;
   private static final List<String> WORKERS = List.of("a1", "a2", "b1", "b2");
 
   private final Script script = new Script(WORKERS.toArray(String[]::new));
   private final Map<String, KeptAnswer.Builder> answers = new HashMap<>();
+  private final Map<Long, Integer> probesFound = new HashMap<>();
   private JobRecord job;
 
   @Test
@@ -101,6 +104,36 @@ class KeptShuffleTest {
     assertThat(logged.getKept()).isEqualTo(layout(2, "b", "d", "f"));
     assertThat(script.running(MAP)).allMatch(run -> sourcesOf(run).equals(List.of("a1", "b1")));
     assertThat(finishMaps().getKeysList()).isEqualTo(keys("c", "e", "g"));
+  }
+
+  @Test
+  void aLargerShuffleOfOtherFilesInTheSameGroupsIsNotChosen() {
+    holding("a1", layout(1, "b", "d", "f")).putInputBytesByGroup(1, 2 * GIB);
+    source("a1", layout(2, "b", "d", "f"), GIB / 2);
+
+    assertThat(begin(4).getKept().getId()).isEqualTo(2);
+    assertThat(script.lastOrder("a1", SchedulerOrder.KindCase.KEPT).getKept().getProbesList())
+        .hasSize(PROBES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void noPartitionLeavesItsHomeWhileASourceIsGone(int held) {
+    KeptLayout layout = layout(1, "b", "c", "d", "e", "f", "g", "h");
+    source("a1", layout, GIB / 2);
+    if (held == 8) {
+      holding("a1", layout).setMirroredProbes(probes(PROBES / 2, PROBES));
+    }
+    for (int partition = 0; partition < held; partition++) {
+      holding(partition < 4 ? "a1" : "a2", layout).putOutputsByPartition(partition, 9);
+    }
+
+    begin(4);
+
+    assertThat(script.setupOf("a1").getHomesList())
+        .filteredOn(home -> home.getWorker().getName().startsWith("a"))
+        .extracting(PartitionHome::getPartitionsCount)
+        .containsExactly(4, held - 4);
   }
 
   @Test
@@ -380,7 +413,16 @@ class KeptShuffleTest {
   }
 
   private void source(String worker, KeptLayout layout, long bytes) {
-    holding(worker, layout).putInputBytesByGroup(1, bytes);
+    int before = probesFound.getOrDefault(layout.getId(), 0);
+    int after = (int) Math.min(PROBES, before + bytes * PROBES / GIB);
+    probesFound.put(layout.getId(), after);
+    holding(worker, layout).putInputBytesByGroup(1, bytes).setProbes(probes(before, after));
+  }
+
+  private static ByteString probes(int from, int to) {
+    BitSet found = new BitSet();
+    found.set(from, to);
+    return ByteString.copyFrom(found.toByteArray());
   }
 
   private KeptHolding.Builder holding(String worker, KeptLayout layout) {

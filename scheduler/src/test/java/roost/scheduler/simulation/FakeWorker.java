@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static roost.scheduler.simulation.Timeline.MILLI;
 import static roost.scheduler.simulation.Timeline.SECOND;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -279,7 +280,9 @@ final class FakeWorker {
       return world.worker(sources.get(world.random.nextInt(sources.size())));
     }
     if (job.isKept()) {
-      holding(job).putInputBytesByGroup(map.input.group(), map.input.cost());
+      holding(job)
+          .putInputBytesByGroup(map.input.group(), map.input.cost())
+          .setProbes(ByteString.copyFrom(new byte[] {1}));
     }
     return null;
   }

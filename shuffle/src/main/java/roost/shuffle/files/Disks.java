@@ -1,6 +1,7 @@
 package roost.shuffle.files;
 
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -8,9 +9,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import roost.folders.WorkerFolder;
 import roost.throttle.Throttle;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Traffic;
 
 /** A worker's disks, and the room on them for map output. Thread-safe. */
 public final class Disks {
@@ -20,12 +23,15 @@ public final class Disks {
   /** Kept shuffles give way below this much, or a quarter of a small disk. */
   private static final long CROWDED_BYTES = 4L << 30;
 
+  final FileChanges changes = new FileChanges();
+
   private final List<Path> roots;
   private final Throttle throttle;
   private final Function<Path, Room> rooms;
   private final AtomicLong requests = new AtomicLong();
   private final AtomicLong turns = new AtomicLong();
   private volatile BooleanSupplier evict = () -> false;
+  private volatile BooleanSupplier lastResort = () -> false;
 
   /** The size of a disk, and how much of it is free. */
   public record Room(long totalBytes, long freeBytes) {
@@ -45,9 +51,14 @@ public final class Disks {
     this.throttle = throttle;
   }
 
-  /** Sets what frees some space, and says whether it did. */
-  public void whenFull(BooleanSupplier evict) {
+  /**
+   * Sets what frees some space, and says whether it did.
+   *
+   * @param lastResort only for what a job waits for, and only once every disk is full
+   */
+  public void whenFull(BooleanSupplier evict, BooleanSupplier lastResort) {
     this.evict = evict;
+    this.lastResort = lastResort;
   }
 
   public List<Path> roots() {
@@ -63,6 +74,26 @@ public final class Disks {
     return roots.stream()
         .map(rooms)
         .allMatch(room -> room.freeBytes < Math.min(CROWDED_BYTES, room.totalBytes / 4));
+  }
+
+  /** Whether no disk could take this much map output, once what has been removed is gone. */
+  public boolean allLack(long bytes) {
+    BooleanSupplier lacking =
+        () -> IntStream.range(0, roots.size()).noneMatch(disk -> hasRoom(disk, bytes));
+    if (lacking.getAsBoolean()) {
+      changes.awaitAll();
+    }
+    return lacking.getAsBoolean();
+  }
+
+  /** Waits for the files that are being made or removed, and lets nothing change any more. */
+  public void close() {
+    changes.close();
+  }
+
+  /** False on the bare mount point of a disk that has gone, where no sweep would ever look. */
+  boolean isMounted(int disk) {
+    return Files.exists(roots.get(disk).resolve(WorkerFolder.IDENTITY));
   }
 
   /** A running total of reads and appends, each of which may cost a seek. */
@@ -83,14 +114,16 @@ public final class Disks {
     int first = Math.floorMod(turns.getAndIncrement(), roots.size());
     return IntStream.range(0, roots.size())
         .map(step -> (first + step) % roots.size())
-        .filter(disk -> hasRoom(disk, RESERVE_BYTES))
+        .filter(disk -> isMounted(disk) && hasRoom(disk, RESERVE_BYTES))
         .findFirst()
         .orElse(first);
   }
 
-  void requireRoom(int disk, long bytes) throws RoostException {
+  void requireRoom(int disk, long bytes, Traffic traffic) throws RoostException {
     while (!hasRoom(disk, bytes)) {
-      if (!evict.getAsBoolean()) {
+      if (!evict.getAsBoolean()
+          && !(traffic == Traffic.FOREGROUND && allLack(bytes) && lastResort.getAsBoolean())
+          && !hasRoom(disk, bytes)) {
         throw new RoostException(
             ErrorCode.NO_SPACE, "No space is left for map output on " + roots.get(disk));
       }

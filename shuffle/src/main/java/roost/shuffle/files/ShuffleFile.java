@@ -2,12 +2,10 @@ package roost.shuffle.files;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import roost.throttle.DiskFile;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -15,7 +13,6 @@ import roost.wire.proto.Traffic;
 
 /** A log or a run. One thread at a time appends to it, and any may read what is there. */
 public final class ShuffleFile {
-  private static final Logger LOG = LoggerFactory.getLogger(ShuffleFile.class);
 
   /** At 200 MB/s and 8 ms a seek, this gets 83% of a disk. See journal/shuffle-at-homes.md. */
   public static final int REQUEST_BYTES = 8 << 20;
@@ -55,7 +52,7 @@ public final class ShuffleFile {
 
   /** Returns where the bytes start. After any failure but NO_SPACE, the file takes no more. */
   public long append(byte[] bytes, int offset, int length, Traffic traffic) throws IOException {
-    folder.disks.requireRoom(disk, length);
+    folder.disks.requireRoom(disk, length, traffic);
     folder.disks.countRequest();
     long start = file.append(traffic, bytes, offset, length);
     count(length);
@@ -79,14 +76,19 @@ public final class ShuffleFile {
         requestBytes);
   }
 
-  /** Any failure is CORRUPT, since the bytes are then as good as lost. */
+  /** Any failure but an interrupt is CORRUPT, since the bytes are then as good as lost. */
   public void read(long position, byte[] into, int offset, int length, Traffic traffic)
       throws RoostException {
     folder.disks.countRequest();
     try {
       file.read(traffic, position, into, offset, length);
     } catch (IOException e) {
-      throw new RoostException(ErrorCode.CORRUPT, "Cannot read " + path() + ": " + e, e);
+      boolean stopped =
+          e instanceof InterruptedIOException || Thread.currentThread().isInterrupted();
+      throw new RoostException(
+          stopped ? ErrorCode.UNAVAILABLE : ErrorCode.CORRUPT,
+          "Cannot read " + path() + ": " + e,
+          e);
     }
   }
 
@@ -97,14 +99,6 @@ public final class ShuffleFile {
   /** Doesn't wait for the disk. */
   public void delete() {
     folder.bytes.addAndGet(-counted.getAndSet(0));
-    PlatformThreads.start(
-        () -> {
-          Path path = path();
-          try (file) {
-            Files.deleteIfExists(path);
-          } catch (IOException e) {
-            LOG.warn("Cannot remove {}: {}", path, e.toString());
-          }
-        });
+    folder.disks.changes.removeSoon(path());
   }
 }

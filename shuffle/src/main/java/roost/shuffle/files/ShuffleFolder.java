@@ -49,13 +49,23 @@ public final class ShuffleFolder {
       throw new NoSuchFileException(paths.get(disk).toString());
     }
     long id = IDS.nextLong();
-    Files.createDirectories(paths.get(disk));
-    return new ShuffleFile(this, disk, id, DiskFile.create(pathOf(disk, id), disks.throttle()));
+    if (!disks.isMounted(disk)) {
+      throw new IOException("The disk of " + paths.get(disk) + " has gone");
+    }
+    return disks.changes.make(
+        () -> {
+          Files.createDirectories(paths.get(disk));
+          return new ShuffleFile(
+              this, disk, id, DiskFile.create(pathOf(disk, id), disks.throttle()));
+        });
   }
 
   /** Replaces any file of that name. It waits for {@link #delete}, which would miss the new one. */
   public synchronized void rename(ShuffleFile file, String name) throws IOException {
-    Files.move(file.path(), file.path().resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
+    disks.changes.make(
+        () ->
+            Files.move(
+                file.path(), file.path().resolveSibling(name), StandardCopyOption.ATOMIC_MOVE));
   }
 
   /** A file that an earlier process wrote, if it is still there. */
@@ -88,6 +98,10 @@ public final class ShuffleFolder {
   /** No file can be made afterwards. */
   public synchronized void delete() throws IOException {
     deleted = true;
-    IOConsumer.forAll(Trees::delete, paths);
+    disks.changes.make(
+        () -> {
+          IOConsumer.forAll(Trees::delete, paths);
+          return true;
+        });
   }
 }

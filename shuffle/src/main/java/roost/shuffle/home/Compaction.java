@@ -40,7 +40,7 @@ public final class Compaction {
 
   /** On a thread of its own: while a home writes no runs, every source waits for it. */
   static void limitRunsSoon(Lot lot) {
-    if (lot.compacting.isLocked() || lot.runs().size() <= ways(lot)) {
+    if (lot.compacting.isLocked() || lot.runs().size() <= most(lot, 1)) {
       return;
     }
     PlatformThreads.start(
@@ -55,13 +55,12 @@ public final class Compaction {
 
   /** Merges the smallest neighbours while there are over so many times what suits one merge. */
   static void limitRuns(Lot lot, int times) throws IOException {
-    while (lot.runs().size() > times * ways(lot)) {
+    while (lot.runs().size() > most(lot, times)) {
       lot.compacting.lock();
       try {
         List<Run> runs = lot.runs();
-        long ways = ways(lot);
-        if (runs.size() > times * ways) {
-          int width = (int) Math.max(2, ways / 2);
+        if (runs.size() > most(lot, times)) {
+          int width = (int) Math.clamp(most(lot, 1) / 2, 2, runs.size());
           List<Run> smallest =
               IntStream.rangeClosed(0, runs.size() - width)
                   .mapToObj(from -> runs.subList(from, from + width))
@@ -79,29 +78,42 @@ public final class Compaction {
     }
   }
 
-  private static long ways(Lot lot) {
+  private static long most(Lot lot, int times) {
     long longest = lot.runs().stream().mapToInt(Run::longestBlock).max().orElse(0);
-    return Math.max(
-        longest > LARGE_BLOCK_BYTES ? 2 : FEWEST_WAYS,
-        lot.memory.mergeShare() / Math.max(LEAST_REQUEST_BYTES, 2 * longest));
+    long ways =
+        Math.max(
+            longest > LARGE_BLOCK_BYTES ? 2 : FEWEST_WAYS,
+            lot.memory.mergeShare() / Math.max(LEAST_REQUEST_BYTES, 2 * longest));
+    return Math.clamp(lot.memory.largeBufferCapacity() / Math.max(1, longest), 2, times * ways);
   }
 
-  /** Merges the small runs that later nights have added. Returns whether there were any. */
+  /**
+   * Merges the small runs that later nights have added, and returns whether it did. Only neighbours
+   * can be merged, as the order of runs is that of a key's values.
+   */
   public static boolean tidy(Lot lot) throws IOException {
     lot.compacting.lock();
     try {
       List<Run> runs = lot.runs();
       long largest = runs.stream().mapToLong(run -> run.file().length()).max().orElse(0);
-      int from = runs.size();
-      while (from > 0 && runs.get(from - 1).file().length() < largest / 2) {
-        from--;
-      }
-      List<Run> small = runs.subList(from, runs.size());
-      if (small.size() <= MOST_SMALL_RUNS) {
+      Predicate<Run> isSmall = run -> run.file().length() < largest / 2;
+      if (runs.stream().filter(isSmall).count() <= MOST_SMALL_RUNS) {
         return false;
       }
-      lot.replace(small, List.of(merge(lot, small, _ -> true, Traffic.REPAIR)), Map.of(), Map.of());
-      return true;
+      boolean merged = false;
+      for (int from = 0, to = 0; from < runs.size(); from = Math.max(to, from + 1)) {
+        to = from;
+        while (to < runs.size() && to - from < most(lot, 2) && isSmall.test(runs.get(to))) {
+          to++;
+        }
+        if (to - from > 1) {
+          List<Run> small = runs.subList(from, to);
+          lot.replace(
+              small, List.of(merge(lot, small, _ -> true, Traffic.REPAIR)), Map.of(), Map.of());
+          merged = true;
+        }
+      }
+      return merged;
     } finally {
       lot.compacting.unlock();
     }
@@ -148,6 +160,7 @@ public final class Compaction {
     lot.compacting.lock();
     try {
       lot.flush();
+      limitRuns(lot, 2);
       List<Run> runs = lot.runs();
       // One run for each disk, so that later nights read them all.
       int count = Math.min(runs.size(), lot.folder.paths().size());
@@ -172,8 +185,9 @@ public final class Compaction {
   private static Run merge(Lot lot, List<Run> runs, Predicate<Origin> stays, Traffic traffic)
       throws IOException {
     long share = Math.min(lot.memory.mergeShare(), bytes(runs));
+    HomeMemory.Lease blocks = lot.memory.leaseLargeBuffers(Run.blockMemory(runs));
     lot.memory.beginMerge(share);
-    try {
+    try (blocks) {
       return Run.write(
           lot.folder,
           lot.partitions(),

@@ -1,17 +1,20 @@
 package roost.shuffle.home;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.records.SectionWriter;
+import roost.shuffle.records.Slice;
 
 /**
  * The memory for what has arrived at a worker's homes and for their merges, and the thread that
@@ -36,12 +39,32 @@ public final class HomeMemory implements AutoCloseable {
 
   private static final long RETRY_MILLIS = 2000;
 
+  /** Less than this at a time is bounded by the number of pulls or slots, and never waits. */
+  static final int LARGE_BYTES = 4 << 20;
+
+  /** A merge must hold two of the longest records, however small the memory is. */
+  private static final long LEAST_FOR_LARGE_BUFFERS =
+      2L * (Slice.MOST_RECORD_BYTES + SectionWriter.BLOCK_BYTES);
+
+  /** Memory that is held until this is closed. */
+  public interface Lease extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private final long capacity;
   private final int slots;
   private final Set<Lot> lots = new LinkedHashSet<>();
   private final SequencedSet<Lot> due = new LinkedHashSet<>();
   private long held;
   private long merging;
+  private long largeBuffers;
+
+  /** Of large batches that are on their way in, and that wait to be. */
+  private long incoming;
+
+  private long awaited;
+  private boolean flushFailed;
   private boolean closed;
 
   public HomeMemory(long capacity, int slots) {
@@ -75,13 +98,84 @@ public final class HomeMemory implements AutoCloseable {
   synchronized void freed(long bytes) {
     held -= bytes;
     lots.removeIf(lot -> lot.arrivedBytes() == 0);
+    flushFailed &= worthFlushing();
     notifyAll();
   }
 
-  /** A home asks for more only when this returns, which is its credit. */
+  /** A home asks for more only when this returns true, which is its credit. */
   synchronized boolean awaitRoom(Duration patience) throws InterruptedException {
+    return await(() -> !isFull(), patience);
+  }
+
+  /** Lets a run that is due be written before a reader holds its batches, if one can be. */
+  synchronized void awaitRuns() throws InterruptedException {
+    await(() -> !isFull() || flushFailed, Duration.ofMinutes(1));
+  }
+
+  /** Whether nothing more can arrive, for any job, since no run can be written. */
+  synchronized boolean isBlocked() {
+    return flushFailed && (isFull() || (awaited > 0 && worthFlushing()));
+  }
+
+  private boolean isFull() {
+    return used() > capacity && worthFlushing();
+  }
+
+  private long used() {
+    return held + merging + largeBuffers + incoming;
+  }
+
+  /** Waits for room for a batch of this weight, and is null if none comes. One is always let in. */
+  synchronized @Nullable Lease admit(long bytes, Duration patience) throws InterruptedException {
+    if (bytes <= LARGE_BYTES) {
+      return () -> {};
+    }
+    awaited += bytes;
+    notifyAll();
+    try {
+      if (!await(
+          () -> used() + bytes <= capacity || (incoming == 0 && !worthFlushing()), patience)) {
+        return null;
+      }
+    } finally {
+      awaited -= bytes;
+    }
+    incoming += bytes;
+    return () -> release(bytes, 0);
+  }
+
+  /** For all that must hold long records or batches whole: merges, purges and mirrors. */
+  long largeBufferCapacity() {
+    return Math.max(LEAST_FOR_LARGE_BUFFERS, capacity / 3);
+  }
+
+  /** Waits for a share of that. Its holder must wait for no other share. */
+  public synchronized Lease leaseLargeBuffers(long bytes) throws InterruptedIOException {
+    if (bytes <= LARGE_BYTES) {
+      return () -> {};
+    }
+    try {
+      while (largeBuffers > 0 && largeBuffers + bytes > largeBufferCapacity()) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The worker is stopping");
+    }
+    largeBuffers += bytes;
+    notifyAll();
+    return () -> release(0, bytes);
+  }
+
+  private synchronized void release(long incomingBytes, long bufferBytes) {
+    incoming -= incomingBytes;
+    largeBuffers -= bufferBytes;
+    notifyAll();
+  }
+
+  private boolean await(BooleanSupplier condition, Duration patience) throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
-    while (held + merging > capacity && worthFlushing()) {
+    while (!condition.getAsBoolean()) {
       long left = deadline - System.nanoTime();
       if (left <= 0) {
         return false;
@@ -128,7 +222,7 @@ public final class HomeMemory implements AutoCloseable {
   }
 
   private boolean pressed() {
-    return held + merging > capacity * FLUSH_AT && worthFlushing();
+    return used() + awaited > capacity * FLUSH_AT && worthFlushing();
   }
 
   private boolean worthFlushing() {
@@ -140,15 +234,22 @@ public final class HomeMemory implements AutoCloseable {
       for (Lot lot = awaitPressure(); lot != null; lot = awaitPressure()) {
         try {
           lot.flush();
+          setFlushFailed(false);
           Compaction.limitRunsSoon(lot);
         } catch (IOException | RuntimeException e) {
           LOG.warn("Cannot write a sorted run: {}", e.toString());
+          setFlushFailed(true);
           Thread.sleep(RETRY_MILLIS);
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private synchronized void setFlushFailed(boolean failed) {
+    flushFailed = failed;
+    notifyAll();
   }
 
   /** Returns a lot that is due or the fullest, or null once closed. */

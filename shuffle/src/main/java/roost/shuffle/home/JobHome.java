@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import roost.shuffle.records.KeyRange;
 import roost.shuffle.streams.Uplink;
 import roost.wire.Layout;
@@ -32,6 +34,7 @@ import roost.wire.proto.WorkerInfo;
  * are ready and what they can't get. Thread-safe.
  */
 public final class JobHome implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(JobHome.class);
   private static final Duration SPACE_REPORTS = Duration.ofSeconds(3);
 
   /** The scheduler launches a reduce after a home's word, so only a race makes one wait. */
@@ -137,22 +140,37 @@ public final class JobHome implements AutoCloseable {
   private synchronized void run() {
     try {
       while (!closed) {
-        if (plans.keySet().stream().anyMatch(Lot::discarded)) {
-          findLots();
-        }
-        long now = System.nanoTime();
         long idle = SPACE_REPORTS.toNanos();
-        for (Map.Entry<Lot, PullPlan> entry : plans.entrySet()) {
-          advance(entry.getKey(), entry.getValue(), now);
-          idle = Math.min(idle, entry.getValue().idleNanos(now));
+        try {
+          idle = Math.min(idle, step(System.nanoTime()));
+        } catch (RuntimeException e) {
+          // The lots hold all that counts, so new plans lose nothing.
+          LOG.error("Job {}: its partitions here start their plans afresh", job, e);
+          plans.clear();
+          reported = PartitionsReady.getDefaultInstance();
         }
-        reportReady();
-        reportSpace(now);
         TimeUnit.NANOSECONDS.timedWait(this, idle);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Returns how long nothing will be due. */
+  private long step(long now) {
+    if (plans.isEmpty()
+        ? !partitions.isEmpty()
+        : plans.keySet().stream().anyMatch(Lot::discarded)) {
+      findLots();
+    }
+    long idle = Long.MAX_VALUE;
+    for (Map.Entry<Lot, PullPlan> entry : plans.entrySet()) {
+      advance(entry.getKey(), entry.getValue(), now);
+      idle = Math.min(idle, entry.getValue().idleNanos(now));
+    }
+    reportReady();
+    reportSpace(now);
+    return idle;
   }
 
   private void advance(Lot lot, PullPlan plan, long now) {

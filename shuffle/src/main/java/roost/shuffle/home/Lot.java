@@ -17,6 +17,7 @@ import roost.shuffle.records.MergeCursor;
 import roost.shuffle.records.RecordCursor;
 import roost.shuffle.records.SortedRecords;
 import roost.shuffle.records.Stretch;
+import roost.wire.proto.BatchIndex;
 import roost.wire.proto.OutputEnd;
 import roost.wire.proto.Receipt;
 import roost.wire.proto.RunIndex;
@@ -33,6 +34,7 @@ import roost.wire.proto.Traffic;
  */
 public final class Lot {
   private static final int BYTES_PER_BATCH = 256;
+  private static final long BYTES_PER_RECEIPT = 150;
 
   final ShuffleFolder folder;
   final HomeMemory memory;
@@ -117,8 +119,9 @@ public final class Lot {
     return discarded;
   }
 
+  /** Also if another lot, which can't be written, has all the memory. */
   boolean outOfSpace() {
-    return outOfSpace;
+    return outOfSpace || memory.isBlocked();
   }
 
   long arrivedBytes() {
@@ -163,9 +166,18 @@ public final class Lot {
   }
 
   private static long weight(Batch batch) {
-    return BYTES_PER_BATCH
-        + batch.bytes().length
-        + batch.records() * SortedRecords.BYTES_PER_RECORD;
+    return weight(batch.index());
+  }
+
+  static long weight(BatchIndex slices) {
+    long records = slices.getRecordsList().stream().mapToLong(count -> count).sum();
+    return BYTES_PER_BATCH + Batch.bytesOf(slices) + records * SortedRecords.BYTES_PER_RECORD;
+  }
+
+  /** About what its receipts and indexes take of the heap. */
+  public synchronized long indexBytes() {
+    return BYTES_PER_RECEIPT * receipts.size()
+        + 3 * runs.stream().mapToLong(run -> run.index().getSerializedSize()).sum();
   }
 
   /** Empty unless the lot has all of the selection. */

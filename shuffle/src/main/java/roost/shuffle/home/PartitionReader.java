@@ -4,7 +4,6 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,14 +47,25 @@ public final class PartitionReader {
   }
 
   void sendTo(Sink sink) throws IOException, InterruptedException {
-    // Each run takes two blocks at least, so merging ahead must not have fallen far behind.
+    boolean sent = false;
+    while (!sent) {
+      sent = tryToSend(sink);
+    }
+  }
+
+  /** Returns false, having sent nothing, if a new run needs more memory than it has taken. */
+  private boolean tryToSend(Sink sink) throws IOException, InterruptedException {
+    // Each run takes a block at least, so merging ahead must not have fallen far behind.
     PlatformThreads.run(() -> Compaction.limitRuns(lot, 2));
     HomeMemory memory = lot.memory;
+    long blocks = Run.blockMemory(lot.runs());
     long useful = PIECE_BYTES + Run.usefulMemory(Run.spans(lot.runs(), partition, range));
-    long share = memory.awaitMerge(Math.min(memory.mergeShare(), useful));
-    try {
-      memory.awaitRoom(Duration.ofMinutes(1));
-      PlatformThreads.run(() -> merge(sink, share));
+    long share = 0;
+    try (HomeMemory.Lease _ = memory.leaseLargeBuffers(blocks)) {
+      share = memory.awaitMerge(Math.min(memory.mergeShare(), useful));
+      memory.awaitRuns();
+      long buffers = share;
+      return PlatformThreads.call(() -> merge(sink, buffers, blocks));
     } catch (RoostException e) {
       if (e.code() == ErrorCode.CORRUPT) {
         LOG.warn("Pulling partitions {} again: {}", lot.partitions(), e.getMessage());
@@ -67,7 +77,7 @@ public final class PartitionReader {
     }
   }
 
-  private void merge(Sink sink, long share) throws IOException {
+  private boolean merge(Sink sink, long share, long blocks) throws IOException {
     try (Lot.Snapshot held =
         lot.snapshot(selection, partition)
             .orElseThrow(
@@ -75,6 +85,9 @@ public final class PartitionReader {
                     new RoostException(
                         ErrorCode.UNAVAILABLE,
                         "The home has lost some of partition " + partition))) {
+      if (Run.blockMemory(held.runs()) > blocks + HomeMemory.LARGE_BYTES) {
+        return false;
+      }
       List<Run.Span> spans = Run.spans(held.runs(), partition, range);
       List<RecordCursor> cursors = Run.open(spans, share, Traffic.FOREGROUND);
       cursors.addAll(Lot.sort(held.arrivals(), partition, range));
@@ -87,6 +100,7 @@ public final class PartitionReader {
               pieces(sink, piece), Math.clamp(expected, SectionWriter.BLOCK_BYTES, PIECE_BYTES));
       SectionWriter.stream(new MergeCursor(cursors, selection, range), out, identity);
       out.flush();
+      return true;
     }
   }
 

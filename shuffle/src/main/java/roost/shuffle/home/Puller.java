@@ -10,6 +10,7 @@ import roost.shuffle.streams.Payloads;
 import roost.shuffle.streams.Uplink;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Pull;
 import roost.wire.proto.Pulled;
 import roost.wire.proto.WorkerInfo;
@@ -24,6 +25,9 @@ public final class Puller {
   private static final Duration LONGEST_STALL = Duration.ofMinutes(1);
 
   private static final Duration RECHECK = Duration.ofSeconds(1);
+
+  /** Well within what a source allows a home that has stopped reading. */
+  private static final Duration PATIENCE_FOR_ROOM = Duration.ofSeconds(10);
 
   /** What came of a pull. */
   record Outcome(boolean answered, long bytes) {}
@@ -71,13 +75,19 @@ public final class Puller {
       do {
         message = exchange.receive(Pulled.parser());
         if (message.hasSlices()) {
-          byte[] slices = Payloads.receive(exchange, Batch.bytesOf(message.getSlices()));
-          uplink.received(source.getRack(), slices.length);
-          Batch batch =
-              new Batch(message.getOutput(), message.getBatch(), message.getSlices(), slices);
-          batch.verify();
-          lot.accept(source.getName(), batch);
-          bytes += slices.length;
+          try (HomeMemory.Lease room =
+              memory.admit(Lot.weight(message.getSlices()), PATIENCE_FOR_ROOM)) {
+            if (room == null) {
+              return new Outcome(true, request.getLimit());
+            }
+            byte[] slices = Payloads.receive(exchange, Batch.bytesOf(message.getSlices()));
+            uplink.received(source.getRack(), slices.length);
+            Batch batch =
+                new Batch(message.getOutput(), message.getBatch(), message.getSlices(), slices);
+            batch.verify();
+            lot.accept(source.getName(), batch);
+            bytes += slices.length;
+          }
         } else if (message.hasEnd()) {
           lot.acceptEnd(source.getName(), message.getOutput(), message.getEnd());
         }
@@ -87,7 +97,8 @@ public final class Puller {
       return new Outcome(true, message.getLast() ? Math.max(bytes, request.getLimit()) : bytes);
     } catch (RoostException e) {
       LOG.debug("Job {}: a pull from {} failed: {}", job, source.getName(), e.getMessage());
-      return new Outcome(bytes > 0, bytes);
+      // With NOT_FOUND the source has dropped a damaged output, and will say so when asked again.
+      return new Outcome(bytes > 0 || e.code() == ErrorCode.NOT_FOUND, bytes);
     } finally {
       if (!order.probe()) {
         lanes.release();

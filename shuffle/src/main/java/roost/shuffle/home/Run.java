@@ -150,6 +150,11 @@ record Run(RunIndex index, ShuffleFile file) {
     return spans.stream().mapToLong(span -> Math.min(span.bytes(), MOST_BUFFER_BYTES)).sum();
   }
 
+  /** What a merge holds besides its buffers: a block of each run. */
+  static long blockMemory(List<Run> runs) {
+    return runs.stream().mapToLong(Run::longestBlock).sum();
+  }
+
   int longestBlock() {
     return index.getSectionsList().stream().mapToInt(SectionIndex::getLongestBlock).max().orElse(0);
   }

@@ -2,12 +2,16 @@ package roost.shuffle.kept;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import roost.shuffle.task.BlockRanges;
 import roost.wire.Frames;
+import roost.wire.proto.FileStart;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
 
@@ -19,6 +23,9 @@ record KeptOutput(
     boolean isMirror,
     long madeMillis,
     AtomicLong usedMillis) {
+
+  private static final long BYTES_PER_OUTPUT = 1000;
+  private static final long BYTES_PER_BLOCK = 130;
 
   static KeptOutput of(KeptCells cells, boolean isMirror, long madeMillis, long usedMillis) {
     BlockRanges ranges = new BlockRanges();
@@ -37,8 +44,38 @@ record KeptOutput(
         new AtomicLong(usedMillis));
   }
 
-  KeptCells cells(Predicate<KeptCell> chosen) throws InvalidProtocolBufferException {
-    KeptCells all = KeptCells.parseFrom(encodedCells);
+  /** About what the output takes of the heap, without its batches' indexes. */
+  long heapBytes() {
+    return BYTES_PER_OUTPUT + encodedCells.size() + BYTES_PER_BLOCK * ranges.blocks();
+  }
+
+  /** Sets the bits of the files whose first cells it has. */
+  void findStarts(List<FileStart> starts, BitSet found) {
+    Map<List<Long>, List<Integer>> possible = new HashMap<>();
+    for (int i = 0; i < starts.size(); i++) {
+      FileStart start = starts.get(i);
+      if (ranges.covers(start.getBlock(), start.getOffset())) {
+        possible
+            .computeIfAbsent(List.of(start.getBlock(), start.getOffset()), _ -> new ArrayList<>())
+            .add(i);
+      }
+    }
+    if (!possible.isEmpty()) {
+      for (KeptCell cell : cells(_ -> true).getCellsList()) {
+        possible
+            .getOrDefault(List.of(cell.getBlock(), cell.getOffset()), List.of())
+            .forEach(found::set);
+      }
+    }
+  }
+
+  KeptCells cells(Predicate<KeptCell> chosen) {
+    KeptCells all;
+    try {
+      all = KeptCells.parseFrom(encodedCells);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("They were encoded here", e);
+    }
     return all.toBuilder()
         .clearCells()
         .addAllCells(all.getCellsList().stream().filter(chosen).toList())

@@ -1,11 +1,13 @@
 package roost.shuffle.kept;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.shuffle.task.MapOutput;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.FindKept;
@@ -18,7 +20,26 @@ import roost.wire.rpc.Rpc;
 public final class KeptSearch {
   private static final Logger LOG = LoggerFactory.getLogger(KeptSearch.class);
 
+  /** An answer has about a million cells at most, so that it fits in a message. */
+  private static final int MOST_BYTES = 2 * MapOutput.MOST_CELLS_BYTES;
+
   private KeptSearch() {}
+
+  /** The newest that fit. The cells of the others are mapped again. */
+  static FoundKept answerOf(List<FoundOutput> outputs) {
+    FoundKept.Builder answer = FoundKept.newBuilder();
+    long left = MOST_BYTES;
+    for (FoundOutput output :
+        outputs.stream()
+            .sorted(Comparator.comparingLong(FoundOutput::getMadeMillis).reversed())
+            .toList()) {
+      if (output.getSerializedSize() <= left) {
+        left -= output.getSerializedSize();
+        answer.addOutputs(output);
+      }
+    }
+    return answer.build();
+  }
 
   /** Leaves out those that don't answer, and the mirrors of outputs whose sources do. */
   public static FoundKept ask(Rpc rpc, FindKept request) {
@@ -37,12 +58,10 @@ public final class KeptSearch {
             .filter(output -> !output.getMirror())
             .map(FoundOutput::getOutput)
             .collect(Collectors.toSet());
-    return FoundKept.newBuilder()
-        .addAllOutputs(
-            found.stream()
-                .filter(output -> !output.getMirror() || !whole.contains(output.getOutput()))
-                .toList())
-        .build();
+    return answerOf(
+        found.stream()
+            .filter(output -> !output.getMirror() || !whole.contains(output.getOutput()))
+            .toList());
   }
 
   private static FoundKept askOne(Rpc rpc, WorkerInfo source, FindKept question) {

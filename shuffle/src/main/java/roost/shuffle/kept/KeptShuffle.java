@@ -1,8 +1,11 @@
 package roost.shuffle.kept;
 
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,15 +13,22 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
 import roost.shuffle.home.Lots;
+import roost.shuffle.records.BitSets;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
+import roost.shuffle.source.Shelf;
+import roost.wire.Layout;
 import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileStart;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.KeptHolding;
 import roost.wire.proto.KeptLayout;
@@ -32,6 +42,10 @@ public final class KeptShuffle {
   final String form;
   final KeptLayout layout;
   final Map<Long, KeptOutput> kept = new ConcurrentHashMap<>();
+  final HomeMemory memory;
+  final int notes;
+  private final Shelf shelf;
+  private final long mostHeapBytes;
   private final ShuffleFolder folder;
   private final Lots lots;
   private final Outputs outputs;
@@ -45,8 +59,28 @@ public final class KeptShuffle {
   volatile long usedMillis = System.currentTimeMillis();
   private volatile boolean deleted;
 
+  /** As last weighed, and what has been kept since. */
+  private final AtomicLong heapBytes = new AtomicLong();
+
+  /** What it had before the jobs that use it now, which they can do without. */
+  private final Set<Long> inheritedOutputs = ConcurrentHashMap.newKeySet();
+
+  private final Set<Lot> inheritedLots = ConcurrentHashMap.newKeySet();
+
   KeptShuffle(
-      String form, KeptLayout layout, ShuffleFolder folder, Outputs outputs, HomeMemory memory) {
+      String form,
+      KeptLayout layout,
+      ShuffleFolder folder,
+      Outputs outputs,
+      HomeMemory memory,
+      long mostHeapBytes) {
+    JobRecord.Builder job = JobRecord.newBuilder();
+    job.getBoundariesBuilder().setKept(layout);
+    Layout partitions = new Layout(job.build(), 1);
+    notes = partitions.notes();
+    shelf = outputs.shelf(folder, partitions.notices());
+    this.memory = memory;
+    this.mostHeapBytes = mostHeapBytes;
     this.form = form;
     this.layout = layout;
     this.folder = folder;
@@ -56,14 +90,18 @@ public final class KeptShuffle {
 
   /** Leaves out what lacks a file, and removes the files that nothing names. */
   static KeptShuffle load(
-      SavedShuffle saved, ShuffleFolder folder, Outputs outputs, HomeMemory memory)
+      SavedShuffle saved,
+      ShuffleFolder folder,
+      Outputs outputs,
+      HomeMemory memory,
+      long mostHeapBytes)
       throws IOException {
     KeptShuffle shuffle =
-        new KeptShuffle(saved.getForm(), saved.getLayout(), folder, outputs, memory);
+        new KeptShuffle(saved.getForm(), saved.getLayout(), folder, outputs, memory, mostHeapBytes);
     shuffle.usedMillis = saved.getUsedMillis();
     Set<Long> files = new HashSet<>();
     for (SavedOutput entry : saved.getOutputsList()) {
-      Output output = Output.load(entry, folder).orElse(null);
+      Output output = Output.load(entry, shuffle.shelf).orElse(null);
       if (output != null) {
         outputs.add(output);
         files.add(entry.getFile());
@@ -88,6 +126,10 @@ public final class KeptShuffle {
     return folder;
   }
 
+  public Shelf shelf() {
+    return shelf;
+  }
+
   public Lots lots() {
     return lots;
   }
@@ -96,23 +138,71 @@ public final class KeptShuffle {
     return jobs.get() == 1;
   }
 
-  /** Takes over a finished output, unless it covers nothing. */
+  /**
+   * Takes over a finished output, unless it covers nothing or the memory has no room to list it.
+   */
   public boolean keep(Output output, KeptCells cells) {
-    if (cells.getCellsCount() > 0) {
-      long now = System.currentTimeMillis();
-      kept.put(output.id(), KeptOutput.of(cells, false, now, now));
+    long now = System.currentTimeMillis();
+    KeptOutput described = KeptOutput.of(cells, false, now, now);
+    boolean keeps = cells.getCellsCount() > 0 && takeHeap(described);
+    if (keeps) {
+      kept.put(output.id(), described);
     }
-    return cells.getCellsCount() > 0;
+    return keeps;
+  }
+
+  private boolean takeHeap(KeptOutput described) {
+    return heapBytes.addAndGet(described.heapBytes()) <= mostHeapBytes;
+  }
+
+  /** About what it takes of the heap. */
+  long weigh() {
+    long listed = liveOutputs().values().stream().mapToLong(KeptOutput::heapBytes).sum();
+    heapBytes.set(listed);
+    return listed + lots.all().stream().mapToLong(Lot::indexBytes).sum();
+  }
+
+  /** Call as it goes from unused to used. */
+  void inherit() {
+    inheritedOutputs.clear();
+    inheritedOutputs.addAll(kept.keySet());
+    inheritedLots.clear();
+    lots.all().stream().filter(lot -> !lot.isEmpty()).forEach(inheritedLots::add);
+  }
+
+  /** Drops an inherited output: mirrors first, and last those that have just been adopted. */
+  boolean shedOutput() {
+    return liveOutputs().entrySet().stream()
+        .filter(entry -> inheritedOutputs.contains(entry.getKey()))
+        .min(
+            Comparator.<Map.Entry<Long, KeptOutput>, Boolean>comparing(
+                    entry -> !entry.getValue().isMirror())
+                .thenComparingLong(entry -> entry.getValue().usedMillis().get()))
+        .map(
+            entry -> {
+              Optional.ofNullable(outputs.get(entry.getKey())).ifPresent(outputs::drop);
+              return true;
+            })
+        .orElse(false);
+  }
+
+  /** Discards an inherited lot. Its jobs pull again only what they need. */
+  boolean shedLot() {
+    for (Lot lot : inheritedLots) {
+      if (inheritedLots.remove(lot)) {
+        lot.discard();
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Notes which outputs a job has adopted, so that the others can expire. */
   public void adopted(Set<Long> claimed) {
-    kept.forEach(
-        (id, output) -> {
-          if (claimed.contains(id)) {
-            output.usedMillis().set(System.currentTimeMillis());
-          }
-        });
+    claimed.stream()
+        .map(kept::get)
+        .filter(Objects::nonNull)
+        .forEach(output -> output.usedMillis().set(System.currentTimeMillis()));
   }
 
   /** Without those that were found damaged. */
@@ -126,8 +216,7 @@ public final class KeptShuffle {
   }
 
   FoundKept find(FindKept request, String self) {
-    // Only a home hears which outputs are adopted.
-    boolean home = !lots.all().isEmpty();
+
     FoundKept.Builder found = FoundKept.newBuilder();
     for (Map.Entry<Long, KeptOutput> entry : kept.entrySet()) {
       KeptOutput output = entry.getValue();
@@ -140,15 +229,17 @@ public final class KeptShuffle {
             .setMirror(output.isMirror())
             .setMadeMillis(output.madeMillis())
             .setCells(output.encodedCells());
-        if (!home) {
-          output.usedMillis().set(System.currentTimeMillis());
-        }
       }
     }
-    return found.build();
+    return KeptSearch.answerOf(found.getOutputsList());
   }
 
-  KeptHolding holding() {
+  KeptHolding holding(List<FileStart> probes) {
+    BitSet own = new BitSet();
+    BitSet mirrored = new BitSet();
+    liveOutputs()
+        .values()
+        .forEach(output -> output.findStarts(probes, output.isMirror() ? mirrored : own));
     Map<Integer, Long> bytesByGroup = new HashMap<>();
     liveOutputs()
         .values()
@@ -160,7 +251,11 @@ public final class KeptShuffle {
                         (group, bytes) ->
                             bytesByGroup.merge(group, output.isMirror() ? 0 : bytes, Long::sum)));
     KeptHolding.Builder holding =
-        KeptHolding.newBuilder().setLayout(layout).putAllInputBytesByGroup(bytesByGroup);
+        KeptHolding.newBuilder()
+            .setLayout(layout)
+            .putAllInputBytesByGroup(bytesByGroup)
+            .setProbes(BitSets.bytes(own))
+            .setMirroredProbes(BitSets.bytes(mirrored));
     for (Lot lot : lots.all()) {
       int whole = (int) lot.receipts().values().stream().filter(Receipt::getWhole).count();
       lot.partitions().forEach(partition -> holding.putOutputsByPartition(partition, whole));
@@ -216,6 +311,10 @@ public final class KeptShuffle {
 
   /** In place of any earlier mirror of the output. */
   synchronized void addMirror(Output mirror, KeptOutput described) throws RoostException {
+    if (!takeHeap(described)) {
+      outputs.drop(mirror);
+      throw new RoostException(ErrorCode.NO_SPACE, "No memory is left to list a mirror");
+    }
     Optional.ofNullable(outputs.get(mirror.id())).ifPresent(outputs::drop);
     outputs.add(mirror);
     kept.put(mirror.id(), described);

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,13 +47,20 @@ public final class KeptShuffles {
   private final Disks disks;
   private final Outputs outputs;
   private final HomeMemory memory;
+  private final long mostHeapBytes;
   private final Map<Long, KeptShuffle> shuffles = new ConcurrentHashMap<>();
   private final ExecutorService saver =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("shuffle-saver").factory());
 
-  /** Removes whatever it can't load: all of it can be made again. */
-  public KeptShuffles(Disks disks, Outputs outputs, HomeMemory memory) throws IOException {
+  /**
+   * Removes whatever it can't load: all of it can be made again.
+   *
+   * @param mostHeapBytes for the lists of all shuffles' cells, outputs and runs
+   */
+  public KeptShuffles(Disks disks, Outputs outputs, HomeMemory memory, long mostHeapBytes)
+      throws IOException {
+    this.mostHeapBytes = mostHeapBytes;
     this.disks = disks;
     this.outputs = outputs;
     this.memory = memory;
@@ -71,7 +79,8 @@ public final class KeptShuffles {
         LOG.warn("Cannot remove all of kept/{}: {}", name, e.toString());
       }
     }
-    disks.whenFull(this::evictOne);
+    disks.whenFull(
+        this::evictOne, () -> shed(KeptShuffle::shedOutput) || shed(KeptShuffle::shedLot));
   }
 
   private void load(String name) throws IOException {
@@ -81,7 +90,9 @@ public final class KeptShuffles {
       if (!name.equals(nameOf(saved.getLayout()))) {
         throw new IOException("Its state is another shuffle's");
       }
-      shuffles.put(saved.getLayout().getId(), KeptShuffle.load(saved, folder, outputs, memory));
+      shuffles.put(
+          saved.getLayout().getId(),
+          KeptShuffle.load(saved, folder, outputs, memory, mostHeapBytes / 2));
     } catch (IOException e) {
       LOG.info("Removing kept/{}: {}", name, e.toString());
       folder.delete();
@@ -105,8 +116,12 @@ public final class KeptShuffles {
     KeptShuffle shuffle =
         shuffles.computeIfAbsent(
             layout.getId(),
-            _ -> new KeptShuffle(form, layout, folderOf(nameOf(layout)), outputs, memory));
-    shuffle.jobs.incrementAndGet();
+            _ ->
+                new KeptShuffle(
+                    form, layout, folderOf(nameOf(layout)), outputs, memory, mostHeapBytes / 2));
+    if (shuffle.jobs.incrementAndGet() == 1) {
+      shuffle.inherit();
+    }
     return shuffle;
   }
 
@@ -114,16 +129,20 @@ public final class KeptShuffles {
   public synchronized void release(KeptShuffle shuffle) {
     shuffle.jobs.decrementAndGet();
     shuffle.usedMillis = System.currentTimeMillis();
+    saveSoon(shuffle);
+  }
+
+  synchronized void saveSoon(KeptShuffle shuffle) {
     if (!saver.isShutdown()) {
       saver.execute(() -> save(shuffle));
     }
   }
 
   /** One that can't be saved goes, since it would otherwise hold memory and stale files. */
-  void save(KeptShuffle shuffle) {
+  private void save(KeptShuffle shuffle) {
     try {
       shuffle.save();
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot save kept shuffle {}: {}", nameOf(shuffle.layout), e.toString());
       evict(shuffle);
     }
@@ -133,13 +152,18 @@ public final class KeptShuffles {
     KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(question.getJob());
     all().stream()
         .filter(shuffle -> shuffle.form.equals(question.getForm()))
-        .forEach(shuffle -> answer.addShuffles(shuffle.holding()));
+        .forEach(shuffle -> answer.addShuffles(shuffle.holding(question.getProbesList())));
     return answer.build();
   }
 
   public FoundKept find(FindKept request, String self) {
     KeptShuffle shuffle = shuffles.get(request.getShuffle());
     return shuffle == null ? FoundKept.getDefaultInstance() : shuffle.find(request, self);
+  }
+
+  /** A map is about to adopt these. */
+  public void adopted(Set<Long> ids) {
+    all().forEach(shuffle -> shuffle.adopted(ids));
   }
 
   /** What would give way to files. */
@@ -159,7 +183,7 @@ public final class KeptShuffles {
     return all().stream().filter(shuffle -> shuffle.jobs.get() == 0);
   }
 
-  /** Removes those that are empty, too old or too many, or that files need the room of. */
+  /** Removes those that are empty, too old or too many, or whose memory or disk space is needed. */
   void trim() {
     long oldest = System.currentTimeMillis() - LIFETIME.toMillis();
     unused()
@@ -170,9 +194,18 @@ public final class KeptShuffles {
         .limit(Math.max(0, shuffles.size() - MOST_SHUFFLES))
         .forEach(this::evict);
     boolean evicted = true;
-    while (evicted && !shuffles.isEmpty() && disks.crowded()) {
-      evicted = evictOne();
+    while (evicted && !shuffles.isEmpty() && (weigh() > mostHeapBytes || disks.crowded())) {
+      evicted = evictOne() || (disks.allLack(0) && shed(KeptShuffle::shedOutput));
     }
+  }
+
+  private long weigh() {
+    return all().stream().mapToLong(KeptShuffle::weigh).sum();
+  }
+
+  /** Has a shuffle that is in use give up something that its jobs can make again. */
+  private boolean shed(Predicate<KeptShuffle> giveUp) {
+    return all().stream().filter(shuffle -> shuffle.jobs.get() > 0).anyMatch(giveUp);
   }
 
   private boolean evictOne() {

@@ -1,17 +1,17 @@
 package roost.shuffle.kept;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.records.Batch;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
@@ -44,6 +44,8 @@ public final class Mirrors {
   /** Either side may wait for a disk on which this is background work. */
   private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
 
+  private static final int MATES_TO_TRY = 3;
+
   private final WorkerInfo self;
   private final KeptShuffles shuffles;
   private final Outputs outputs;
@@ -59,15 +61,29 @@ public final class Mirrors {
     this.throttle = throttle;
   }
 
-  /** Offers the mate every output, and sends those that it lacks. */
+  /** Offers every output to the first mate that has room, and sends those that it lacks. */
   void send(KeptShuffle shuffle) throws IOException {
     Map<Long, KeptOutput> own = new HashMap<>(shuffle.liveOutputs());
     own.values().removeIf(KeptOutput::isMirror);
-    WorkerInfo mate = own.isEmpty() ? null : mate();
-    if (mate == null) {
-      return;
+    for (Iterator<WorkerInfo> mates = (own.isEmpty() ? List.<WorkerInfo>of() : mates()).iterator();
+        mates.hasNext(); ) {
+      try {
+        send(shuffle, own, mates.next());
+        return;
+      } catch (RoostException e) {
+        // A mate that refuses in mid-stream may just hang up.
+        if (!mates.hasNext()
+            || e.code() == ErrorCode.NOT_FOUND
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
     }
-    Set<Integer> partitions = new TreeSet<>();
+  }
+
+  private void send(KeptShuffle shuffle, Map<Long, KeptOutput> own, WorkerInfo mate)
+      throws IOException {
+    Set<Integer> partitions = new TreeSet<>(Set.of(shuffle.notes));
     shuffle.lots().all().forEach(lot -> partitions.addAll(lot.partitions()));
     MirrorOffer offer =
         MirrorOffer.newBuilder()
@@ -88,8 +104,8 @@ public final class Mirrors {
     }
   }
 
-  /** The next live machine by name, in this rack if there is one. */
-  private @Nullable WorkerInfo mate() throws IOException {
+  /** The next live machines by name, those in this rack first. */
+  private List<WorkerInfo> mates() throws IOException {
     return meta.call(MetaMethods.PEERS, Empty.getDefaultInstance()).getWorkersList().stream()
         .map(WorkerState::getWorker)
         .filter(
@@ -97,12 +113,13 @@ public final class Mirrors {
                 !peer.getMachine().equals(self.getMachine())
                     && !peer.getSilent()
                     && !peer.getDraining())
-        .min(
+        .sorted(
             Comparator.<WorkerInfo, Boolean>comparing(
                     peer -> !peer.getRack().equals(self.getRack()))
                 .thenComparing(peer -> peer.getName().compareTo(self.getName()) < 0)
                 .thenComparing(WorkerInfo::getName))
-        .orElse(null);
+        .limit(MATES_TO_TRY)
+        .toList();
   }
 
   private void send(
@@ -118,21 +135,22 @@ public final class Mirrors {
         MirrorPart.newBuilder()
             .setOutput(id)
             .setEnd(end)
+            .setLargestBatchBytes(output.largestBatchBytes())
             .setBytes(described.encodedCells().size())
             .build(),
         described.encodedCells().asReadOnlyByteBuffer());
     for (int number = 0; number < end.getBatches(); number++) {
-      Batch batch =
-          outputs
-              .read(output, number, partitions::contains, Traffic.REPAIR)
-              .orElseThrow(() -> gone(id));
-      if (Throttle.crossesRacks(self.getRack(), mate.getRack())) {
-        throttle.sendAcrossRacks(Traffic.REPAIR, batch.bytes().length);
+      Outputs.Announcer announcer =
+          slices -> {
+            if (Throttle.crossesRacks(self.getRack(), mate.getRack())) {
+              throttle.sendAcrossRacks(Traffic.REPAIR, Batch.bytesOf(slices));
+            }
+            return MirrorPart.newBuilder().setSlices(slices).build();
+          };
+      if (!outputs.send(
+          output, number, partitions::contains, Traffic.REPAIR, exchange, announcer)) {
+        throw gone(id);
       }
-      Payloads.send(
-          exchange,
-          MirrorPart.newBuilder().setSlices(batch.index()).build(),
-          ByteBuffer.wrap(batch.bytes()));
     }
   }
 
@@ -157,7 +175,9 @@ public final class Mirrors {
       KeptShuffle shuffle = shuffles.acquire(offer.getForm(), offer.getLayout());
       try {
         for (; part.hasEnd(); part = source.receive(MirrorPart.parser())) {
-          receive(part, Set.copyOf(offer.getPartitionsList()), shuffle, source);
+          try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(part.getLargestBatchBytes())) {
+            receive(part, Set.copyOf(offer.getPartitionsList()), shuffle, source);
+          }
         }
       } finally {
         shuffles.release(shuffle);
@@ -173,7 +193,7 @@ public final class Mirrors {
     Output mirror =
         Output.write(
             head.getOutput(),
-            shuffle.folder(),
+            shuffle.shelf(),
             partitions,
             head.getEnd(),
             number -> {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.IOSupplier;
@@ -18,16 +19,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.home.Compaction;
+import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Lot;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
-import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.AskOutputs;
 import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.LiveOutputs;
 import roost.wire.proto.Receipt;
@@ -57,6 +59,9 @@ public final class Sweeper implements AutoCloseable {
 
   private static final Duration PAUSE_PER_SOURCE = Duration.ofSeconds(2);
 
+  /** Only a disk that has hung holds an interrupted chore up. */
+  private static final Duration PATIENCE_AT_A_STOP = Duration.ofSeconds(5);
+
   private final KeptShuffles shuffles;
   private final Outputs outputs;
   private final Mirrors mirrors;
@@ -64,6 +69,11 @@ public final class Sweeper implements AutoCloseable {
   private final long startedMillis = System.currentTimeMillis();
   private final Map<KeptShuffle, Long> sweptAt = new HashMap<>();
   private final Map<String, Long> silentSince = new HashMap<>();
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+
+  /** Those whose runs could not be rewritten while a job was using them. */
+  private final Set<KeptShuffle> awaitingRoom = new HashSet<>();
+
   private volatile boolean closed;
 
   public Sweeper(KeptShuffles shuffles, Outputs outputs, Mirrors mirrors, MetaClient meta) {
@@ -89,42 +99,61 @@ public final class Sweeper implements AutoCloseable {
   }
 
   private void repeat(String name, IORunnable chore) {
-    Thread.ofPlatform()
-        .daemon()
-        .name(name)
-        .start(
-            () -> {
-              while (!closed) {
-                try {
-                  chore.run();
-                } catch (IOException | RuntimeException e) {
-                  LOG.warn("Cannot sweep kept shuffles: {}", e.toString());
-                }
-                Throttle.awaitTime(System.nanoTime() + TICK.toNanos());
-              }
-            });
+    threads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .start(
+                () -> {
+                  try {
+                    while (!closed) {
+                      attempt(chore);
+                      Thread.sleep(TICK);
+                    }
+                  } catch (InterruptedException e) {
+                    Thread.currentThread().interrupt();
+                  }
+                }));
   }
 
-  private void sweepWhatIsDue() throws IOException {
+  private void attempt(IORunnable chore) {
+    try {
+      chore.run();
+    } catch (IOException | RuntimeException e) {
+      if (!closed) {
+        LOG.warn("Cannot sweep kept shuffles: {}", e.toString());
+      }
+    }
+  }
+
+  private void sweepWhatIsDue() {
     List<KeptShuffle> all = shuffles.all();
     sweptAt.keySet().retainAll(all);
-    for (KeptShuffle shuffle : all) {
-      long now = System.nanoTime();
-      // One that was loaded has files that may have been withdrawn while the worker was down.
-      boolean loaded = shuffle.usedMillis < startedMillis;
-      long last =
-          sweptAt.computeIfAbsent(shuffle, _ -> loaded ? now - LONGEST_PAUSE.toNanos() : now);
-      long pause = pause(shuffle);
-      long forJobs =
-          shuffle.jobs.get() == 0 ? 0 : Math.min(10 * pause, LONGEST_WAIT_FOR_A_JOB.toNanos());
-      if (!closed && now - last >= pause + forJobs) {
-        sweep(shuffle);
-        shuffle.mirrorDue.set(true);
+    awaitingRoom.retainAll(all);
+    all.forEach(shuffle -> attempt(() -> sweepIfDue(shuffle)));
+  }
+
+  private void sweepIfDue(KeptShuffle shuffle) throws IOException {
+    long now = System.nanoTime();
+    // One that was loaded has files that may have been withdrawn while the worker was down.
+    boolean loaded = shuffle.usedMillis < startedMillis;
+    long last = sweptAt.computeIfAbsent(shuffle, _ -> loaded ? now - LONGEST_PAUSE.toNanos() : now);
+    long pause = pause(shuffle);
+    long longest = LONGEST_WAIT_FOR_A_JOB.toNanos();
+    long forJobs =
+        shuffle.jobs.get() == 0
+            ? 0
+            : awaitingRoom.contains(shuffle) ? longest : Math.min(10 * pause, longest);
+    if (!closed && now - last >= pause + forJobs) {
+      awaitingRoom.remove(shuffle);
+      sweep(shuffle, now - last < pause + longest);
+      shuffle.mirrorDue.set(true);
+      if (!awaitingRoom.contains(shuffle)) {
         sweptAt.put(shuffle, System.nanoTime());
       }
-      if (!closed && shuffle.jobs.get() == 0) {
-        tidy(shuffle);
-      }
+    }
+    if (!closed && shuffle.jobs.get() == 0) {
+      tidy(shuffle);
     }
   }
 
@@ -135,8 +164,7 @@ public final class Sweeper implements AutoCloseable {
     return Math.min(pause.toNanos(), LONGEST_PAUSE.toNanos());
   }
 
-  /** Sweeps one shuffle now. */
-  void sweep(KeptShuffle shuffle) throws IOException {
+  private void sweep(KeptShuffle shuffle, boolean mayWaitForJobs) throws IOException {
     boolean changed = false;
     try {
       // Outputs made from here on may be of files that are newer than what the sweep learns.
@@ -147,11 +175,22 @@ public final class Sweeper implements AutoCloseable {
         changed |= sweepOutput(shuffle, entry.getKey(), entry.getValue(), live);
       }
       for (Lot lot : shuffle.lots().all()) {
-        changed |= sweepLot(lot);
+        IOSupplier<Boolean> purge = purgeOf(lot);
+        try {
+          changed |= purge.get();
+        } catch (IOException e) {
+          // A job would only fill the lot again, and might never get to read it.
+          if (mayWaitForJobs && shuffle.jobs.get() > 0 && lacksSpace(e)) {
+            awaitingRoom.add(shuffle);
+          } else {
+            discard(lot, e);
+            changed = true;
+          }
+        }
       }
     } finally {
-      if (changed && !closed) {
-        shuffles.save(shuffle);
+      if (changed) {
+        shuffles.saveSoon(shuffle);
       }
     }
   }
@@ -175,20 +214,24 @@ public final class Sweeper implements AutoCloseable {
       outputs.drop(output);
       return true;
     }
-    try {
+    // A batch, and its copy in two steps.
+    try (HomeMemory.Lease _ = shuffle.memory.leaseLargeBuffers(3L * output.largestBatchBytes())) {
       shuffle.replace(
           output,
           output.without(dead),
           KeptOutput.of(
               left, described.isMirror(), described.madeMillis(), described.usedMillis().get()));
     } catch (IOException e) {
+      if (closed) {
+        throw e;
+      }
       LOG.warn("Dropping map output {}: {}", Long.toHexString(id), e.toString());
       outputs.drop(output);
     }
     return true;
   }
 
-  private boolean sweepLot(Lot lot) throws IOException {
+  private IOSupplier<Boolean> purgeOf(Lot lot) throws IOException {
     Map<Long, Receipt> asked = lot.receipts();
     Map<String, List<Long>> bySource =
         asked.keySet().stream()
@@ -223,28 +266,33 @@ public final class Sweeper implements AutoCloseable {
     }
     undecided.removeAll(purged.keySet());
     asked.keySet().removeAll(undecided);
-    return rewrite(lot, () -> Compaction.purge(lot, asked, purged));
+    return () -> Compaction.purge(lot, asked, purged);
   }
 
-  private void tidy(KeptShuffle shuffle) {
-    boolean changed = false;
+  private void tidy(KeptShuffle shuffle) throws IOException {
     for (Lot lot : shuffle.lots().all()) {
-      changed |= rewrite(lot, () -> Compaction.tidy(lot));
-    }
-    if (changed && !closed) {
-      shuffles.save(shuffle);
+      try {
+        if (!Compaction.tidy(lot)) {
+          continue;
+        }
+      } catch (IOException e) {
+        discard(lot, e);
+      }
+      shuffles.saveSoon(shuffle);
     }
   }
 
-  /** Returns whether the lot has changed. */
-  private static boolean rewrite(Lot lot, IOSupplier<Boolean> compaction) {
-    try {
-      return compaction.get();
-    } catch (IOException e) {
-      LOG.warn("Dropping kept partitions {}: {}", lot.partitions(), e.toString());
-      lot.discard();
-      return true;
+  private static boolean lacksSpace(IOException failure) {
+    return failure instanceof RoostException e && e.code() == ErrorCode.NO_SPACE;
+  }
+
+  /** A rewrite that a stop has cut short is no reason to. */
+  private void discard(Lot lot, IOException failure) throws IOException {
+    if (closed) {
+      throw failure;
     }
+    LOG.warn("Dropping kept partitions {}: {}", lot.partitions(), failure.toString());
+    lot.discard();
   }
 
   /** Empty while there is hope of an answer later. */
@@ -266,8 +314,17 @@ public final class Sweeper implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Cuts its chores short, and waits for them. */
   @Override
   public void close() {
     closed = true;
+    threads.forEach(Thread::interrupt);
+    try {
+      for (Thread thread : threads) {
+        thread.join(PATIENCE_AT_A_STOP);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
 import roost.wire.proto.BatchIndexOrBuilder;
@@ -40,7 +41,21 @@ public record Batch(long output, int number, BatchIndex index, byte[] bytes) {
   }
 
   private static int checksum(long output, int number, int partition, ByteBuffer slice) {
-    return BoundChecksums.of(output, (long) number << Integer.SIZE | partition, slice);
+    CRC32C crc = beginChecksum(output, number, partition);
+    crc.update(slice.duplicate());
+    return (int) crc.getValue();
+  }
+
+  /** To be updated with a slice's bytes. */
+  public static CRC32C beginChecksum(long output, int number, int partition) {
+    return BoundChecksums.begin(output, (long) number << Integer.SIZE | partition);
+  }
+
+  public static RoostException damaged(long output, int number, int partition) {
+    return new RoostException(
+        ErrorCode.CORRUPT,
+        "Partition %d of batch %d of map output %x fails its checksum"
+            .formatted(partition, number, output));
   }
 
   public ByteBuffer slice(int slice) {
@@ -51,10 +66,7 @@ public record Batch(long output, int number, BatchIndex index, byte[] bytes) {
   public void verify() throws RoostException {
     for (int i = 0; i < index.getPartitionsCount(); i++) {
       if (checksum(output, number, index.getPartitions(i), slice(i)) != index.getChecksums(i)) {
-        throw new RoostException(
-            ErrorCode.CORRUPT,
-            "Partition %d of batch %d of map output %x fails its checksum"
-                .formatted(index.getPartitions(i), number, output));
+        throw damaged(output, number, index.getPartitions(i));
       }
     }
   }
@@ -120,6 +132,10 @@ public record Batch(long output, int number, BatchIndex index, byte[] bytes) {
             kept, output, number, partition, records, out.slice(start, out.position() - start));
       }
     }
-    return new Batch(output, number, kept.build(), Arrays.copyOf(out.array(), out.position()));
+    return new Batch(
+        output,
+        number,
+        kept.build(),
+        out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array());
   }
 }

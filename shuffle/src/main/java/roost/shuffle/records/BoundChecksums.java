@@ -8,9 +8,14 @@ final class BoundChecksums {
   private BoundChecksums() {}
 
   static int of(long identity, long place, ByteBuffer bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(identity).putLong(place).flip());
+    CRC32C crc = begin(identity, place);
     crc.update(bytes.duplicate());
     return (int) crc.getValue();
+  }
+
+  static CRC32C begin(long identity, long place) {
+    CRC32C crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(identity).putLong(place).flip());
+    return crc;
   }
 }

@@ -29,6 +29,7 @@ public final class SectionReader extends RecordCursor {
   private int length;
   private int at;
   private boolean failed;
+  private boolean keepsLastBlock = true;
 
   /**
    * Reads the table of origins, which starts at this position.
@@ -50,11 +51,14 @@ public final class SectionReader extends RecordCursor {
 
   /**
    * Reads only the blocks between two indexed positions, from a stream that starts at the first.
+   * From now on it holds only one block at a time.
    */
   public void restrict(InputStream blocks, long from, long to) {
     in = blocks;
     position = from;
     limit = to;
+    keepsLastBlock = false;
+    lastBlock = block;
   }
 
   @Override
@@ -111,12 +115,7 @@ public final class SectionReader extends RecordCursor {
     if (bytes < 0 || bytes > LONGEST_BLOCK) {
       throw damaged("has an impossible length");
     }
-    byte[] free =
-        lastBlock.length > bytes
-            ? lastBlock
-            : new byte[Math.max(bytes, SectionWriter.BLOCK_BYTES) + 1];
-    lastBlock = block;
-    block = free;
+    makeRoomFor(bytes);
     readFully(block, bytes);
     if (BoundChecksums.of(identity, position, ByteBuffer.wrap(block, 0, bytes))
         != header.getInt(Integer.BYTES)) {
@@ -127,6 +126,23 @@ public final class SectionReader extends RecordCursor {
     at = 0;
     length = bytes;
     return bytes > 0;
+  }
+
+  private void makeRoomFor(int bytes) {
+    if (keepsLastBlock) {
+      byte[] free = lastBlock;
+      lastBlock = block;
+      block = free;
+    }
+    if (block.length <= bytes) {
+      if (!keepsLastBlock) {
+        // So that the old array can go before a longer one is made.
+        block = lastBlock;
+        key.set(block, 0, 0);
+        value.set(block, 0, 0);
+      }
+      block = new byte[Math.max(bytes, SectionWriter.BLOCK_BYTES) + 1];
+    }
   }
 
   private void readFully(byte[] into, int bytes) throws IOException {

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import roost.api.Bytes;
 import roost.wire.proto.SectionIndex;
 
@@ -36,7 +37,7 @@ public final class SectionWriter {
   private final Bytes lastKey = new Bytes();
   private final byte[] lastHead = new byte[MOST_SHARED_BYTES];
   private int lastHeadLength;
-  private byte[] block = new byte[HEADER_BYTES + BLOCK_BYTES];
+  private final byte[] block = new byte[HEADER_BYTES + BLOCK_BYTES];
   private int used = HEADER_BYTES;
   private long position;
   private long indexed;
@@ -82,12 +83,17 @@ public final class SectionWriter {
   }
 
   private void add(int origin, Bytes key, Bytes value) throws IOException {
-    makeRoom(3 * Varints.MOST_BYTES + key.length() + value.length());
+    int most = 3 * Varints.MOST_BYTES + key.length() + value.length();
+    makeRoom(most);
     boolean first = used == HEADER_BYTES;
     if (first && position - indexed >= INDEX_EVERY_BYTES && key.length() <= LONGEST_INDEXED_KEY) {
       index.addKeys(ByteString.copyFrom(key.array(), key.offset(), key.length()));
       index.addPositions(position);
       indexed = position;
+    }
+    if (most > BLOCK_BYTES) {
+      writeAlone(origin, key, value);
+      return;
     }
     boolean repeats = !first && Keys.equal(key, lastKey);
     int shared = shares ? share(value, repeats) : 0;
@@ -121,9 +127,14 @@ public final class SectionWriter {
     if (used > HEADER_BYTES && used - HEADER_BYTES + bytes > BLOCK_BYTES) {
       writeBlock();
     }
-    if (used + bytes > block.length) {
-      block = new byte[HEADER_BYTES + bytes];
-    }
+  }
+
+  /** A long record is a block of its own, and is not copied. */
+  private void writeAlone(int origin, Bytes key, Bytes value) throws IOException {
+    used = Varints.write(block, used, origin);
+    used = Varints.write(block, used, 2 * key.length() + 1);
+    used = Varints.write(block, used, value.length());
+    writeBlock(key, value);
   }
 
   private void endBlocks() throws IOException {
@@ -133,14 +144,21 @@ public final class SectionWriter {
     writeBlock();
   }
 
-  private void writeBlock() throws IOException {
+  private void writeBlock(Bytes... tails) throws IOException {
+    CRC32C crc = BoundChecksums.begin(identity, position);
     int length = used - HEADER_BYTES;
-    int checksum =
-        BoundChecksums.of(identity, position, ByteBuffer.wrap(block, HEADER_BYTES, length));
-    ByteBuffer.wrap(block).putInt(length).putInt(checksum);
+    crc.update(block, HEADER_BYTES, length);
+    for (Bytes tail : tails) {
+      crc.update(tail.array(), tail.offset(), tail.length());
+      length += tail.length();
+    }
+    ByteBuffer.wrap(block).putInt(length).putInt((int) crc.getValue());
     out.write(block, 0, used);
+    for (Bytes tail : tails) {
+      out.write(tail.array(), tail.offset(), tail.length());
+    }
     index.setLongestBlock(Math.max(length, index.getLongestBlock()));
-    position += used;
+    position += HEADER_BYTES + length;
     used = HEADER_BYTES;
   }
 }

@@ -1,6 +1,7 @@
 package roost.shuffle.records;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import roost.api.Bytes;
 
@@ -24,6 +25,16 @@ public record Stretch(Origin origin, int records, ByteBuffer bytes) {
 
   static void writeHeader(ByteBuffer out, Origin origin, int records, int length) {
     origin.write(out.putInt(length).putInt(records));
+  }
+
+  /** Views of its records' values. */
+  public List<Bytes> values() {
+    List<Bytes> values = new ArrayList<>();
+    for (int at = bytes.arrayOffset(); values.size() < records; ) {
+      values.add(new Bytes());
+      at = readRecord(bytes.array(), at, new Bytes(), values.getLast());
+    }
+    return values;
   }
 
   /** Whether its records fill it exactly. */

@@ -1,14 +1,17 @@
 package roost.shuffle.source;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.Slice;
 import roost.shuffle.streams.Payloads;
+import roost.shuffle.task.MapOutput;
 import roost.wire.RoostException;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
@@ -29,16 +32,20 @@ public final class JobSource implements AutoCloseable {
   }
 
   private final Outputs outputs;
-  private final ShuffleFolder folder;
+  private final Shelf shelf;
+  private final ShuffleFolder scratch;
   private final Keeper keeper;
   private final JobLog log;
   private final Set<Output> own = new HashSet<>();
+  private final List<Output> kept = new ArrayList<>();
   private final Map<Long, KeptCells> cellsByOutput = new HashMap<>();
   private boolean closed;
 
-  public JobSource(Outputs outputs, ShuffleFolder folder, int partitions, Keeper keeper) {
+  public JobSource(
+      Outputs outputs, Shelf shelf, ShuffleFolder scratch, int partitions, Keeper keeper) {
     this.outputs = outputs;
-    this.folder = folder;
+    this.shelf = shelf;
+    this.scratch = scratch;
     this.keeper = keeper;
     log = new JobLog(partitions, System::nanoTime);
   }
@@ -49,13 +56,14 @@ public final class JobSource implements AutoCloseable {
 
   /** Holds the conversation of {@link roost.wire.proto.PutMapOutput}. */
   public void put(long id, Exchange runner) throws IOException, InterruptedException {
-    Output output = new Output(id, folder);
+    Output output = new Output(id, shelf, scratch);
     begin(output);
     try {
       PutPart part = runner.receive(PutPart.parser());
       for (; part.hasBatch(); part = runner.receive(PutPart.parser())) {
         putBatch(output, part, runner);
       }
+      requireAtMost(MapOutput.MOST_CELLS_BYTES, part);
       KeptCells cells = KeptCells.parseFrom(receive(part, runner));
       if (part.getEnd().getBatches() != output.batches()) {
         throw new RoostException(ErrorCode.CORRUPT, "A map's output lacks some of its batches");
@@ -82,10 +90,7 @@ public final class JobSource implements AutoCloseable {
   private void putBatch(Output output, PutPart part, Exchange runner)
       throws IOException, InterruptedException {
     check(output);
-    if (part.getBytes() < 0 || part.getBytes() > MOST_BATCH_BYTES) {
-      throw new RoostException(
-          ErrorCode.INVALID, "A map handed over a batch of " + part.getBytes() + " bytes");
-    }
+    requireAtMost(MOST_BATCH_BYTES, part);
     outputs.take(part.getBytes());
     Batch batch;
     try {
@@ -98,6 +103,13 @@ public final class JobSource implements AutoCloseable {
     output.add(batch);
     int place = log.add(output, batch.number());
     outputs.settle(output, batch, () -> log.awaited(place));
+  }
+
+  private static void requireAtMost(int bytes, PutPart part) throws RoostException {
+    if (part.getBytes() < 0 || part.getBytes() > bytes) {
+      throw new RoostException(
+          ErrorCode.INVALID, "A map handed over " + part.getBytes() + " bytes at once");
+    }
   }
 
   private static byte[] receive(PutPart part, Exchange runner) throws RoostException {
@@ -121,6 +133,7 @@ public final class JobSource implements AutoCloseable {
     Output output = outputs.get(id);
     if (!closed && cells != null && output != null && keeper.keep(output, cells)) {
       own.remove(output);
+      kept.add(output);
     }
   }
 
@@ -135,6 +148,7 @@ public final class JobSource implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    kept.forEach(Output::dropNotices);
     outputs.dropAll(own);
     own.clear();
   }

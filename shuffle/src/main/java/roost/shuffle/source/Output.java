@@ -1,7 +1,6 @@
 package roost.shuffle.source;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,82 +10,81 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
 import roost.shuffle.records.BitSets;
 import roost.shuffle.records.Origin;
 import roost.wire.RoostException;
-import roost.wire.proto.BatchIndex;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.OutputEnd;
+import roost.wire.proto.SavedBatch;
 import roost.wire.proto.SavedOutput;
 import roost.wire.proto.Traffic;
 
 /**
- * What one attempt of a map has made, at its source. Each batch is in memory, in the output's log
- * file, or both. Thread-safe.
+ * What one attempt of a map has made, at its source. Each batch is in memory or in the output's
+ * log. In a kept shuffle the notices have batches and a log of their own, which go with the job.
+ * Thread-safe.
  */
 public final class Output {
-  private static final long NOT_LOGGED = -1;
-
   private final long id;
-  private final ShuffleFolder folder;
+  private final Shelf shelf;
 
   /** Null unless this is a mirror, which has the slices of some partitions only. */
   private final @Nullable Set<Integer> only;
 
-  private final List<Held> batches = new ArrayList<>();
+  private final List<HeldBatch> batches = new ArrayList<>();
+  private final BitSet noticeBatches = new BitSet();
+  private final BatchLog log;
 
-  /** Held while the file is written, and taken before the output's own lock. */
+  /** Held while a log is written, and taken before the output's own lock. */
   private final Object logging = new Object();
 
-  private @Nullable ShuffleFile file;
+  private @Nullable BatchLog noticeLog;
   private @Nullable OutputEnd end;
   private boolean dropped;
-
-  /** Guarded by {@link #logging}. */
-  private boolean unsynced;
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Held(BatchIndex index, byte @Nullable [] bytes, long position) {}
+  private volatile long verifiedForJob;
 
   /** Gives an output's batches in order. */
   public interface Batches {
     Batch get(int number) throws IOException;
   }
 
-  public Output(long id, ShuffleFolder folder) {
-    this(id, folder, null);
+  /** Begins one of a running job, which has this scratch folder. */
+  public Output(long id, Shelf shelf, ShuffleFolder scratch) {
+    this(id, shelf, null, null);
+    noticeLog = new BatchLog(scratch, null);
   }
 
-  private Output(long id, ShuffleFolder folder, @Nullable Set<Integer> only) {
-    this.only = only;
+  private Output(long id, Shelf shelf, @Nullable Set<Integer> only, @Nullable ShuffleFile file) {
     this.id = id;
-    this.folder = folder;
+    this.shelf = shelf;
+    this.only = only;
+    log = new BatchLog(shelf.folder, file);
   }
 
   /** As it was saved, unless its file is gone. */
-  public static Optional<Output> load(SavedOutput saved, ShuffleFolder folder) throws IOException {
-    Output output =
-        new Output(
-            saved.getId(),
-            folder,
-            saved.getMirror() ? Set.copyOf(saved.getPartitionsList()) : null);
-    output.end = saved.getEnd();
-    for (int i = 0; i < saved.getBatchesCount(); i++) {
-      output.batches.add(new Held(saved.getBatches(i), null, saved.getPositions(i)));
+  public static Optional<Output> load(SavedOutput saved, Shelf shelf) throws IOException {
+    ShuffleFile file = shelf.folder.find(saved.getFile()).orElse(null);
+    if (file == null && saved.getBatchesList().stream().anyMatch(batch -> batch.getBytes() > 0)) {
+      return Optional.empty();
     }
-    output.file = folder.find(saved.getFile()).orElse(null);
-    return output.file != null || output.batches.isEmpty() ? Optional.of(output) : Optional.empty();
+    Set<Integer> only = saved.getMirror() ? Set.copyOf(saved.getPartitionsList()) : null;
+    Output output = new Output(saved.getId(), shelf, only, file);
+    output.end = saved.getEnd();
+    for (SavedBatch batch : saved.getBatchesList()) {
+      shelf.indexes.take(batch.getIndex());
+      output.batches.add(new HeldBatch(batch, null, file));
+    }
+    return Optional.of(output);
   }
 
   /** Makes a finished output that is all in its log, as background work. */
   public static Output write(
-      long id, ShuffleFolder folder, @Nullable Set<Integer> only, OutputEnd end, Batches batches)
+      long id, Shelf shelf, @Nullable Set<Integer> only, OutputEnd end, Batches batches)
       throws IOException {
-    Output output = new Output(id, folder, only);
+    Output output = new Output(id, shelf, only, null);
     try {
       for (int number = 0; number < end.getBatches(); number++) {
         output.add(batches.get(number));
@@ -100,8 +98,10 @@ public final class Output {
     return output;
   }
 
-  public boolean has(List<Integer> partitions) {
-    return only == null || only.containsAll(partitions);
+  /** Once false, it stays so. */
+  public synchronized boolean has(List<Integer> partitions) {
+    return (only == null || only.containsAll(partitions))
+        && (noticeLog != null || !partitions.contains(shelf.notices));
   }
 
   public long id() {
@@ -110,6 +110,10 @@ public final class Output {
 
   public synchronized int batches() {
     return batches.size();
+  }
+
+  public synchronized int largestBatchBytes() {
+    return batches.stream().mapToInt(batch -> batch.described().getBytes()).max().orElse(0);
   }
 
   /** Null until the attempt has handed over everything. */
@@ -122,7 +126,9 @@ public final class Output {
   }
 
   synchronized void add(Batch batch) {
-    batches.add(new Held(batch.index(), batch.bytes(), NOT_LOGGED));
+    noticeBatches.set(
+        batches.size(), batch.index().getPartitionsList().equals(List.of(shelf.notices)));
+    batches.add(dropped ? HeldBatch.EMPTY : HeldBatch.of(batch));
   }
 
   synchronized void finish(OutputEnd end) {
@@ -130,106 +136,86 @@ public final class Output {
   }
 
   synchronized boolean inMemory(int number) {
-    return batches.get(number).bytes != null;
+    return batches.get(number).bytes() != null;
   }
 
-  /** A batch's slices for some partitions. Those from the log are verified. */
-  Batch read(int number, IntPredicate partitions, Traffic traffic) throws IOException {
-    Held held = held(number);
-    BatchIndex all = held.index;
-    int[] chosen =
-        IntStream.range(0, all.getPartitionsCount())
-            .filter(slice -> partitions.test(all.getPartitions(slice)))
-            .toArray();
-    if (chosen.length == 0) {
-      return new Batch(id, number, BatchIndex.getDefaultInstance(), new byte[0]);
-    }
-    int first = Batch.startOf(all, chosen[0]);
-    int length = all.getEnds(chosen[chosen.length - 1]) - first;
-    ByteBuffer span =
-        held.bytes != null
-            ? ByteBuffer.wrap(held.bytes).slice(first, length)
-            : ByteBuffer.allocate(length);
-    if (held.bytes == null) {
-      file().read(held.position + first, span.array(), 0, length, traffic);
-    }
-    BatchIndex.Builder index = BatchIndex.newBuilder();
-    ByteBuffer bytes =
-        ByteBuffer.allocate(
-            IntStream.of(chosen).map(i -> all.getEnds(i) - Batch.startOf(all, i)).sum());
-    for (int slice : chosen) {
-      int start = Batch.startOf(all, slice);
-      bytes.put(span.slice(start - first, all.getEnds(slice) - start));
-      index
-          .addPartitions(all.getPartitions(slice))
-          .addEnds(bytes.position())
-          .addRecords(all.getRecords(slice))
-          .addChecksums(all.getChecksums(slice));
-    }
-    Batch batch = new Batch(id, number, index.build(), bytes.array());
-    if (held.bytes == null) {
-      batch.verify();
-    }
-    return batch;
+  Slices slices(int number, IntPredicate partitions, Traffic traffic) throws IOException {
+    return new Slices(id, number, held(number), partitions, traffic);
   }
 
-  private synchronized Held held(int number) {
+  private synchronized HeldBatch held(int number) {
     return batches.get(number);
   }
 
-  private synchronized ShuffleFile file() {
-    return Objects.requireNonNull(file);
+  /** Reads this much of its start, once for each job. Damage is CORRUPT. */
+  void verifyFor(long job, int mostBytes) throws IOException {
+    long bytes = 0;
+    for (int number = 0; number < batches() && verifiedForJob != job; number++) {
+      bytes += held(number).described().getBytes();
+      if (bytes > mostBytes) {
+        break;
+      }
+      slices(number, partition -> partition != shelf.notices, Traffic.FOREGROUND).copyTo(_ -> {});
+    }
+    verifiedForJob = job;
   }
 
-  /** Moves a batch from memory to the log. */
+  /** Moves a batch from memory to its log. */
   void evict(int number, Traffic traffic) throws IOException {
     synchronized (logging) {
-      Held held = held(number);
-      if (held.bytes == null || dropped()) {
+      HeldBatch held = held(number);
+      BatchLog into = logOf(number);
+      if (held.bytes() == null || into == null) {
         return;
       }
-      if (file == null) {
-        ShuffleFile made = folder.create();
-        synchronized (this) {
-          file = made;
+      boolean appending = false;
+      try {
+        into.makeFile();
+        appending = true;
+        settle(number, into.append(held, shelf.indexes, traffic));
+      } catch (IOException e) {
+        if (!inMemory(number)) {
+          return;
         }
-      }
-      unsynced = true;
-      long position = append(held.bytes, traffic);
-      synchronized (this) {
-        batches.set(number, new Held(held.index, null, position));
+        if (appending
+            && !(e instanceof RoostException refusal && refusal.code() == ErrorCode.NO_SPACE)) {
+          // The log takes no more, so its other batches would hold their memory for good.
+          drop();
+        }
+        throw e;
       }
     }
   }
 
-  private long append(byte[] bytes, Traffic traffic) throws IOException {
-    try {
-      return file().append(bytes, 0, bytes.length, traffic);
-    } catch (IOException e) {
-      if (!(e instanceof RoostException refusal && refusal.code() == ErrorCode.NO_SPACE)) {
-        // The log takes no more, so its other batches would hold their memory for good.
-        drop();
-      }
-      throw e;
-    }
+  private synchronized @Nullable BatchLog logOf(int number) {
+    return noticeBatches.get(number) ? noticeLog : log;
   }
 
-  /** Puts all of a finished output on the disk, and describes it. */
+  /** Unless the batch has been let go of meanwhile. */
+  private synchronized void settle(int number, HeldBatch logged) {
+    (inMemory(number) ? batches.set(number, logged) : logged).release(shelf.indexes);
+  }
+
+  /** Puts all of a finished output but its notices on the disk, and describes it. */
   public SavedOutput.Builder save() throws IOException {
     SavedOutput.Builder saved = SavedOutput.newBuilder().setId(id);
     if (only != null) {
       saved.setMirror(true).addAllPartitions(only);
     }
     for (int number = 0; number < batches(); number++) {
-      evict(number, Traffic.FOREGROUND);
-      saved.addBatches(held(number).index).addPositions(held(number).position);
+      if (isNotices(number)) {
+        saved.addBatches(HeldBatch.EMPTY.described());
+      } else {
+        evict(number, Traffic.FOREGROUND);
+        saved.addBatches(held(number).described());
+      }
     }
     synchronized (logging) {
-      if (file != null) {
-        saved.setFile(file.id());
-        if (unsynced && !dropped()) {
-          file.sync(Traffic.FOREGROUND);
-          unsynced = false;
+      try {
+        saved.setFile(log.sync());
+      } catch (IOException e) {
+        if (!dropped()) {
+          throw e;
         }
       }
     }
@@ -237,16 +223,21 @@ public final class Output {
     return saved.setEnd(Objects.requireNonNull(end()));
   }
 
-  /** A copy of a finished output, in a log of its own, without the records of these cells. */
+  private synchronized boolean isNotices(int number) {
+    return noticeBatches.get(number);
+  }
+
+  /** A copy of a finished output, in a log of its own, without these cells and all notices. */
   public Output without(BitSet cells) throws IOException {
     OutputEnd last = Objects.requireNonNull(end());
     return write(
         id,
-        folder,
+        shelf,
         only,
         last.toBuilder().setPurged(BitSets.union(last.getPurged(), BitSets.bytes(cells))).build(),
         number -> {
-          Batch batch = read(number, _ -> true, Traffic.REPAIR);
+          Batch batch =
+              slices(number, partition -> partition != shelf.notices, Traffic.REPAIR).toBatch();
           if (dropped()) {
             throw new IOException("It was dropped while it was copied");
           }
@@ -255,19 +246,24 @@ public final class Output {
         });
   }
 
-  /** Doesn't wait for the disk. */
-  void drop() {
-    synchronized (this) {
-      dropped = true;
-      batches.replaceAll(held -> new Held(BatchIndex.getDefaultInstance(), null, NOT_LOGGED));
+  /** Its job has ended. Doesn't wait for the disk. */
+  synchronized void dropNotices() {
+    noticeBatches.stream().forEach(this::empty);
+    if (noticeLog != null) {
+      noticeLog.delete();
+      noticeLog = null;
     }
-    PlatformThreads.start(
-        () -> {
-          synchronized (logging) {
-            if (file != null) {
-              file.delete();
-            }
-          }
-        });
+  }
+
+  /** Doesn't wait for the disk. */
+  synchronized void drop() {
+    dropped = true;
+    dropNotices();
+    IntStream.range(0, batches.size()).forEach(this::empty);
+    log.delete();
+  }
+
+  private void empty(int number) {
+    batches.set(number, HeldBatch.EMPTY).release(shelf.indexes);
   }
 }

@@ -1,13 +1,14 @@
 package roost.shuffle.source;
 
+import com.google.protobuf.Message;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -15,10 +16,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.shuffle.files.PlatformThreads;
+import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.records.Batch;
+import roost.shuffle.streams.Payloads;
 import roost.wire.RoostException;
+import roost.wire.proto.BatchIndex;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Traffic;
+import roost.wire.rpc.Exchange;
 
 /**
  * All the outputs of which a worker is the source, and the memory for their latest batches.
@@ -31,15 +37,30 @@ public final class Outputs {
   private static final Logger LOG = LoggerFactory.getLogger(Outputs.class);
   private static final long RECHECK_MILLIS = 100;
 
+  /** Reading this much costs a disk about as much as a few seeks. */
+  private static final int BYTES_VERIFIED_TO_ADOPT = 8 << 20;
+
+  /** Announces slices, before their bytes are sent. */
+  public interface Announcer {
+    Message announce(BatchIndex slices);
+  }
+
   private record Resident(Output output, int number, int bytes, BooleanSupplier awaited) {}
 
   private final Map<Long, Output> byId = new ConcurrentHashMap<>();
   private final Deque<Resident> residents = new ArrayDeque<>();
   private final long capacity;
+  private final IndexMemory indexes;
   private long used;
 
   public Outputs(long capacity) {
     this.capacity = capacity;
+    indexes = new IndexMemory(capacity / 4);
+  }
+
+  /** See {@link Shelf#notices}. */
+  public Shelf shelf(ShuffleFolder folder, int notices) {
+    return new Shelf(folder, indexes, notices);
   }
 
   public @Nullable Output get(long id) {
@@ -52,18 +73,62 @@ public final class Outputs {
     }
   }
 
-  /** A batch's slices for some partitions. An output that can't give them is dropped. */
-  public Optional<Batch> read(Output output, int number, IntPredicate partitions, Traffic traffic)
+  /**
+   * Sends a batch's slices for some partitions. An output that can't give them is dropped.
+   *
+   * @return false if it has been dropped, and nothing was sent
+   * @throws RoostException NOT_FOUND if the damage shows only while long slices are being sent
+   */
+  public boolean send(
+      Output output,
+      int number,
+      IntPredicate partitions,
+      Traffic traffic,
+      Exchange to,
+      Announcer announcer)
       throws IOException {
+    boolean begun = false;
     try {
-      Batch batch = output.read(number, partitions, traffic);
+      Slices slices = output.slices(number, partitions, traffic);
+      byte[] few = slices.bytes() <= Slices.WINDOW_BYTES ? slices.toBatch().bytes() : null;
       // A dropped output reads as empty.
-      return output.dropped() ? Optional.empty() : Optional.of(batch);
+      if (output.dropped()) {
+        return false;
+      }
+      begun = true;
+      Payloads.send(
+          to, announcer.announce(slices.index), ByteBuffer.wrap(few == null ? new byte[0] : few));
+      if (few == null) {
+        slices.copyTo(piece -> Payloads.send(to, Empty.getDefaultInstance(), piece));
+      }
+      return true;
     } catch (RoostException e) {
-      LOG.warn("Dropping map output {}: {}", Long.toHexString(output.id()), e.getMessage());
-      drop(output);
-      return Optional.empty();
+      dropIfDamaged(output, e);
+      if (begun) {
+        throw new RoostException(ErrorCode.NOT_FOUND, e.getMessage(), e);
+      }
+      return false;
     }
+  }
+
+  /**
+   * Drops a kept output if the start of its log is damaged. A map then decodes those cells at once,
+   * where it would otherwise run twice.
+   */
+  void verifyFor(long job, Output output) throws IOException {
+    try {
+      output.verifyFor(job, BYTES_VERIFIED_TO_ADOPT);
+    } catch (RoostException e) {
+      dropIfDamaged(output, e);
+    }
+  }
+
+  private void dropIfDamaged(Output output, RoostException failure) throws RoostException {
+    if (failure.code() != ErrorCode.CORRUPT) {
+      throw failure;
+    }
+    LOG.warn("Dropping map output {}: {}", Long.toHexString(output.id()), failure.getMessage());
+    drop(output);
   }
 
   /** Puts a copy in an output's place, unless that has been dropped. */

@@ -62,7 +62,7 @@ public final class PullAnswer {
       for (JobLog.Entry entry = log.get(next); entry != null && !full(); entry = log.get(next)) {
         Pulled.Builder message = Pulled.newBuilder().setCursor(log.cursorAt(++next));
         Output output = entry.output();
-        if (output.dropped()) {
+        if (output.dropped() || !output.has(pull.getPartitionsList())) {
           continue;
         }
         if (entry.number() == JobLog.END) {
@@ -86,6 +86,9 @@ public final class PullAnswer {
   private void sendWanted() throws IOException {
     for (WantedOutput wanted : pull.getWantedList()) {
       Output output = outputs.get(wanted.getOutput());
+      if (output != null && pull.getAdopting()) {
+        outputs.verifyFor(pull.getJob(), output);
+      }
       boolean sound =
           output != null && output.end() != null && output.has(pull.getPartitionsList());
       for (int number = wanted.getFromBatch();
@@ -96,7 +99,8 @@ public final class PullAnswer {
         }
         sound = sendBatch(output, number, Pulled.newBuilder());
       }
-      if (output != null && sound) {
+      // Its notices read as empty once its job has ended.
+      if (output != null && sound && output.has(pull.getPartitionsList())) {
         sendEnd(output, Pulled.newBuilder());
       } else if (Objects.equals(output, outputs.get(wanted.getOutput()))
           || outputs.get(wanted.getOutput()) == null) {
@@ -111,15 +115,17 @@ public final class PullAnswer {
 
   /** Returns false if there is no good copy. */
   private boolean sendBatch(Output output, int number, Pulled.Builder message) throws IOException {
-    Batch batch = outputs.read(output, number, partitions::get, Traffic.FOREGROUND).orElse(null);
-    if (batch == null) {
-      return false;
-    }
-    uplink.send(pull.getRack(), batch.bytes().length);
-    message.setOutput(output.id()).setBatch(number).setSlices(batch.index());
-    Payloads.send(home, message.build(), ByteBuffer.wrap(batch.bytes()));
-    sent += MESSAGE_BYTES + batch.bytes().length;
-    return true;
+    return outputs.send(
+        output,
+        number,
+        partitions::get,
+        Traffic.FOREGROUND,
+        home,
+        slices -> {
+          uplink.send(pull.getRack(), Batch.bytesOf(slices));
+          sent += MESSAGE_BYTES + Batch.bytesOf(slices);
+          return message.setOutput(output.id()).setBatch(number).setSlices(slices).build();
+        });
   }
 
   private void sendEnd(Output output, Pulled.Builder message) throws RoostException {

@@ -23,6 +23,15 @@ public final class BlockRanges {
         && other.getFirst() <= range.getLast();
   }
 
+  public boolean covers(long block, long offset) {
+    BlockRange.Builder range = byBlock.get(block);
+    return range != null && range.getFirst() <= offset && offset <= range.getLast();
+  }
+
+  public int blocks() {
+    return byBlock.size();
+  }
+
   public List<BlockRange> toList() {
     return byBlock.values().stream().map(BlockRange.Builder::build).toList();
   }

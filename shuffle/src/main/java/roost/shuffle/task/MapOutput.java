@@ -15,6 +15,7 @@ import roost.shuffle.records.Origin;
 import roost.shuffle.records.Slice;
 import roost.shuffle.records.SortedRecords;
 import roost.shuffle.streams.Payloads;
+import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.proto.BatchIndex;
 import roost.wire.proto.Empty;
@@ -25,11 +26,15 @@ import roost.wire.rpc.Exchange;
 
 /** Cuts what a map emits into slices, and hands them to its worker in batches. For one thread. */
 public final class MapOutput implements AutoCloseable {
+  /** Of a {@link KeptCells}: about half a million cells. An output with more is not kept. */
+  public static final int MOST_CELLS_BYTES = 16 << 20;
+
   private static final SecureRandom IDS = new SecureRandom();
 
   private final long id;
   private final Exchange worker;
   private final int batchBytes;
+  private final int digested;
   private final @Nullable Slice[] slices;
   private final OriginDigests digests = new OriginDigests();
   private final BitSet filled = new BitSet();
@@ -39,11 +44,13 @@ public final class MapOutput implements AutoCloseable {
   private long sent;
 
   /** Takes over an exchange that was opened with the same id. */
-  public MapOutput(long id, Exchange worker, int partitions, int batchBytes) {
+  public MapOutput(long id, Exchange worker, Layout layout, int batchBytes) {
+    // A kept pipeline's notices come in an order that depends on what is adopted.
+    digested = layout.hasCells() ? layout.notices() : layout.partitions();
     this.id = id;
     this.worker = worker;
     this.batchBytes = batchBytes;
-    slices = new Slice[partitions];
+    slices = new Slice[layout.notes() + 1];
   }
 
   public static long newId() {
@@ -83,7 +90,9 @@ public final class MapOutput implements AutoCloseable {
       Slice slice = Objects.requireNonNull(slices[partition]);
       Batch.describe(index, id, batches, partition, slice.records(), slice.bytes());
       contents.add(slice.bytes());
-      slice.stretches(id).forEach(stretch -> digests.add(partition, stretch));
+      if (partition < digested) {
+        slice.stretches(id).forEach(stretch -> digests.add(partition, stretch));
+      }
     }
     put(PutPart.newBuilder().setBatch(index).setBytes(bytes), contents);
     for (Slice slice : slices) {
@@ -112,7 +121,8 @@ public final class MapOutput implements AutoCloseable {
   /** Returns once the worker holds the whole output. */
   public void finish(OutputEnd.Builder end, KeptCells cells) throws RoostException {
     flush();
-    byte[] content = cells.toByteArray();
+    byte[] content =
+        cells.getSerializedSize() > MOST_CELLS_BYTES ? new byte[0] : cells.toByteArray();
     put(
         PutPart.newBuilder().setEnd(end.setBatches(batches)).setBytes(content.length),
         List.of(ByteBuffer.wrap(content)));

@@ -9,20 +9,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.WorkerFolder;
 import roost.shuffle.files.Disks;
 import roost.shuffle.files.ShuffleFile;
 import roost.shuffle.home.HomeMemory;
+import roost.shuffle.records.Batch;
 import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
 import roost.throttle.Throttle;
+import roost.wire.proto.BatchIndex;
 import roost.wire.proto.KeptCell;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.KeptLayout;
+import roost.wire.proto.OutputEnd;
 import roost.wire.proto.Traffic;
 
 /** A disk of 160 KB has three kept shuffles of 30 KB each. A job is using the oldest. */
@@ -42,11 +47,15 @@ class FullDiskTest {
             List.of(root),
             Throttle.NONE,
             _ -> new Disks.Room(160 * KB, 160 * KB - bytesBelow(root.toFile())));
-    kept = new KeptShuffles(disks, outputs, memory);
+    Files.createFile(root.resolve(WorkerFolder.IDENTITY));
+    kept = new KeptShuffles(disks, outputs, memory, 1 << 20);
     for (int id = 1; id <= 3; id++) {
       KeptShuffle shuffle = kept.acquire("form", KeptLayout.newBuilder().setId(id).build());
-      append(shuffle.folder().create(), 30);
-      Output output = new Output(id, shuffle.folder());
+      BatchIndex index = BatchIndex.getDefaultInstance();
+      OutputEnd end = OutputEnd.newBuilder().setBatches(1).build();
+      Output output =
+          Output.write(
+              id, shuffle.shelf(), null, end, _ -> new Batch(0, 0, index, new byte[30 * KB]));
       outputs.add(output);
       shuffle.keep(output, KeptCells.newBuilder().addCells(KeptCell.getDefaultInstance()).build());
       shuffle.jobs.set(id == 1 ? 1 : 0);
@@ -88,6 +97,36 @@ class FullDiskTest {
     Files.write(root.resolve("block"), new byte[125 * KB]);
     kept.trim();
     assertThat(ids()).containsExactly(1L);
+  }
+
+  @Test
+  void whatAShuffleInUseHadEarlierGivesWayToItsJobLast() throws IOException {
+    for (long id = 2; id <= 3; id++) {
+      kept.acquire("form", KeptLayout.newBuilder().setId(id).build());
+    }
+    ShuffleFile log = disks.folder(disk -> disk.resolve("scratch")).create();
+
+    assertThatThrownBy(() -> log.append(new byte[70 * KB], 0, 70 * KB, Traffic.REPAIR))
+        .hasMessageContaining("No space is left");
+    assertThat(Stream.of(1, 2, 3).filter(id -> outputs.get(id) != null)).hasSize(3);
+    append(log, 100);
+    assertThat(Stream.of(1, 2, 3).filter(id -> outputs.get(id) != null)).containsExactly(1);
+  }
+
+  @Test
+  void theyGiveWayWhenTheirListsOutgrowTheirMemory() throws IOException {
+    KeptCells.Builder cells = KeptCells.newBuilder();
+    IntStream.range(0, 3000).forEach(block -> cells.addCellsBuilder().setBlock(block));
+    for (KeptShuffle shuffle : kept.all()) {
+      for (int round = 1; round <= 2; round++) {
+        Output output =
+            new Output(10L * round + shuffle.layout.getId(), shuffle.shelf(), shuffle.folder());
+        outputs.add(output);
+        assertThat(shuffle.keep(output, cells.build())).isEqualTo(round == 1);
+      }
+    }
+    kept.trim();
+    assertThat(ids()).containsExactly(1L, 3L);
   }
 
   private static void append(ShuffleFile file, int kilobytes) throws IOException {

@@ -11,7 +11,8 @@ class JobLogTest {
 
   private long now;
   private final JobLog log = new JobLog(2, () -> now);
-  private final int batch = log.add(new Output(1, null), 0);
+  private final int batch =
+      log.add(new Output(1, new Outputs(0).shelf(null, Shelf.NO_NOTICES), null), 0);
 
   private void pull(int partition, int upTo, boolean fromMemory) {
     Pull pull = Pull.newBuilder().addPartitions(partition).build();

@@ -88,7 +88,8 @@ final class Agent implements SchedulerLink.Party {
         KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(order.getKept().getJob());
         kept.values().stream()
             .filter(shuffle -> shuffle.form.equals(order.getKept().getForm()))
-            .forEach(shuffle -> answer.addShuffles(shuffle.holding()));
+            .forEach(
+                shuffle -> answer.addShuffles(shuffle.holding(order.getKept().getProbesList())));
         link.send(WorkerEvent.newBuilder().setKept(answer));
       }
       case KEEP -> known(order.getKeep().getJob()).keep(order.getKeep().getOutputsList());

@@ -3,6 +3,7 @@ package roost.simulation.jobs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import roost.shuffle.records.BitSets;
 import roost.simulation.store.Place;
 import roost.wire.Frames;
 import roost.wire.proto.Claim;
+import roost.wire.proto.FileStart;
 import roost.wire.proto.KeptHolding;
 import roost.wire.proto.KeptLayout;
 
@@ -27,8 +29,15 @@ final class Kept {
     this.layout = layout;
   }
 
-  KeptHolding holding() {
-    KeptHolding.Builder holding = KeptHolding.newBuilder().setLayout(layout);
+  KeptHolding holding(List<FileStart> probes) {
+    Set<Place> cells = new HashSet<>();
+    outputs.values().forEach(output -> cells.addAll(output.cells()));
+    BitSet found = new BitSet();
+    for (int i = 0; i < probes.size(); i++) {
+      found.set(i, cells.contains(new Place(probes.get(i).getBlock(), probes.get(i).getOffset())));
+    }
+    KeptHolding.Builder holding =
+        KeptHolding.newBuilder().setLayout(layout).setProbes(BitSets.bytes(found));
     for (Lot lot : lots) {
       lot.partitions.forEach(partition -> holding.putOutputsByPartition(partition, lot.outputs()));
     }

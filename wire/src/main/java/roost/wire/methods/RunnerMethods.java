@@ -4,7 +4,9 @@ import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.FindKept;
 import roost.wire.proto.FoundKept;
+import roost.wire.proto.Pulled;
 import roost.wire.proto.PutMapOutput;
+import roost.wire.proto.ReadNotes;
 import roost.wire.proto.ReadPartition;
 import roost.wire.proto.RunnerAttach;
 import roost.wire.proto.RunnerOrder;
@@ -28,6 +30,10 @@ public final class RunnerMethods {
   /** The worker asks the request's sources. */
   public static final Method<FindKept, FoundKept> FIND_KEPT =
       new Method<>(73, Role.RUNNER, FindKept::parser, FoundKept::parser);
+
+  /** A stream. */
+  public static final Method<ReadNotes, Pulled> READ_NOTES =
+      new Method<>(79, Role.RUNNER, ReadNotes::parser, Pulled::parser);
 
   private RunnerMethods() {}
 }

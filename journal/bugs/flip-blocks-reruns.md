@@ -1,0 +1,11 @@
+# The fault `flip-blocks` reran up to all of a scan's maps
+
+Found by the project's own review.
+
+**Cause.** The fault flips a bit in every kept run and log. Maps adopted without anything being read, so the damage showed only when the reducers met it in the runs, and the homes then in the logs. By then every map was done.
+
+**Fix.** Before a map adopts from a log, its source verifies up to 8 MiB of it, once a job. The first attempt then decodes what is damaged.
+
+**Left.** Damage that comes after the adoption, or lies further into a long log, still reruns the maps that adopted from that log, once each, and only if a run is damaged too. Verifying whole logs would double what a later night reads.
+
+**Test.** `KeptMapTaskTest.theCellsOfADamagedLogAreMappedByTheFirstAttempt`. **Cost.** A later night reads up to 8 MiB of each log that it adopts from.

@@ -1,0 +1,86 @@
+package roost.shuffle.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.api.Bytes;
+import roost.folders.WorkerFolder;
+import roost.shuffle.files.Disks;
+import roost.shuffle.records.Batch;
+import roost.shuffle.records.Origin;
+import roost.shuffle.records.Slice;
+import roost.throttle.Throttle;
+import roost.wire.proto.BatchIndex;
+
+/** A home's lots on one disk, in 1 MiB of memory. */
+class LotTest {
+  @TempDir Path root;
+  private final HomeMemory memory = new HomeMemory(1 << 20, 1);
+  private volatile long freeBytes = 1L << 40;
+  private Disks disks;
+  private Lot lot;
+  private long outputs;
+
+  @BeforeEach
+  void begin() throws IOException {
+    Files.createFile(root.resolve(WorkerFolder.IDENTITY));
+    disks = new Disks(List.of(root), Throttle.NONE, _ -> new Disks.Room(1L << 40, freeBytes));
+    lot = new Lot(List.of(0), disks.folder(disk -> disk.resolve("runs")), memory);
+  }
+
+  @AfterEach
+  void end() {
+    memory.close();
+    disks.close();
+  }
+
+  private void arrive(int kilobytes) {
+    Slice slice = new Slice();
+    slice.add(Origin.ofMap(++outputs, 0), Bytes.of("key"), Bytes.of(new byte[kilobytes << 10]));
+    BatchIndex.Builder index = BatchIndex.newBuilder();
+    Batch.describe(index, outputs, 0, 0, 1, slice.bytes());
+    byte[] bytes = Arrays.copyOf(slice.bytes().array(), slice.bytes().limit());
+    lot.accept("source", new Batch(outputs, 0, index.build(), bytes));
+  }
+
+  @Test
+  void smallRunsAreMergedAlsoBeforeALargeOne() throws IOException {
+    for (int kilobytes : List.of(1, 1, 1, 100, 1)) {
+      arrive(kilobytes);
+      lot.flush();
+    }
+
+    assertThat(Compaction.tidy(lot)).isTrue();
+    assertThat(lot.runs()).map(run -> run.file().length() >> 10).containsExactly(3L, 100L, 1L);
+    assertThat(Compaction.tidy(lot)).isFalse();
+  }
+
+  @Test
+  void onAFullDiskReadersDoNotWaitForARunAndOtherJobsHearWhyTheyWait() {
+    freeBytes = 0;
+    arrive(1100);
+
+    assertTimeoutPreemptively(Duration.ofSeconds(30), memory::awaitRuns);
+    assertThat(new Lot(List.of(1), lot.folder, memory).outOfSpace()).isTrue();
+  }
+
+  @Test
+  void largeBatchesAreLetInOneAtATime() throws InterruptedException {
+    try (HomeMemory.Lease first = memory.admit(64 << 20, Duration.ZERO)) {
+      assertThat(first).isNotNull();
+      assertThat(memory.admit(64 << 20, Duration.ZERO)).isNull();
+      assertThat(memory.admit(1 << 20, Duration.ZERO)).isNotNull();
+    }
+    assertThat(memory.admit(64 << 20, Duration.ZERO)).isNotNull();
+  }
+}
