@@ -24,7 +24,7 @@ class BadDiskTest {
     Disks disks = new Disks(List.of(bad, good), Throttle.NONE, _ -> new Disks.Room(1, 1));
 
     try (HomeMemory memory = new HomeMemory(1 << 20, 1)) {
-      KeptShuffles kept = new KeptShuffles(disks, new Outputs(1 << 20), memory);
+      KeptShuffles kept = new KeptShuffles(disks, new Outputs(1 << 20), memory, 1 << 20);
       kept.close();
       assertThat(kept.all()).isEmpty();
       assertThat(remains).doesNotExist();
