@@ -105,7 +105,7 @@ public final class Outputs {
     } catch (RoostException e) {
       dropIfDamaged(output, e);
       if (begun) {
-        throw new RoostException(ErrorCode.NOT_FOUND, e.getMessage(), e);
+        throw new RoostException(ErrorCode.NOT_FOUND, "The output is damaged", e);
       }
       return false;
     }
