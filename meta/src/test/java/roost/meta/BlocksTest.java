@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.meta.stored.GroupRecord;
+import roost.meta.tables.Table;
 import roost.wire.Frames;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.Command;
@@ -136,6 +137,34 @@ class BlocksTest {
 
     assertThat(log.manifest(1).getBlocksList()).isEmpty();
     assertThat(log.manifest(1).getNextBlock()).isGreaterThan(log.block);
+  }
+
+  @Test
+  void aPurgedFileIsGarbageWhileItsBlockIsOpenAndCannotBeCommittedAgain() throws IOException {
+    log.put("/before");
+    NamedFile purged = log.file("/purged", 100);
+    log.run(createFiles(purged));
+    log.run(remove("/purged", false));
+    log.upkeep(Upkeep.newBuilder().setReap(100).setRecordFreed(true));
+
+    assertThat(block().getCollectable()).isFalse();
+    assertThat(block().getFreedList()).containsExactly(108L, 216L);
+    assertRefused(BLOCK_SEALED, "1.1", () -> log.run(createFiles(purged)));
+    log.put("/after");
+
+    log.upkeep(Upkeep.newBuilder().addSeal(log.block));
+    assertThat(block().getFreedList()).hasSize(2);
+    log.upkeep(Upkeep.newBuilder().addRelease(log.block));
+    assertThat(log.rows(Table.FREED)).isZero();
+  }
+
+  @Test
+  void anEarlierReleasesEntryRecordsNoFreedRange() throws IOException {
+    log.put("/x");
+    log.run(remove("/x", false));
+    log.upkeep(Upkeep.newBuilder().setReap(100));
+
+    assertThat(log.rows(Table.FREED)).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package roost.meta.blocks;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,7 @@ public final class Blocks {
   private final Groups groups;
   private final Set<Long> unsafe;
   private final Map<Long, RangeSet> freed = new TreeMap<>();
+  private boolean recordsFreed;
 
   public Blocks(Transaction store, Groups groups) {
     this(store, groups, List.of());
@@ -75,9 +77,9 @@ public final class Blocks {
         }
       }
     }
-    requireOpen(added.keySet());
+    requireOpen(added);
     for (Map.Entry<Long, RangeSet> block : added.entrySet()) {
-      LiveRanges live = new LiveRanges(store, block.getKey());
+      StoredRanges live = StoredRanges.live(store, block.getKey());
       for (Map.Entry<Long, Long> range : block.getValue().ranges()) {
         if (!live.add(range.getKey(), range.getValue())) {
           throw taken(block.getKey());
@@ -101,12 +103,29 @@ public final class Blocks {
     return work;
   }
 
+  /** Lets workers destroy what this entry frees, also in blocks that writers still keep. */
+  public void recordFreed(boolean record) {
+    recordsFreed = record;
+  }
+
+  /** Makes garbage of all that is not live in a sealed block. */
+  public void release(long block) {
+    groups.release(block);
+    if (groups.isSettled(block)) {
+      StoredRanges.freed(store, block).clear();
+    }
+  }
+
   /** Changes the groups too, so it comes before {@link Groups#save}. */
   public void save() {
     freed.forEach(
         (block, ranges) -> {
-          LiveRanges live = new LiveRanges(store, block);
+          StoredRanges live = StoredRanges.live(store, block);
           ranges.ranges().forEach(range -> live.remove(range.getKey(), range.getValue()));
+          if (recordsFreed && !groups.isSettled(block)) {
+            StoredRanges gone = StoredRanges.freed(store, block);
+            ranges.ranges().forEach(range -> gone.add(range.getKey(), range.getValue()));
+          }
           count(block, -ranges.bytes());
           groups.revise(Frames.group(block));
         });
@@ -131,9 +150,14 @@ public final class Blocks {
     }
   }
 
-  private void requireOpen(Set<Long> blocks) throws RoostException {
-    List<Long> sealed =
-        blocks.stream().filter(block -> !groups.isOpen(block) || unsafe.contains(block)).toList();
+  private void requireOpen(Map<Long, RangeSet> added) throws RoostException {
+    List<Long> sealed = new ArrayList<>();
+    added.forEach(
+        (block, ranges) -> {
+          if (!groups.isOpen(block) || unsafe.contains(block) || wereFreed(block, ranges)) {
+            sealed.add(block);
+          }
+        });
     if (!sealed.isEmpty()) {
       throw new RoostException(
           Failure.newBuilder()
@@ -144,6 +168,17 @@ public final class Blocks {
               .addAllBlocks(sealed)
               .build());
     }
+  }
+
+  /** A task's result that was withdrawn may be reported again, when its bytes have gone. */
+  private boolean wereFreed(long block, RangeSet ranges) {
+    StoredRanges gone = StoredRanges.freed(store, block);
+    for (Map.Entry<Long, Long> range : ranges.ranges()) {
+      if (gone.overlaps(range.getKey(), range.getValue())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static RoostException taken(long block) {

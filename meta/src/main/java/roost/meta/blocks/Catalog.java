@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import roost.consensus.View;
 import roost.meta.stored.GroupRecord;
@@ -61,14 +62,14 @@ public final class Catalog {
     }
     GroupRecord group = group(id);
     Map<Long, BlockState.Builder> blocks = new TreeMap<>();
-    try (View.Cursor cursor =
-        view.scan(
-            Table.RANGES.key(Frames.blockId(id, 0)), Table.RANGES.key(Frames.blockId(id + 1, 0)))) {
-      while (cursor.next()) {
-        LiveRanges.Range live = LiveRanges.Range.at(cursor);
-        state(blocks, Table.number(cursor.key())).addLive(live.start()).addLive(live.end());
-      }
-    }
+    forEachRange(
+        Table.RANGES,
+        id,
+        (block, live) -> state(blocks, block).addLive(live.start()).addLive(live.end()));
+    forEachRange(
+        Table.FREED,
+        id,
+        (block, gone) -> state(blocks, block).addFreed(gone.start()).addFreed(gone.end()));
     group.getOpenList().forEach(block -> state(blocks, block).clearSealed().clearCollectable());
     group.getHeldList().forEach(block -> state(blocks, block).clearCollectable());
     int nextNumber = Math.max(group.getNextBlock(), Eras.load(view).current().getFirst());
@@ -80,6 +81,15 @@ public final class Catalog {
             .setNextBlock(Frames.blockId(id, nextNumber));
     blocks.values().forEach(manifest::addBlocks);
     return manifest;
+  }
+
+  private void forEachRange(Table table, int group, BiConsumer<Long, StoredRanges.Range> action) {
+    try (View.Cursor cursor =
+        view.scan(table.key(Frames.blockId(group, 0)), table.key(Frames.blockId(group + 1, 0)))) {
+      while (cursor.next()) {
+        action.accept(Table.number(cursor.key()), StoredRanges.Range.at(cursor));
+      }
+    }
   }
 
   private static BlockState.Builder state(Map<Long, BlockState.Builder> blocks, long block) {

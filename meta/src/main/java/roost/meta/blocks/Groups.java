@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.meta.stored.GroupRecord;
+import roost.meta.stored.GroupRecordOrBuilder;
 import roost.meta.stored.WorkerRecord;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
@@ -93,7 +94,7 @@ public final class Groups {
   }
 
   /** Makes garbage of a sealed block's uncommitted bytes. */
-  public void release(long block) {
+  void release(long block) {
     if (topology.findGroup(Frames.group(block)) != null) {
       GroupRecord.Builder group = revise(Frames.group(block));
       List<Long> others = without(group.getHeldList(), block);
@@ -165,6 +166,13 @@ public final class Groups {
   boolean isOpen(long block) {
     GroupRecord.@Nullable Builder changed = edited.get(Frames.group(block));
     return changed == null ? topology.isOpen(block) : changed.getOpenList().contains(block);
+  }
+
+  boolean isSettled(long block) {
+    int id = Frames.group(block);
+    GroupRecordOrBuilder group = edited.containsKey(id) ? edited.get(id) : topology.findGroup(id);
+    return group == null
+        || !(group.getOpenList().contains(block) || group.getHeldList().contains(block));
   }
 
   GroupRecord.Builder edit(int group) {

@@ -41,6 +41,8 @@ public enum Table {
   BLOCKS('B'),
   /** Block id and the end of a live range, to its start. */
   RANGES('E'),
+  /** The same for the freed ranges of blocks that are open or held. */
+  FREED('e'),
   /** Job id to JobRecord. */
   JOBS('J'),
   /** The one JobIndex. */

@@ -163,7 +163,13 @@ public final class ClusterRun {
         .forEach(left::add);
     for (Table table :
         List.of(
-            Table.LINKS, Table.HISTORY, Table.BLOCKS, Table.RANGES, Table.GROUPS, Table.RESULTS)) {
+            Table.LINKS,
+            Table.HISTORY,
+            Table.BLOCKS,
+            Table.RANGES,
+            Table.FREED,
+            Table.GROUPS,
+            Table.RESULTS)) {
       try (View.Cursor rows = table.scan(cluster.meta.view())) {
         if (rows.next()) {
           left.add(table);

@@ -107,7 +107,11 @@ public final class Leader {
   /** Small budgets stop the reaper in the middle of its work. */
   private Optional<Upkeep> reaping() {
     return MetaState.hasGarbage(replica.view())
-        ? Optional.of(Upkeep.newBuilder().setReap((int) node.world.between(1, 2000)).build())
+        ? Optional.of(
+            Upkeep.newBuilder()
+                .setReap((int) node.world.between(1, 2000))
+                .setRecordFreed(true)
+                .build())
         : Optional.empty();
   }
 

@@ -134,13 +134,13 @@ public final class GroupPlanner {
     if (state == null) {
       return block < manifest.getNextBlock() ? WHOLE_FILE : List.of();
     }
-    if (!state.getCollectable()) {
-      return List.of();
-    }
-    if (state.getLiveCount() == 0) {
+    if (state.getCollectable() && state.getLiveCount() == 0) {
       return WHOLE_FILE;
     }
-    List<Range> gaps = Range.gaps(Range.live(state), copy.length());
+    List<Range> gaps =
+        state.getCollectable()
+            ? Range.gaps(Range.live(state), copy.length())
+            : Range.common(Range.freed(state), List.of(new Range(0, copy.length())));
     return Range.bytes(gaps) == punchedBytes.getOrDefault(block, 0L) ? List.of() : gaps;
   }
 

@@ -10,9 +10,17 @@ import roost.wire.proto.Manifest;
 /** Offsets in a block from {@code start} up to {@code end}. Lists are sorted and don't overlap. */
 public record Range(long start, long end) {
   static List<Range> live(BlockState block) {
+    return between(block.getLiveList());
+  }
+
+  static List<Range> freed(BlockState block) {
+    return between(block.getFreedList());
+  }
+
+  private static List<Range> between(List<Long> bounds) {
     List<Range> ranges = new ArrayList<>();
-    for (int i = 0; i + 1 < block.getLiveCount(); i += 2) {
-      ranges.add(new Range(block.getLive(i), block.getLive(i + 1)));
+    for (int i = 0; i + 1 < bounds.size(); i += 2) {
+      ranges.add(new Range(bounds.get(i), bounds.get(i + 1)));
     }
     return ranges;
   }

@@ -53,6 +53,17 @@ class GroupPlannerTest {
   }
 
   @Test
+  void ofABlockThatWritersKeepOnlyThePurgedRangesGo() throws RoostException {
+    manifest.addBlocks(BlockState.newBuilder().setBlock(BLOCK).addFreed(0).addFreed(100));
+    assertThat(plan(0).punches()).isEmpty();
+
+    Plan later = plan(DELAY);
+
+    assertThat(later.deletes()).isEmpty();
+    assertThat(later.punches()).containsExactly(new Plan.Punch(BLOCK, List.of(new Range(0, 100))));
+  }
+
+  @Test
   void aJoinerVerifiesALeftoverCopyOnceInEachEpoch() throws RoostException {
     manifest.setLocation(heldBy("other")).setJoining("me");
     manifest.addBlocks(

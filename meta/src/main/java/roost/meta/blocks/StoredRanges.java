@@ -1,18 +1,20 @@
 package roost.meta.blocks;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.Transaction;
 import roost.consensus.View;
 import roost.meta.tables.Table;
 
 /**
- * The stored ranges of one block that files use. Neighbours merge, so a full block has one.
+ * The live ranges of one block, or its freed ones. Neighbours merge, so a full block has one.
  *
  * <p>Each range has its own key, so a change costs the same however fragmented the block is. The
  * key holds the end, because a forward scan from any offset then finds the range around it.
  */
-final class LiveRanges {
+final class StoredRanges {
   /** From {@code start} up to, but without, {@code end}. */
   record Range(long start, long end) {
     static Range at(View.Cursor cursor) {
@@ -23,14 +25,41 @@ final class LiveRanges {
   }
 
   private final Transaction store;
+  private final Table table;
   private final long block;
 
-  LiveRanges(Transaction store, long block) {
+  private StoredRanges(Transaction store, Table table, long block) {
     this.store = store;
+    this.table = table;
     this.block = block;
   }
 
-  /** Returns false, and changes nothing, if a part of the range is live already. */
+  static StoredRanges live(Transaction store, long block) {
+    return new StoredRanges(store, Table.RANGES, block);
+  }
+
+  static StoredRanges freed(Transaction store, long block) {
+    return new StoredRanges(store, Table.FREED, block);
+  }
+
+  boolean overlaps(long start, long end) {
+    try (View.Cursor cursor = endingFrom(start + 1)) {
+      Range first = next(cursor);
+      return first != null && first.start < end;
+    }
+  }
+
+  void clear() {
+    List<byte[]> keys = new ArrayList<>();
+    try (View.Cursor cursor = endingFrom(0)) {
+      while (cursor.next()) {
+        keys.add(cursor.key());
+      }
+    }
+    keys.forEach(store::delete);
+  }
+
+  /** Returns false, and changes nothing, if a part of the range is there already. */
   boolean add(long start, long end) {
     Range before = null;
     Range after;
@@ -72,7 +101,7 @@ final class LiveRanges {
   }
 
   private View.Cursor endingFrom(long offset) {
-    return Table.RANGES.scan(store, block, bytes(offset));
+    return table.scan(store, block, bytes(offset));
   }
 
   private static @Nullable Range next(View.Cursor cursor) {
@@ -84,7 +113,7 @@ final class LiveRanges {
   }
 
   private byte[] key(long end) {
-    return Table.RANGES.key(block, bytes(end));
+    return table.key(block, bytes(end));
   }
 
   private static byte[] bytes(long offset) {
