@@ -5,7 +5,9 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import roost.meta.blocks.Eras;
 import roost.meta.blocks.Groups;
+import roost.meta.stored.ClusterRecord;
 import roost.wire.Horizons;
+import roost.wire.proto.Era;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.Horizon;
@@ -13,8 +15,8 @@ import roost.wire.proto.IdFloor;
 
 /**
  * Keeps one leader from giving out an id that a lost history has used. Leaders tell workers how far
- * ids have got, and workers, which outlive a loss of metadata, tell the next leader. Does no I/O.
- * Thread-safe. See journal/ids.md.
+ * ids have got, and workers, which outlive a loss of metadata, tell the next leader. That is also
+ * how a loss is noticed. Does no I/O. Thread-safe. See journal/ids.md.
  */
 public final class IdGuard {
   /** Workers are told of indexes at least this far ahead, which is many seconds of the log. */
@@ -23,6 +25,9 @@ public final class IdGuard {
   /** The most block ids that are skipped, at random, for what only absent workers may know. */
   private static final int WIDEST_GAP = 1 << 16;
 
+  /** The same for a job's id, which has no mark that would tell two histories apart. */
+  private static final long WIDEST_JOB_GAP = 1_000_000_000_000L;
+
   private final MetaState state;
   private final long term;
   private final long leader;
@@ -30,7 +35,11 @@ public final class IdGuard {
   private final long indexGap;
   private final Set<String> heard = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
+  private final Set<String> examined = new HashSet<>();
+  private final long inheritedIndex;
+  private final long unwitnessedJob;
   private Horizon spent;
+  private boolean lossToLog;
 
   public IdGuard(MetaState state, long term, RandomGenerator random) {
     this.state = state;
@@ -38,6 +47,8 @@ public final class IdGuard {
     leader = random.nextLong();
     blockGap = random.nextInt(WIDEST_GAP);
     indexGap = random.nextLong(INDEX_STEP);
+    inheritedIndex = state.lastIndex();
+    unwitnessedJob = inheritedIndex + random.nextLong(WIDEST_JOB_GAP);
     spent = Horizon.newBuilder().setBlock(state.topology().eras().end()).build();
     state.topology().workers().forEach(worker -> unheard.add(worker.getName()));
   }
@@ -49,6 +60,11 @@ public final class IdGuard {
       unheard.remove(beat.getWorker());
       spent = Horizons.furthest(spent, beat.getHorizon());
     }
+    // An unknown worker may be another cluster's. It is fenced, and so hears no echo.
+    if (state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
+        && examined.add(beat.getWorker())) {
+      lossToLog |= showsLoss(beat);
+    }
     Eras eras = state.topology().eras();
     Horizon own =
         Horizon.newBuilder()
@@ -57,7 +73,9 @@ public final class IdGuard {
             .setEpoch(state.epoch(term) + 1)
             .build();
     HeartbeatReply.Builder told =
-        HeartbeatReply.newBuilder().setHorizon(Horizons.furthest(own, spent));
+        HeartbeatReply.newBuilder()
+            .setHorizon(Horizons.furthest(own, spent))
+            .setAppliedIndex(state.lastIndex());
     if (!beat.getLastEra().equals(eras.current())) {
       told.addAllEras(eras.all());
     }
@@ -77,10 +95,37 @@ public final class IdGuard {
     return IdFloor.newBuilder().setLeader(leader).setLeast(least).build();
   }
 
+  /** For a job's submission. If most workers have not reported, they may know of later jobs. */
+  public synchronized IdFloor floorOfJob() {
+    IdFloor.Builder floor = floor().toBuilder();
+    if (unheard.size() > heard.size()) {
+      floor.getLeastBuilder().setIndex(Math.max(floor.getLeast().getIndex(), unwitnessedJob));
+    }
+    return floor.build();
+  }
+
+  /** Whether a worker has shown that changes were lost, and the log doesn't say so yet. */
+  public synchronized boolean hasLossToLog() {
+    lossToLog &= !state.cluster().getChangesLost();
+    return lossToLog;
+  }
+
   /**
    * Whether the log's indexes or epoch lie below the {@link #floor}, until a command carries it.
    */
   public synchronized boolean isSkipDue() {
     return state.lastIndex() < spent.getIndex() || state.epoch(term) < spent.getEpoch();
+  }
+
+  private boolean showsLoss(Heartbeat beat) {
+    ClusterRecord cluster = state.cluster();
+    Era era = beat.getHighestEra();
+    boolean lostEra =
+        era.getLeader() != leader
+            && era.getEnd() > cluster.getResumedBlock()
+            && !state.topology().eras().include(era);
+    return !cluster.getFrozen()
+        && (lostEra
+            || beat.getAppliedIndex() > Math.max(inheritedIndex, cluster.getResumedIndex()));
   }
 }

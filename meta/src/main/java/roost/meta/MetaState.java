@@ -76,6 +76,11 @@ public final class MetaState implements StateMachine {
     return term + cluster.getTermOffset();
   }
 
+  /** As of the last command. */
+  ClusterRecord cluster() {
+    return cluster;
+  }
+
   /** Empty until the first client's command. */
   public static String clusterId(View view) {
     return cluster(view).getId();
@@ -102,9 +107,7 @@ public final class MetaState implements StateMachine {
     try {
       Restoration.admit(command, cluster);
       reply = execute(command, epoch(term), lastIndex(), store).toByteArray();
-      if (command.getRelocate().getResume()) {
-        cluster = cluster.toBuilder().clearFrozen().build();
-      }
+      cluster = Restoration.after(command, cluster);
     } catch (RoostException refusal) {
       store.rollBack();
       reply = Reply.newBuilder().setFailure(refusal.failure()).build().toByteArray();
@@ -175,11 +178,13 @@ public final class MetaState implements StateMachine {
       case END_JOB -> reply.setJob(jobs.end(command.getEndJob(), command.getTimeMillis()));
       case SET_DRAINING -> Drains.apply(command.getSetDraining(), topology, groups, index);
       case RELOCATE ->
-          new Relocation(topology, groups).apply(command.getRelocate(), command.getTimeMillis());
+          new Relocation(topology, groups)
+              .apply(command.getRelocate(), cluster.getFrozen(), command.getTimeMillis());
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();
         upkeep.getSealList().forEach(groups::seal);
-        upkeep.getReleaseList().forEach(groups::release);
+        upkeep.getReleaseList().forEach(blocks::release);
+        blocks.recordFreed(upkeep.getRecordFreed());
         upkeep.getStepsList().forEach(groups::step);
         upkeep.getForgetGroupsList().forEach(groups::forgetGroup);
         upkeep

@@ -21,16 +21,24 @@ import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
+import roost.wire.proto.Relocate;
 
 /**
  * Going on from a backup. Restored metadata is older than the workers' disks, and would call all
  * newer bytes garbage. So the cluster is <em>frozen</em> until an admin resumes it: files can be
  * read but not changed, and workers delete nothing.
+ *
+ * <p>Metadata that has {@link IdGuard lost changes} is older than the disks too. It takes new
+ * changes, but workers delete nothing until the same resume.
  */
 public final class Restoration {
   public static final String WHY_FROZEN =
       "The metadata was restored from a backup, and nothing can change until an admin runs"
           + " `roost meta resume`";
+
+  public static final String WHY_NOTHING_IS_DELETED =
+      "The metadata has lost changes that the workers know of, so they delete nothing until an admin"
+          + " runs `roost meta resume`";
 
   private Restoration() {}
 
@@ -42,6 +50,10 @@ public final class Restoration {
 
   public static boolean isFrozen(View state) {
     return MetaState.cluster(state).getFrozen();
+  }
+
+  public static boolean hasLostChanges(View state) {
+    return MetaState.cluster(state).getChangesLost();
   }
 
   /** Ends the jobs that were running: what their tasks had saved may have been freed since. */
@@ -77,13 +89,31 @@ public final class Restoration {
 
   /** Refuses a command that doesn't suit the cluster's being frozen or not. */
   static void admit(Command command, ClusterRecord cluster) throws RoostException {
-    if (command.hasRelocate() && !cluster.getFrozen()) {
+    if (command.hasRelocate() && !cluster.getFrozen() && !cluster.getChangesLost()) {
       throw new RoostException(
-          ErrorCode.INVALID, "This cluster has resumed already, or was not restored");
+          ErrorCode.INVALID,
+          "This cluster has resumed already, or was not restored and has lost no changes");
     }
     if (cluster.getFrozen()
         && !(command.hasRelocate() || command.hasRegisterWorker() || command.hasUpkeep())) {
       throw new RoostException(ErrorCode.DENIED, WHY_FROZEN);
     }
+  }
+
+  /** The cluster once a command has succeeded. */
+  static ClusterRecord after(Command command, ClusterRecord cluster) {
+    if (command.getUpkeep().getChangesLost()) {
+      return cluster.toBuilder().setChangesLost(true).build();
+    }
+    Relocate relocate = command.getRelocate();
+    if (!relocate.getResume()) {
+      return cluster;
+    }
+    ClusterRecord.Builder resumed = cluster.toBuilder().clearFrozen().clearChangesLost();
+    // The entries of earlier releases have none.
+    if (relocate.getBlockHorizon() > 0) {
+      resumed.setResumedIndex(cluster.getLastIndex()).setResumedBlock(relocate.getBlockHorizon());
+    }
+    return resumed.build();
   }
 }

@@ -15,14 +15,17 @@ import roost.wire.proto.EndJob;
 import roost.wire.proto.Era;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
+import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.Relocate;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SubmitJob;
+import roost.wire.proto.Upkeep;
 
 /**
  * Two logs that agree up to a point stand for a history that was lost, and the one that goes on.
@@ -136,6 +139,75 @@ class IdsTest {
     assertRefused(ErrorCode.UNAVAILABLE, "used up its block ids", () -> leader.open("a"));
   }
 
+  @Test
+  void aWorkerThatSawALaterEntryShowsTheLossEvenIfItComesAfterTheSkip() throws RoostException {
+    Leader lost = new Leader(TestLog.withBlock());
+    lost.log.put("/lost");
+    Leader next = new Leader(TestLog.withBlock());
+    next.hear("a", lost.told());
+    next.submit();
+    assertThat(next.ids.hasLossToLog()).isFalse();
+
+    next.hear("b", Heartbeat.newBuilder().setAppliedIndex(lost.log.state.lastIndex()));
+
+    assertThat(next.ids.hasLossToLog()).isTrue();
+  }
+
+  @Test
+  void anOrdinaryElectionShowsNoLoss() throws RoostException {
+    Leader first = new Leader(TestLog.withBlock());
+    first.open("a");
+    Heartbeat.Builder known = first.knowledge();
+    first.log.failOver();
+    Leader next = new Leader(first.log);
+
+    next.hear("a", known);
+    next.open("a");
+    next.hear("a", next.knowledge());
+    next.hear("b", known);
+
+    assertThat(next.ids.hasLossToLog()).isFalse();
+  }
+
+  @Test
+  void aLostEraIsOnRecordUntilAnAdminResumesAndThenNoMore() throws RoostException {
+    Leader lost = new Leader(TestLog.withBlock());
+    lost.open("a");
+    TestLog log = TestLog.withBlock();
+    log.put("/1");
+    log.put("/2");
+    Leader next = new Leader(log);
+    next.hear("a", lost.knowledge());
+    assertThat(next.ids.hasLossToLog()).isTrue();
+
+    log.upkeep(Upkeep.newBuilder().setChangesLost(true));
+    assertThat(next.ids.hasLossToLog()).isFalse();
+    log.put("/writes-go-on");
+    assertThat(Restoration.hasLostChanges(log.store)).isTrue();
+
+    Relocate.Builder resume =
+        Relocate.newBuilder()
+            .setResume(true)
+            .setBlockHorizon(next.ids.floor().getLeast().getBlock());
+    next.run(Command.newBuilder().setRelocate(resume));
+    next.hear("b", lost.knowledge());
+
+    assertThat(Restoration.hasLostChanges(log.store)).isFalse();
+    assertThat(next.ids.hasLossToLog()).isFalse();
+  }
+
+  @Test
+  void jobsOfHistoriesWithoutAWitnessDifferInTheirIds() throws RoostException {
+    List<Long> jobs = new ArrayList<>();
+    for (int history = 0; history < 5; history++) {
+      Leader leader = new Leader(TestLog.withBlock());
+      Command.Builder submit = Command.newBuilder().setSubmitJob(SubmitJob.newBuilder());
+      jobs.add(leader.log.run(submit.setFloor(leader.ids.floorOfJob())).getJob().getId());
+    }
+
+    assertThat(jobs).doesNotHaveDuplicates();
+  }
+
   private final class Leader {
     final TestLog log;
     final IdGuard ids;
@@ -147,6 +219,19 @@ class IdsTest {
 
     void hear(String worker, Horizon known) {
       ids.hear(Heartbeat.newBuilder().setWorker(worker).setHorizon(known).build());
+    }
+
+    void hear(String worker, Heartbeat.Builder known) {
+      ids.hear(known.setWorker(worker).setIncarnation(log.incarnation(worker)).build());
+    }
+
+    /** What a worker reports once this leader has answered it. */
+    Heartbeat.Builder knowledge() {
+      HeartbeatReply reply = ids.hear(Heartbeat.newBuilder().setWorker("c").build());
+      return Heartbeat.newBuilder()
+          .setHorizon(reply.getHorizon())
+          .setAppliedIndex(reply.getAppliedIndex())
+          .setHighestEra(reply.getErasList().getLast());
     }
 
     Horizon told() {

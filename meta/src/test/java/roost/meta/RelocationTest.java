@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import roost.meta.blocks.CopyRanking;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Relocation;
 import roost.meta.blocks.Topology;
@@ -58,6 +59,70 @@ class RelocationTest {
     assertThat(lastGroups).doesNotHaveDuplicates().allMatch(id -> id > 7_000_000);
   }
 
+  @Test
+  void largeStaleCopiesDoNotDisplaceTheOnlyHoldersOfNewerBlocks() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    Relocate.Builder relocate = Relocate.newBuilder();
+    for (String worker : cluster.workers.keySet()) {
+      boolean holds = group.getHoldersList().contains(worker);
+      relocate.addInventories(
+          holds ? hasBlock(worker, group, 2, 10) : hasBlock(worker, group, 1, 999));
+    }
+
+    CopyRanking.rank(relocate);
+    apply(cluster, relocate, 0);
+
+    assertThat(cluster.group(group.getId()).getHoldersList())
+        .containsAll(group.getHoldersList().subList(0, 2));
+  }
+
+  @Test
+  void threePartsWithTheNewestBlockDoNotDisplaceEveryCopyOfTheOthers() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    Relocate.Builder relocate = Relocate.newBuilder();
+    for (String worker : cluster.workers.keySet()) {
+      boolean holds = group.getHoldersList().contains(worker);
+      relocate.addInventories(
+          holds ? hasBlock(worker, group, 1, 10) : hasBlock(worker, group, 2, 999));
+    }
+
+    CopyRanking.rank(relocate);
+    apply(cluster, relocate, 0);
+
+    assertThat(cluster.group(group.getId()).getHoldersList())
+        .containsAnyElementsOf(group.getHoldersList());
+  }
+
+  @Test
+  void whileWritesGoOnAGroupStaysWithHoldersThatHaveAnyOfIt() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    Relocate.Builder relocate = Relocate.newBuilder();
+    for (String worker : cluster.workers.keySet()) {
+      relocate.addInventories(
+          has(worker, group.getId(), 1, group.getHoldersList().contains(worker) ? 10 : 999));
+    }
+    Topology topology = cluster.log.state.topology();
+    Groups groups = new Groups(topology, 1000);
+
+    new Relocation(topology, groups).apply(relocate.build(), false, 0);
+    groups.publish();
+
+    assertThat(cluster.group(group.getId()).getHoldersList()).isEqualTo(group.getHoldersList());
+  }
+
+  private static Inventory.Builder hasBlock(
+      String worker, GroupRecord group, int number, long bytes) {
+    Inventory.Builder inventory = has(worker, group.getId(), number, bytes);
+    inventory
+        .getGroupsBuilder(0)
+        .addBlocks(Frames.blockId(group.getId(), number))
+        .addBlockBytes(bytes);
+    return inventory;
+  }
+
   private static Inventory.Builder has(String worker, int group, int lastNumber, long bytes) {
     return Inventory.newBuilder()
         .setWorker(worker)
@@ -71,7 +136,7 @@ class RelocationTest {
   private static void apply(TestCluster cluster, Relocate.Builder relocate, long stampMillis) {
     Topology topology = cluster.log.state.topology();
     Groups groups = new Groups(topology, 1000);
-    new Relocation(topology, groups).apply(relocate.build(), stampMillis);
+    new Relocation(topology, groups).apply(relocate.build(), true, stampMillis);
     groups.publish();
   }
 }

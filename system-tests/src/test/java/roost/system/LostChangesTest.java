@@ -23,7 +23,7 @@ class LostChangesTest {
   private final Random random = new Random(1);
 
   @Test
-  void newFilesAndJobsGetNoIdOfALostOne() throws Exception {
+  void lostFilesKeepTheirBytesUntilAResumeAndNothingGetsTheirIds() throws Exception {
     try (TestCluster cluster =
         TestCluster.start(scratch, "--racks=4", "--workers-per-rack=1", "--delete-delay=1")) {
       Path early = put(cluster, "early", "r1w1");
@@ -56,6 +56,14 @@ class LostChangesTest {
       assertThat(cluster.roost("ls", "/lost-r1w1").exitCode()).isEqualTo(3);
       assertThat(runJob(cluster)).isGreaterThan(lostJob);
       putAndReadEverywhere(cluster, "new");
+      assertReadsEverywhere(cluster, early);
+      assertThat(cluster.ok("status").out()).contains("they delete nothing");
+      // Five times the delete delay.
+      Thread.sleep(5000);
+      assertThat(leftOver).exists();
+
+      cluster.ok("meta", "resume");
+      assertThat(cluster.ok("status").out()).doesNotContain("they delete nothing");
       assertReadsEverywhere(cluster, early);
       for (int i = 0; i < 900 && Files.exists(leftOver); i++) {
         Thread.sleep(100);

@@ -25,6 +25,9 @@ final class Findings {
     if (!overview.getWorkers().getWriteObstacle().isEmpty()) {
       overview.addProblems(overview.getWorkers().getWriteObstacle() + ".");
     }
+    if (!overview.getWorkers().getDeletionObstacle().isEmpty()) {
+      overview.addWarnings(overview.getWorkers().getDeletionObstacle() + ".");
+    }
     if (overview.getHealth().getMissing() > 0) {
       overview.addProblems("Blocks with no live copy: " + overview.getHealth().getMissing() + ".");
     }

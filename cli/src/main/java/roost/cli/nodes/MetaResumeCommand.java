@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import roost.cli.ConfOption;
 import roost.cli.Terminal;
 import roost.client.RoostClient;
+import roost.meta.blocks.CopyRanking;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -26,8 +27,8 @@ import roost.wire.proto.WorkerState;
 @Command(
     name = "resume",
     description = {
-      "After a restore, find the data on the workers, and let the cluster change again.",
-      "The workers then free all that was written after the backup, for good."
+      "After a restore or lost changes, find the data on the workers, and go on as usual.",
+      "The workers then free all that the metadata doesn't name, for good."
     },
     footer = "%nExample:%n  roost meta resume --check")
 public final class MetaResumeCommand implements Callable<Integer> {
@@ -52,7 +53,7 @@ public final class MetaResumeCommand implements Callable<Integer> {
       log(client.meta(), relocate);
       Health health = settledHealth(client);
       System.out.printf(
-          "%d workers have %d of the backup's %d blocks.%n",
+          "%d workers have %d of the metadata's %d blocks.%n",
           relocate.getInventoriesCount(),
           health.getBlocks() - health.getMissing(),
           health.getBlocks());
@@ -86,6 +87,7 @@ public final class MetaResumeCommand implements Callable<Integer> {
             meta.rpc().call(worker.getAddress(), StoreMethods.INVENTORY, nothing, LISTING_TIMEOUT));
       }
     }
+    CopyRanking.rank(relocate);
     return relocate;
   }
 

@@ -102,6 +102,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (!workers.getWriteObstacle().isEmpty()) {
       parts.add(workers.getWriteObstacle());
     }
+    if (!workers.getDeletionObstacle().isEmpty()) {
+      parts.add(workers.getDeletionObstacle());
+    }
     if (workers.getRepairing() > 0) {
       parts.add("repairing: " + workers.getRepairing() + " groups on the move");
     }

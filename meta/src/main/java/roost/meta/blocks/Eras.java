@@ -40,6 +40,16 @@ public record Eras(List<Era> all) {
     return all.isEmpty() ? FIRST_ID : current().getEnd();
   }
 
+  /** Whether this history has given out all of the era's ids, under the same leader. */
+  public boolean include(Era era) {
+    return all.stream()
+        .anyMatch(
+            own ->
+                own.getLeader() == era.getLeader()
+                    && own.getFirst() == era.getFirst()
+                    && own.getEnd() >= era.getEnd());
+  }
+
   /** Begins an era, unless the current one is this leader's and reaches its floor. */
   Eras from(IdFloor floor, Topology topology) {
     int least = floor.getLeast().getBlock();

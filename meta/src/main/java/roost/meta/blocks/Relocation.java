@@ -17,8 +17,9 @@ import roost.wire.proto.StoredGroup;
 /**
  * Fits restored groups to workers that have lived on since the backup.
  *
- * <p>Groups may have moved, so each goes to the workers that have most of it. Resuming also spends
- * the ids up to far beyond any that a worker has, so that workers free what the backup lacks.
+ * <p>Groups may have moved, so each goes to the workers with the {@link CopyRanking best} copies.
+ * Resuming also spends the ids up to far beyond any that a worker has, so that workers free what
+ * the backup lacks.
  */
 public final class Relocation {
   private static final int LEAST_ID_GAP = 1_000_000;
@@ -41,9 +42,11 @@ public final class Relocation {
   /**
    * Gives each group the holders that the workers' inventories show.
    *
+   * @param frozen if not, the inventories may be out of date, and only groups move whose holders
+   *     have none of their bytes
    * @param stampMillis varies the gap, or two restores of one backup would draw the same ids
    */
-  public void apply(Relocate relocate, long stampMillis) {
+  public void apply(Relocate relocate, boolean frozen, long stampMillis) {
     int gap = LEAST_ID_GAP + Math.floorMod(stampMillis, LEAST_ID_GAP);
     Map<Integer, Map<String, StoredGroup>> copies = new HashMap<>();
     int lastGroup = topology.lastGroupId();
@@ -59,7 +62,12 @@ public final class Relocation {
     }
     for (GroupRecord known : topology.groups()) {
       Map<String, StoredGroup> found = copies.getOrDefault(known.getId(), Map.of());
-      List<String> holders = bestHolders(known.getHoldersList(), found);
+      boolean stays =
+          !frozen
+              && known.getHoldersList().stream()
+                  .anyMatch(holder -> copyOn(holder, found).getBytes() > 0);
+      List<String> holders =
+          stays ? known.getHoldersList() : bestHolders(known.getHoldersList(), found);
       if (relocate.getResume() || !holders.equals(known.getHoldersList())) {
         known.getOpenList().forEach(groups::seal);
         GroupRecord.Builder group = groups.edit(known.getId());
@@ -76,16 +84,20 @@ public final class Relocation {
     }
   }
 
-  /** The sort is stable, so a holder gives way only to a worker that has more. */
+  /** The sort is stable, so a holder gives way only to a worker with a better copy. */
   private static List<String> bestHolders(List<String> holders, Map<String, StoredGroup> found) {
     Set<String> candidates = new LinkedHashSet<>(holders);
     candidates.addAll(found.keySet());
     List<String> ranked = new ArrayList<>(candidates);
     ranked.sort(
-        Comparator.comparingLong(
-            worker -> -found.getOrDefault(worker, StoredGroup.getDefaultInstance()).getBytes()));
+        Comparator.comparingInt((String worker) -> -copyOn(worker, found).getMerit())
+            .thenComparingLong(worker -> -copyOn(worker, found).getBytes()));
     candidates.retainAll(ranked.subList(0, Groups.COPIES));
     return List.copyOf(candidates);
+  }
+
+  private static StoredGroup copyOn(String worker, Map<String, StoredGroup> found) {
+    return found.getOrDefault(worker, StoredGroup.getDefaultInstance());
   }
 
   private static int lastNumber(GroupRecord group, Map<String, StoredGroup> found) {

@@ -18,6 +18,7 @@ import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
+import roost.wire.proto.IdFloor;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Manifest;
@@ -98,7 +99,15 @@ final class LeaderService {
       // Its id must pass those that the workers remember.
       current.await(Controller::isReadyToPlace);
     }
-    return inTurn(current, complete.setFloor(current.ids().floor()), bulkOf(command));
+    IdFloor floor = command.hasSubmitJob() ? current.ids().floorOfJob() : current.ids().floor();
+    if (current.ids().hasLossToLog()) {
+      // The floor would hide the loss from the next leader.
+      throw Term.stillListening();
+    }
+    if (command.hasRelocate()) {
+      complete.getRelocateBuilder().setBlockHorizon(floor.getLeast().getBlock());
+    }
+    return inTurn(current, complete.setFloor(floor), bulkOf(command));
   }
 
   private static int bulkOf(Command command) {
@@ -153,13 +162,20 @@ final class LeaderService {
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {
-    leadership.term();
+    boolean unlogged = leadership.term().ids().hasLossToLog();
     try (View.Snapshot snapshot = log.readLatest()) {
       Manifest.Builder manifest = new Catalog(snapshot).manifest(request.getGroup());
+      boolean keepsAll =
+          unlogged || Restoration.hasLostChanges(snapshot) || Restoration.isFrozen(snapshot);
+      if (keepsAll && manifest.getLocation().getHoldersCount() == 0) {
+        // No heartbeat will tell of a resume in this group, so its worker must keep asking.
+        throw new RoostException(
+            ErrorCode.NOT_FOUND, "There is no placement group " + request.getGroup());
+      }
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))
           .setLocation(leadership.withHints(manifest.getLocation()))
-          .setDeleteDelayMillis((Restoration.isFrozen(snapshot) ? NEVER : deleteDelay).toMillis())
+          .setDeleteDelayMillis((keepsAll ? NEVER : deleteDelay).toMillis())
           .build();
     }
   }

@@ -31,6 +31,9 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     WorkerList.Builder workers = leadership.term().call(Controller::workers).toBuilder();
     try (View.Snapshot snapshot = log.readLocal()) {
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
+      if (Restoration.hasLostChanges(snapshot)) {
+        workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
+      }
       WorkerList list = workers.build();
       if (Restoration.isFrozen(snapshot)) {
         return list.toBuilder().setWriteObstacle(Restoration.WHY_FROZEN).build();

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import roost.consensus.View;
 import roost.meta.IdGuard;
 import roost.meta.MetaState;
+import roost.meta.Restoration;
 import roost.meta.blocks.Blocks;
 import roost.meta.leader.Controller;
 import roost.meta.liveness.Roster;
@@ -22,6 +23,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
+import roost.wire.proto.IdFloor;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.Upkeep;
 import roost.wire.rpc.Rpc;
@@ -154,8 +156,15 @@ final class Term implements AutoCloseable {
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {
-    if (ids.isSkipDue()) {
-      proposer.await(Command.newBuilder().setFloor(ids.floor()).setUpkeep(Upkeep.newBuilder()));
+    if (ids.hasLossToLog() || ids.isSkipDue()) {
+      // Read first: a skip would hide from the next leader what a worker has just shown.
+      IdFloor floor = ids.floor();
+      boolean lost = ids.hasLossToLog();
+      proposer.await(
+          Command.newBuilder().setFloor(floor).setUpkeep(Upkeep.newBuilder().setChangesLost(lost)));
+      if (lost && !ids.hasLossToLog()) {
+        LOG.error(Restoration.WHY_NOTHING_IS_DELETED);
+      }
     }
     onTick.run();
     Set<String> before = cutOff();
@@ -187,7 +196,11 @@ final class Term implements AutoCloseable {
     }
     proposer.await(
         Command.newBuilder()
-            .setUpkeep(Upkeep.newBuilder().setReap(REAPED_PER_ENTRY).setCount(COUNTED_PER_ENTRY)));
+            .setUpkeep(
+                Upkeep.newBuilder()
+                    .setReap(REAPED_PER_ENTRY)
+                    .setRecordFreed(true)
+                    .setCount(COUNTED_PER_ENTRY)));
     return true;
   }
 

@@ -2,13 +2,13 @@ package roost.store.reconcile;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import roost.store.reconcile.GroupPlanner.Copy;
 import roost.wire.RoostException;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Inventory;
+import roost.wire.proto.StoredGroup;
 
 /** Says which groups lie on the disks, for metadata that was restored from a backup. */
 record GroupInventory(ReconcileContext context) {
@@ -18,27 +18,25 @@ record GroupInventory(ReconcileContext context) {
     for (int group : GroupFolder.groupsIn(context.localWorker())) {
       SortedMap<Long, Copy> copies = new GroupFolder(context.localWorker(), group).list();
       if (!copies.isEmpty()) {
-        inventory
-            .addGroupsBuilder()
-            .setGroup(group)
-            .setBytes(liveBytes(group, copies))
-            .setLastBlock(copies.lastKey());
+        inventory.addGroups(describe(group, copies));
       }
     }
     return inventory.build();
   }
 
   /** Other bytes must not count: a large stale copy would displace one that has the files. */
-  private long liveBytes(int group, Map<Long, Copy> copies)
+  private StoredGroup.Builder describe(int group, SortedMap<Long, Copy> copies)
       throws IOException, InterruptedException {
-    long bytes = 0;
+    StoredGroup.Builder stored =
+        StoredGroup.newBuilder().setGroup(group).setLastBlock(copies.lastKey());
     for (BlockState block : blocksOf(group)) {
-      Copy copy = copies.get(block.getBlock());
-      if (copy != null) {
-        bytes += Range.bytes(Range.common(Range.live(block), List.of(new Range(0, copy.length()))));
+      long length = copies.getOrDefault(block.getBlock(), new Copy(0, false)).length();
+      long bytes = Range.bytes(Range.common(Range.live(block), List.of(new Range(0, length))));
+      if (bytes > 0) {
+        stored.addBlocks(block.getBlock()).addBlockBytes(bytes).setBytes(stored.getBytes() + bytes);
       }
     }
-    return bytes;
+    return stored;
   }
 
   private List<BlockState> blocksOf(int group) throws IOException, InterruptedException {
