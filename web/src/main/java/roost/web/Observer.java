@@ -11,8 +11,8 @@ import java.util.SortedMap;
 import roost.wire.Census;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
-import roost.wire.methods.MetaMethods;
 import roost.wire.methods.SchedulerMethods;
+import roost.wire.methods.WatchMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
@@ -84,9 +84,9 @@ final class Observer {
     if (census.workerList() != null) {
       found.setWorkers(census.workerList());
       try {
-        found.setHealth(ask(MetaMethods.HEALTH, NOTHING));
+        found.setHealth(ask(WatchMethods.LATEST_HEALTH, NOTHING));
       } catch (RoostException e) {
-        found.addWarnings("The blocks can't be counted just now. " + e.getMessage());
+        found.addProblems("The blocks can't be counted just now. " + e.getMessage());
       }
     }
     Findings.addTo(found);

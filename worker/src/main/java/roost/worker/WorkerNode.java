@@ -37,6 +37,7 @@ import roost.wire.rpc.RpcServer;
 import roost.worker.agent.SchedulerLink;
 import roost.worker.agent.TaskAgent;
 import roost.worker.runners.RunnerProcesses;
+import roost.worker.staging.FileThreads;
 import roost.worker.staging.StagingCache;
 
 /** A worker: the block store, the shuffle and the task agent behind one port and one throttle. */
@@ -104,14 +105,17 @@ public final class WorkerNode implements AutoCloseable {
     BlockStore store = BlockStore.start(self, disks, server, meta, throttle);
     parts.push(store::close);
 
-    Path scratch = folder.scratch(0);
     Shuffle shuffle =
         new Shuffle(self, folder, config.shuffleBytes(), config.slots(), meta, throttle);
     parts.push(shuffle);
     store.countAsFree(shuffle::evictableBytes);
+    store.countAsKeptInUse(shuffle::keptBytesInUse);
     shuffle.serveOn(server);
     StagingCache cache =
-        new StagingCache(scratch.resolve("staged"), self.getName().hashCode(), throttle);
+        new StagingCache(
+            folder.disks().stream().map(disk -> WorkerFolder.scratch(disk)).toList(),
+            self.getName().hashCode(),
+            throttle);
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
     RunnerProcesses runners =
         new RunnerProcesses(
@@ -126,7 +130,6 @@ public final class WorkerNode implements AutoCloseable {
     TaskAgent agent =
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),
-            scratch.resolve("jobs"),
             folder.disks().stream().map(WorkerFolder::tasks).toList(),
             shuffle,
             cache,
@@ -143,9 +146,8 @@ public final class WorkerNode implements AutoCloseable {
     eachSecond("evict staged files", cache::tick);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
     eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs()));
-    var _ = store.fenced().thenAcceptAsync(this::stop, Thread::startVirtualThread);
-    var _ =
-        disks.loss().thenAcceptAsync(lost -> startAgain(config, lost), Thread::startVirtualThread);
+    var _ = store.fenced().thenAcceptAsync(this::stop, FileThreads::start);
+    var _ = disks.loss().thenAcceptAsync(lost -> startAgain(config, lost), FileThreads::start);
   }
 
   /**
@@ -161,7 +163,7 @@ public final class WorkerNode implements AutoCloseable {
       while (!parts.isEmpty()) {
         Closeable part = parts.pop();
         // A part may wait for a hung disk for ever.
-        Thread.startVirtualThread(() -> IOUtils.closeQuietly(part)).join(PATIENCE_WITH_A_PART);
+        FileThreads.start(() -> IOUtils.closeQuietly(part)).join(PATIENCE_WITH_A_PART);
       }
       assemble(config, lostDisks);
     } catch (RoostException e) {
@@ -220,7 +222,7 @@ public final class WorkerNode implements AutoCloseable {
             Throttle.awaitTime(System.nanoTime() + TICK.toNanos());
           }
         };
-    parts.push(Thread.startVirtualThread(loop)::interrupt);
+    parts.push(FileThreads.start(loop)::interrupt);
   }
 
   private void stop(RoostException cause) {

@@ -63,7 +63,7 @@ final class MadeUpCluster implements AutoCloseable {
         });
     server.handle(MetaMethods.WORKERS, _ -> workers);
     server.handle(
-        MetaMethods.HEALTH,
+        WatchMethods.LATEST_HEALTH,
         _ ->
             Health.newBuilder()
                 .setBlocks(1_600_000)

@@ -31,6 +31,8 @@ final class HostedJob {
   record Staged(StagedFolder folder, String code) {}
 
   final long id;
+
+  /** Of its staged files, on any disk. */
   private final Path folder;
 
   /** Apart from the staged files, since the worker must create nothing where tasks can write. */
@@ -115,8 +117,8 @@ final class HostedJob {
         .build();
   }
 
-  List<Path> folders() {
-    return Stream.concat(Stream.of(folder), tasksFolders.stream()).toList();
+  List<Path> folders(StagingCache cache) {
+    return Stream.concat(cache.placesOf(folder).stream(), tasksFolders.stream()).toList();
   }
 
   boolean reducesOn(String worker) {

@@ -7,7 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import roost.shuffle.Shuffle;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
+import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.KeptQuestion;
@@ -28,7 +31,9 @@ import roost.worker.agent.HostedJob.Staged;
 import roost.worker.runners.Outbox;
 import roost.worker.runners.Runner;
 import roost.worker.runners.Supervisor;
+import roost.worker.staging.FileThreads;
 import roost.worker.staging.StagingCache;
+import roost.worker.staging.StagingRefusal;
 
 /**
  * Carries out the scheduler's orders through staging, the runners and the shuffle. Work goes on
@@ -38,7 +43,6 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private static final Logger LOG = LoggerFactory.getLogger(TaskAgent.class);
 
   private final Attach identity;
-  private final Path jobsFolder;
   private final List<Path> tasksFolders;
   private final Shuffle shuffle;
   private final StagingCache cache;
@@ -46,6 +50,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private final Supervisor supervisor;
   private final Map<Long, HostedJob> jobs = new ConcurrentSkipListMap<>();
   private final List<HostedJob> toRemove = new ArrayList<>();
+  private final List<Thread> stagings = new CopyOnWriteArrayList<>();
   private final Reporter reporter = new Reporter();
   private long jobsHosted;
   private boolean closed;
@@ -53,14 +58,12 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   /** {@code identity} holds the worker, its incarnation and its slots. */
   public TaskAgent(
       Attach identity,
-      Path jobsFolder,
       List<Path> tasksFolders,
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
       Function<Runner.Listener, Runner> runners) {
     this.identity = identity;
-    this.jobsFolder = jobsFolder;
     this.tasksFolders = tasksFolders;
     this.shuffle = shuffle;
     this.cache = cache;
@@ -115,7 +118,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       job =
           new HostedJob(
               setup,
-              jobsFolder.resolve(name),
+              Path.of("jobs", name),
               tasksFolders.stream().map(folder -> folder.resolve(name)).toList(),
               shuffle.open(id, reporter::send));
       jobs.put(id, job);
@@ -161,7 +164,8 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     if (!job.staging) {
       job.staging = true;
       boolean codeFirst = job.stagedCode == null && job.startsOnCodeAlone();
-      Thread.startVirtualThread(() -> stage(job, codeFirst));
+      stagings.removeIf(thread -> !thread.isAlive());
+      stagings.add(FileThreads.start(() -> stage(job, codeFirst)));
     }
   }
 
@@ -200,7 +204,12 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     job.staging = false;
     if (!job.forgotten) {
       LOG.warn("Job {}: cannot stage its files: {}", job.id, cause.toString());
-      supervisor.failUnstaged(job.id, "Cannot copy the job's files to the worker: " + cause);
+      if (cause instanceof StagingRefusal refusal) {
+        supervisor.failUnstaged(job.id, refusal.blame(), "" + refusal.getMessage());
+      } else {
+        supervisor.failUnstaged(
+            job.id, Blame.CLUSTER, "Cannot copy the job's files to the worker: " + cause);
+      }
     }
   }
 
@@ -209,13 +218,16 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     if (event.hasProgress()) {
       onProgress(runner, event);
     } else if (event.hasEnded()) {
-      HostedJob job = jobs.get(event.getEnded().getAttempt().getJob());
-      AttemptFailure damage =
-          job == null ? null : job.checkStagedFiles(event.getEnded().getAttempt());
-      AttemptFailure failure = event.getEnded().getFailure();
-      onRunnerEnded(
-          runner, event.getEnded(), damage == null && failure.getJarChanged() ? failure : damage);
+      CompletableFuture.runAsync(() -> checkAndEnd(runner, event.getEnded()), FileThreads::start)
+          .join();
     }
+  }
+
+  private void checkAndEnd(Runner runner, AttemptEnded ended) {
+    HostedJob job = jobs.get(ended.getAttempt().getJob());
+    AttemptFailure damage = job == null ? null : job.checkStagedFiles(ended.getAttempt());
+    AttemptFailure failure = ended.getFailure();
+    onRunnerEnded(runner, ended, damage == null && failure.getJarChanged() ? failure : damage);
   }
 
   private synchronized void onProgress(Runner runner, WorkerEvent event) {
@@ -270,7 +282,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   /** Removes the folders of ended jobs that nothing uses any more. */
   public void removeFolders() throws IOException {
     IOConsumer.forAll(
-        Trees::delete, takeRemovable().stream().flatMap(job -> job.folders().stream()));
+        Trees::delete, takeRemovable().stream().flatMap(job -> job.folders(cache).stream()));
   }
 
   private synchronized List<HostedJob> takeRemovable() {
@@ -290,10 +302,21 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     return job;
   }
 
+  /** Returns once no staging writes to the disks any more. */
   @Override
-  public synchronized void close() {
-    closed = true;
-    reporter.detach();
-    List.copyOf(jobs.keySet()).forEach(this::forget);
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      reporter.detach();
+      List.copyOf(jobs.keySet()).forEach(this::forget);
+    }
+    stagings.forEach(Thread::interrupt);
+    try {
+      for (Thread staging : stagings) {
+        staging.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -114,9 +114,9 @@ public final class Supervisor {
   }
 
   /** Ends a job's attempts that wait for its files. */
-  public void failUnstaged(long job, String message) {
+  public void failUnstaged(long job, Blame blame, String message) {
     select(each -> each.job() == job && (!runnable.containsKey(job) || !hasItsFiles(each)))
-        .forEach(attempt -> stop(attempt, Blame.CLUSTER, message));
+        .forEach(attempt -> stop(attempt, blame, message));
   }
 
   public void forget(long job) {

@@ -23,7 +23,7 @@ final class InParallel {
   static <T> void forEach(List<T> items, Semaphore permits, Step<T> step)
       throws IOException, InterruptedException {
     AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(FileThreads.FACTORY)) {
       for (int i = 0; i < items.size() && failure.get() == null; i++) {
         T item = items.get(i);
         permits.acquire();

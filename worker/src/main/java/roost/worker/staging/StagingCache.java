@@ -8,17 +8,22 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
+import roost.folders.Room;
 import roost.throttle.Throttle;
+import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
 
 /**
  * One copy on this machine of each file that jobs stage, keyed by its extents, which never change.
- * Jobs see hard links to the copies. Thread-safe.
+ * Jobs see hard links to the copies, so one job's files all lie on one disk. Thread-safe.
  */
 public final class StagingCache {
   private static final int UNUSED_SECONDS = 120;
@@ -26,33 +31,52 @@ public final class StagingCache {
   private static final int FILES_AT_ONCE = 4;
   private static final int CHUNKS_AT_ONCE = 6;
 
-  private final Path folder;
+  private static final int LONGEST_NAME_BYTES = 255;
+
+  private record Key(Path disk, FileData data) {}
+
+  private final List<Path> disks;
+  private final ToLongFunction<Path> freeBytes;
   private final int rotation;
   private final Throttle throttle;
   private final Semaphore transfers = new Semaphore(CHUNKS_AT_ONCE, true);
   private final AtomicLong copies = new AtomicLong();
-  private final Map<FileData, Entry> entries = new HashMap<>();
+  private final Map<Key, Entry> entries = new HashMap<>();
 
-  /** {@code rotation} is any number that differs between machines. */
-  public StagingCache(Path folder, int rotation, Throttle throttle) throws IOException {
-    this.folder = Files.createDirectories(folder);
+  /**
+   * @param disks a folder on each disk
+   * @param rotation any number that differs between machines
+   */
+  public StagingCache(List<Path> disks, int rotation, Throttle throttle) {
+    this(disks, rotation, throttle, Room::freeBytes);
+  }
+
+  StagingCache(List<Path> disks, int rotation, Throttle throttle, ToLongFunction<Path> freeBytes) {
+    this.disks = disks;
+    this.freeBytes = freeBytes;
     this.rotation = rotation;
     this.throttle = throttle;
   }
 
-  /** Makes a new folder with the files in it. They stay cached until the result is closed. */
-  public StagedFolder stage(List<NamedFile> files, Path target, FileSource source)
+  /**
+   * Makes a new folder with the files in it. They stay cached until the result is closed.
+   *
+   * @param name the folder's path on whichever disk it gets
+   */
+  public StagedFolder stage(List<NamedFile> files, Path name, FileSource source)
       throws IOException, InterruptedException {
-    Files.createDirectories(target);
+    requireLocalNames(files);
+    Path disk = diskFor(files.stream().map(NamedFile::getData).distinct().toList());
+    Path target = Files.createDirectories(disk.resolve(name));
     Map<Path, LocalCopy> links = new ConcurrentHashMap<>();
-    Runnable unpin = () -> files.forEach(file -> pin(file.getData(), -1));
-    files.forEach(file -> pin(file.getData(), 1));
+    Runnable unpin = () -> files.forEach(file -> pin(disk, file, -1));
+    files.forEach(file -> pin(disk, file, 1));
     try {
       InParallel.forEach(
           files,
           new Semaphore(FILES_AT_ONCE),
           file -> {
-            LocalCopy copy = pin(file.getData(), 0).goodCopy(source);
+            LocalCopy copy = pin(disk, file, 0).goodCopy(source);
             Path link = target.resolve(Path.of(file.getPath()).getFileName());
             links.put(Files.createLink(link, copy.path()), copy);
           });
@@ -63,8 +87,67 @@ public final class StagingCache {
     return new StagedFolder(target, links, unpin);
   }
 
-  private synchronized Entry pin(FileData data, int change) {
-    Entry entry = entries.computeIfAbsent(data, Entry::new);
+  /** Everywhere that a folder of this name may lie. */
+  public List<Path> placesOf(Path name) {
+    return disks.stream().map(disk -> disk.resolve(name)).toList();
+  }
+
+  private static void requireLocalNames(List<NamedFile> files) throws StagingRefusal {
+    for (NamedFile file : files) {
+      int bytes = file.getPathBytes().size();
+      if (bytes > LONGEST_NAME_BYTES) {
+        throw new StagingRefusal(
+            Blame.INPUT,
+            "A reference's name may have %d bytes, since tasks open it as a local file. Rename this one of %d: %s"
+                .formatted(LONGEST_NAME_BYTES, bytes, file.getPath()));
+      }
+    }
+  }
+
+  /** Unused copies give way if the files fit nowhere else. */
+  private Path diskFor(List<FileData> files) throws IOException {
+    Optional<Path> disk = findDisk(files);
+    if (disk.isEmpty()) {
+      remove(evict(0));
+      disk = findDisk(files);
+    }
+    return disk.orElseThrow(
+        () ->
+            new StagingRefusal(
+                Blame.SPACE,
+                "No disk of the worker has room for the job's files, of %,d bytes"
+                    .formatted(files.stream().mapToLong(FileData::getSize).sum())));
+  }
+
+  /**
+   * Of the disks with room, the one that has most of the bytes, and then the first uncrowded one.
+   */
+  private Optional<Path> findDisk(List<FileData> files) {
+    record Choice(Path disk, long lacking, long free) {}
+    List<Choice> choices =
+        disks.stream()
+            .map(disk -> new Choice(disk, lackingBytes(disk, files), freeBytes.applyAsLong(disk)))
+            .toList();
+    long least = choices.stream().mapToLong(Choice::free).max().orElse(0) / Room.CROWDED_FACTOR;
+    return choices.stream()
+        .filter(choice -> choice.free > choice.lacking)
+        .min(Comparator.comparingLong(Choice::lacking).thenComparing(choice -> choice.free < least))
+        .map(Choice::disk);
+  }
+
+  private synchronized long lackingBytes(Path disk, List<FileData> files) {
+    return files.stream()
+        .filter(data -> !isHereOrComing(entries.get(new Key(disk, data))))
+        .mapToLong(FileData::getSize)
+        .sum();
+  }
+
+  private static boolean isHereOrComing(@Nullable Entry entry) {
+    return entry != null && (entry.pins > 0 || entry.copy != null);
+  }
+
+  private synchronized Entry pin(Path disk, NamedFile file, int change) {
+    Entry entry = entries.computeIfAbsent(new Key(disk, file.getData()), Entry::new);
     entry.pins += change;
     entry.unusedSeconds = 0;
     return entry;
@@ -72,21 +155,23 @@ public final class StagingCache {
 
   /** Removes copies that have gone unused for too long, or take too much room. Call each second. */
   public void tick() throws IOException {
-    for (Entry entry : evict()) {
-      entry.remove();
-    }
+    remove(evict(UNUSED_SECONDS));
   }
 
-  private synchronized List<Entry> evict() {
+  private static void remove(List<Entry> evicted) throws IOException {
+    IOConsumer.forAll(Entry::remove, evicted);
+  }
+
+  private synchronized List<Entry> evict(int afterSeconds) {
     List<Entry> unused = new ArrayList<>(entries.values());
     unused.removeIf(entry -> entry.pins > 0);
     unused.sort(Comparator.comparingInt(entry -> entry.unusedSeconds));
     List<Entry> evicted = new ArrayList<>();
     long bytes = 0;
     for (Entry entry : unused) {
-      bytes += entry.data.getSize();
-      if (++entry.unusedSeconds > UNUSED_SECONDS || bytes > MOST_UNUSED_BYTES) {
-        entries.remove(entry.data);
+      bytes += entry.key.data.getSize();
+      if (++entry.unusedSeconds > afterSeconds || bytes > MOST_UNUSED_BYTES) {
+        entries.remove(entry.key);
         evicted.add(entry);
       }
     }
@@ -95,13 +180,13 @@ public final class StagingCache {
 
   /** Its own lock guards the copy, and the cache's lock the counts. */
   private final class Entry {
-    final FileData data;
+    final Key key;
     int pins;
     int unusedSeconds;
-    private @Nullable LocalCopy copy;
+    private volatile @Nullable LocalCopy copy;
 
-    Entry(FileData data) {
-      this.data = data;
+    Entry(Key key) {
+      this.key = key;
     }
 
     synchronized LocalCopy goodCopy(FileSource source) throws IOException, InterruptedException {
@@ -109,8 +194,9 @@ public final class StagingCache {
         return copy;
       }
       remove();
+      Path folder = Files.createDirectories(key.disk.resolve("staged"));
       LocalCopy fresh =
-          new LocalCopy(data, folder.resolve("" + copies.incrementAndGet()), throttle);
+          new LocalCopy(key.data, folder.resolve("" + copies.incrementAndGet()), throttle);
       try {
         fresh.download(source, rotation, transfers);
       } catch (IOException | InterruptedException e) {

@@ -66,6 +66,7 @@ class TaskAgentTest {
   private final Runner runner = new QueueRunner();
   private final JobSpec.Builder spec = JobSpec.newBuilder();
   private volatile boolean referenceReadable = true;
+  private String referenceName = "reference";
   private RpcServer paused;
   private RpcServer scheduler;
   private TaskAgent agent;
@@ -89,7 +90,6 @@ class TaskAgentTest {
     agent =
         new TaskAgent(
             Attach.newBuilder().setSlots(2).build(),
-            folder.resolve("jobs"),
             List.of(folder.resolve("tasks"), folder.resolve("more-tasks")),
             new Shuffle(
                 WorkerInfo.getDefaultInstance(),
@@ -98,7 +98,7 @@ class TaskAgentTest {
                 2,
                 new MetaClient(rpc, List.of(scheduler.address())),
                 Throttle.NONE),
-            new StagingCache(folder.resolve("staged"), 0, Throttle.NONE),
+            new StagingCache(List.of(folder), 0, Throttle.NONE),
             this::readReference,
             _ -> runner);
     link = new SchedulerLink(rpc, List.of(paused.address(), scheduler.address()), agent);
@@ -246,6 +246,15 @@ class TaskAgentTest {
   }
 
   @Test
+  void aReferenceWhoseNameNoDiskTakesFailsTheJob() throws Exception {
+    referenceName = "é".repeat(128);
+    setUpAndLaunch(0);
+
+    assertThat(ended().getFailure())
+        .matches(f -> f.getBlame() == Blame.INPUT && f.getMessage().contains("255 bytes"));
+  }
+
+  @Test
   void aKeptPipelinesMapRunsWhileItsReferenceCannotBeRead() throws Exception {
     referenceReadable = false;
     spec.setKeptForm("form").addReferences("/reference");
@@ -296,7 +305,7 @@ class TaskAgentTest {
   private void setUpAndLaunch(int... tasks) {
     JobSetup.Builder setup = JobSetup.newBuilder();
     setup.getJobBuilder().setSpec(spec);
-    var reference = setup.getJobBuilder().setId(JOB).addStagedBuilder().setPath("reference");
+    var reference = setup.getJobBuilder().setId(JOB).addStagedBuilder().setPath(referenceName);
     reference.getDataBuilder().setSize(REFERENCE_BYTES);
     order(SchedulerOrder.newBuilder().setSetup(setup));
     for (int task : tasks) {

@@ -63,7 +63,7 @@ class SupervisorTest {
     supervisor.admit(new RunnableJob(job, ""));
     assertThat(runner(0).tasksRun()).containsExactly(1, 2, 0);
 
-    supervisor.failUnstaged(1, "no copy");
+    supervisor.failUnstaged(1, Blame.CLUSTER, "no copy");
     assertThat(ends).hasSize(1);
   }
 

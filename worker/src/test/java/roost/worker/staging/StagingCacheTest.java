@@ -1,6 +1,7 @@
 package roost.worker.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
@@ -8,13 +9,17 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.throttle.Throttle;
+import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
 
@@ -23,12 +28,19 @@ class StagingCacheTest {
 
   @TempDir Path folder;
   private final AtomicLong bytesRead = new AtomicLong();
+  private final Map<Path, Long> free = new HashMap<>();
   private StagingCache cache;
   private int jobs;
 
   @BeforeEach
   void makeCache() throws IOException {
-    cache = new StagingCache(folder.resolve("cache"), -5, Throttle.NONE);
+    cache =
+        new StagingCache(
+            List.of(folder, folder.resolve("second")),
+            -5,
+            Throttle.NONE,
+            disk -> free.getOrDefault(disk, 0L));
+    free.put(folder, Long.MAX_VALUE);
   }
 
   @Test
@@ -91,11 +103,11 @@ class StagingCacheTest {
   void aCopyGoesSoonAfterItsLastJob() throws Exception {
     StagedFolder staged = stage(1000);
     tick(600);
-    assertThat(folder.resolve("cache")).isNotEmptyDirectory();
+    assertThat(folder.resolve("staged")).isNotEmptyDirectory();
 
     staged.close();
     tick(600);
-    assertThat(folder.resolve("cache")).isEmptyDirectory();
+    assertThat(folder.resolve("staged")).isEmptyDirectory();
   }
 
   @Test
@@ -106,10 +118,10 @@ class StagingCacheTest {
         };
 
     assertThatIOException()
-        .isThrownBy(() -> cache.stage(files(LARGE), folder.resolve("job"), broken))
+        .isThrownBy(() -> cache.stage(files(LARGE), Path.of("job"), broken))
         .withMessage("no live copy");
 
-    assertThat(folder.resolve("cache")).isEmptyDirectory();
+    assertThat(folder.resolve("staged")).isEmptyDirectory();
     assertThat(stage(LARGE).changedFile()).isEmpty();
   }
 
@@ -121,11 +133,40 @@ class StagingCacheTest {
     assertThat(staged.changedFile()).contains("reference");
   }
 
+  @Test
+  void filesGoToADiskWithRoomAndAreFoundThereAgain() throws Exception {
+    free.putAll(Map.of(folder, LARGE - 1L, folder.resolve("second"), LARGE + 1L));
+    assertThat(stage(LARGE).path()).startsWith(folder.resolve("second"));
+
+    free.putAll(Map.of(folder, Long.MAX_VALUE, folder.resolve("second"), 1L));
+    stage(LARGE);
+    assertThat(bytesRead).hasValue(LARGE);
+  }
+
+  @Test
+  void filesThatFitNowhereAreBlamedOnSpaceOnceUnusedCopiesHaveGone() throws Exception {
+    stage(100).close();
+    free.put(folder, LARGE - 1L);
+
+    assertThatExceptionOfType(StagingRefusal.class)
+        .isThrownBy(() -> stage(LARGE))
+        .matches(refusal -> refusal.blame() == Blame.SPACE);
+    assertThat(folder.resolve("staged")).isEmptyDirectory();
+  }
+
+  @Test
+  void noVirtualThreadWaitsForTheDisk() throws Exception {
+    List<Thread> writers = new CopyOnWriteArrayList<>();
+    cache.stage(files(LARGE), Path.of("job"), (_, _, _) -> writers.add(Thread.currentThread()));
+
+    assertThat(writers).isNotEmpty().noneMatch(Thread::isVirtual);
+  }
+
   private StagedFolder stage(int size) throws Exception {
     byte[] content = content(size);
     return cache.stage(
         files(size),
-        folder.resolve("job" + jobs++),
+        Path.of("job" + jobs++),
         (_, position, into) -> {
           System.arraycopy(content, (int) position, into, 0, into.length);
           bytesRead.addAndGet(into.length);
