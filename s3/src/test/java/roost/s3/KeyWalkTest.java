@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 import roost.wire.proto.Entry;
 
 class KeyWalkTest {
@@ -21,6 +22,7 @@ class KeyWalkTest {
   private final Map<String, NavigableMap<String, Entry>> folders = new HashMap<>();
   private final List<String> files = new ArrayList<>();
   private int entriesRead;
+  private int calls;
 
   @Test
   void pagesJoinIntoWhatSortingAllKeysGives() throws IOException {
@@ -64,6 +66,17 @@ class KeyWalkTest {
     }
   }
 
+  @Test
+  @KnownBug("a listing makes a call for each level of a deep path, and each walks from the root")
+  void aDeepPathTakesFewCalls() throws IOException {
+    for (int depth = 0; depth < 300; depth++) {
+      add("d/".repeat(depth), "d", true);
+    }
+    add("d/".repeat(300), "file", false);
+    assertThat(keys("", "", "", 10)).hasSize(1);
+    assertThat(calls).isLessThan(100);
+  }
+
   private List<String> expected(String prefix, String delimiter, String after) {
     List<String> keys = new ArrayList<>(files);
     if (!delimiter.isEmpty()) {
@@ -101,6 +114,7 @@ class KeyWalkTest {
     NavigableMap<String, Entry> folder = folders.get(path.replaceAll("/+", "/"));
     List<Entry> page =
         folder == null ? List.of() : folder.tailMap(from).values().stream().limit(most).toList();
+    calls++;
     entriesRead += page.size();
     return page;
   }

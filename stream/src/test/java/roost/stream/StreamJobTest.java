@@ -201,6 +201,12 @@ class StreamJobTest {
   }
 
   @Test
+  @KnownBug("a background process that sleeps for a second is taken for an idle daemon, and killed")
+  void theOutputOfASleepingBackgroundProcessIsHeard() throws IOException {
+    assertThat(task.map(mapOnly("{ sleep 5; echo late; } &"))).isEqualTo("late\n");
+  }
+
+  @Test
   void takingInputIsProgress() throws IOException {
     task.map(mapOnly("cat >/dev/null"));
 

@@ -160,7 +160,8 @@ public final class Workers {
         return worker;
       }
     }
-    if (node != null) {
+    // One that was there before has been drained and forgotten, and the client goes on without it.
+    if (node != null && snapshot == null) {
       throw new RoostException(
           ErrorCode.INVALID,
           "The cluster has no worker named '" + node + "'. `roost cluster status` lists them.");
