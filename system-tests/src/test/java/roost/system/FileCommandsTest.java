@@ -87,8 +87,11 @@ class FileCommandsTest {
       Files.createFile(work.resolve("f" + i));
     }
     String path = ("/" + "n".repeat(999)).repeat(9);
-    cluster.ok("put", work, path);
-    cluster.ok("put", "--resume", work, path);
+    // Only an analyst's messages have the lower limit.
+    Path analyst = scratch.resolve("ann.conf");
+    cluster.ok("credential", "ann", analyst);
+    cluster.ok("put", "--conf", analyst, work, path);
+    cluster.ok("put", "--conf", analyst, "--resume", work, path);
     assertThat(cluster.ok("du", "--json", path).json().get("files").getAsInt()).isEqualTo(2100);
   }
 
