@@ -188,7 +188,7 @@ public final class KeptShuffle {
 
   /** Discards an inherited lot. Its jobs pull again only what they need. */
   boolean shedLot() {
-    for (Lot lot : inheritedLots) {
+    for (Lot lot : List.copyOf(inheritedLots)) {
       if (inheritedLots.remove(lot)) {
         lot.discard();
         return true;

@@ -50,7 +50,8 @@ record HeldBatch(SavedBatch described, byte @Nullable [] bytes, @Nullable Shuffl
       return described.getIndex();
     }
     ByteBuffer index = read(described.getBytes(), described.getIndexBytes(), traffic);
-    if (Checksums.of(index.array(), 0, index.limit()) != described.getIndexChecksum()) {
+    if (Checksums.of(index.array(), index.arrayOffset(), index.limit())
+        != described.getIndexChecksum()) {
       throw new RoostException(ErrorCode.CORRUPT, "The index of a batch fails its checksum");
     }
     return BatchIndex.parseFrom(index);
