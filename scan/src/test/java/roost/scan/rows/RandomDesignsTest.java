@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.api.BadInputException;
+import roost.testing.KnownBug;
 
 /**
  * Holds every row of random designs to its accuracy. Try others with -Dseed, -Ddesigns, -Dsamples.
@@ -33,6 +34,19 @@ class RandomDesignsTest {
   @Test
   void firthsFitGoesOnPastASaddle() throws IOException {
     assertRowsMatch(501_943, 1500);
+  }
+
+  @Test
+  @KnownBug("P of a dosage with about one minor allele is below that of the test's saddlepoint")
+  void tinyDosagesInASmallStudy() throws IOException {
+    assertRowsMatch(601_959, 400);
+    assertRowsMatch(605_006, 400);
+  }
+
+  @Test
+  void strongEffectsInASmallStudy() throws IOException {
+    assertRowsMatch(603_181, 400);
+    assertRowsMatch(604_329, 400);
   }
 
   private void assertRowsMatch(long seed, int samples) throws IOException {
