@@ -41,6 +41,7 @@ public final class StatusCommand implements Callable<Integer> {
   private static final String DRAINED = "drained";
   private static final String SILENT = "silent";
   private static final String HUNG = "hung";
+  private static final String CUT_OFF = "cut off";
 
   @Mixin ConfOption conf = new ConfOption();
 
@@ -135,7 +136,7 @@ public final class StatusCommand implements Callable<Integer> {
             + (worker.getUnsteady() ? "; keeps coming and going" : "")
             + (info.getCutOff() ? "; cut off from other workers" : "")
             + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());
-    String state = worker.getCaughtUp() ? READY : CATCHING_UP;
+    String state = info.getCutOff() ? CUT_OFF : worker.getCaughtUp() ? READY : CATCHING_UP;
     return new Row(info.getName(), info.getRack(), info.getAddress(), state, space);
   }
 
