@@ -7,9 +7,8 @@
 **Cause.** A client's list of addresses was fixed at its start. It followed a hint to the leader, and kept nothing.
 
 **Fix.** Every client asks a member for the moves each 5 s (`MemberList`), also while idle: one that asked only after a failure could find nobody left.
+A worker hands the present list to its link to the scheduler, to new runners, and to itself when it starts again without a disk.
 
-**What is left.** A worker still gives its first list to new runners, to its link to the scheduler, which learns only from hints, and to itself when it starts again without a disk.
-
-**Test.** `MetaClientTest.anIdleClientOutlivesEveryAddressThatItWasGiven`.
+**Test.** `MetaClientTest.anIdleClientOutlivesEveryAddressThatItWasGiven`. The worker's part has no test of its own.
 
 **Cost.** A small call from each client every 5 s, and an idle client keeps one connection.

@@ -61,7 +61,7 @@ public final class WorkerNode implements AutoCloseable {
     LOG.info("Starting {}", config);
     WorkerNode node = new WorkerNode();
     try {
-      node.assemble(config, Map.of());
+      node.assemble(config, config.metaAddresses(), Map.of());
       return node;
     } catch (IOException | InterruptedException | RuntimeException e) {
       IOUtils.closeQuietly(node::close, e::addSuppressed);
@@ -76,7 +76,7 @@ public final class WorkerNode implements AutoCloseable {
     return stopped;
   }
 
-  private void assemble(WorkerConfig config, Map<Path, String> lostDisks)
+  private void assemble(WorkerConfig config, List<String> members, Map<Path, String> lostDisks)
       throws IOException, InterruptedException {
     DiskSet disks = DiskSet.acquire(config.folders(), config.name(), lostDisks);
     parts.push(disks);
@@ -101,7 +101,7 @@ public final class WorkerNode implements AutoCloseable {
             .setMachine(config.machine())
             .setAddress(config.advertise().isEmpty() ? server.address() : config.advertise())
             .build();
-    MetaClient meta = new MetaClient(rpc, config.metaAddresses());
+    MetaClient meta = new MetaClient(rpc, members);
     BlockStore store = BlockStore.start(self, disks, server, meta, throttle);
     parts.push(store::close);
 
@@ -121,7 +121,10 @@ public final class WorkerNode implements AutoCloseable {
         new RunnerProcesses(
             config.confinement().around(config.runnerCommand(), folder),
             config.memory().runnersBytes(),
-            runnerConfig(config, self, folder, budgets),
+            () ->
+                runnerConfig(config, self, folder, budgets).toBuilder()
+                    .addAllMetaAddresses(meta.members())
+                    .build(),
             server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
@@ -140,21 +143,27 @@ public final class WorkerNode implements AutoCloseable {
 
     server.start();
     store.startReporting();
-    parts.push(new SchedulerLink(rpc, config.metaAddresses(), agent)::close);
+    SchedulerLink link = new SchedulerLink(rpc, members, agent);
+    parts.push(link::close);
+    eachSecond("follow moved metadata nodes", () -> link.tryAlso(meta.members()));
     eachSecond("supervise tasks", agent::tick);
     eachSecond("remove ended jobs' folders", agent::removeFolders);
     eachSecond("evict staged files", cache::tick);
     eachSecond("keep uncommitted output", () -> keep(agent.blocksToKeep(), meta));
     eachSecond("use idle time", () -> countIdleSecond(agent.hasJobs()));
     var _ = store.fenced().thenAcceptAsync(this::stop, FileThreads::start);
-    var _ = disks.loss().thenAcceptAsync(lost -> startAgain(config, lost), FileThreads::start);
+    var _ =
+        disks
+            .loss()
+            .thenAcceptAsync(lost -> startAgain(config, meta.members(), lost), FileThreads::start);
   }
 
   /**
    * A new incarnation recovers as from any restart: its open blocks are sealed, its tasks run
    * again, and it fetches the blocks that it lacks. So no other part has to know that disks fail.
    */
-  private synchronized void startAgain(WorkerConfig config, Map<Path, String> lostDisks) {
+  private synchronized void startAgain(
+      WorkerConfig config, List<String> members, Map<Path, String> lostDisks) {
     if (parts.isEmpty()) {
       return;
     }
@@ -165,7 +174,7 @@ public final class WorkerNode implements AutoCloseable {
         // A part may wait for a hung disk for ever.
         FileThreads.start(() -> IOUtils.closeQuietly(part)).join(PATIENCE_WITH_A_PART);
       }
-      assemble(config, lostDisks);
+      assemble(config, members, lostDisks);
     } catch (RoostException e) {
       stop(e);
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -179,7 +188,6 @@ public final class WorkerNode implements AutoCloseable {
     return RunnerConfig.newBuilder()
         .setSecret(config.security().taskCredential().secretText())
         .setTls(config.security().tls().on())
-        .addAllMetaAddresses(config.metaAddresses())
         .setWorker(self)
         .addAllDisks(folder.disks().stream().map(Path::toString).toList())
         .setBudgetFile(budgets.path().toString())

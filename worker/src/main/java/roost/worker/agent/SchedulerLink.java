@@ -53,6 +53,11 @@ public final class SchedulerLink implements AutoCloseable {
   public SchedulerLink(Rpc rpc, List<String> members, Agent agent) {
     this.rpc = rpc;
     this.agent = agent;
+    tryAlso(members);
+  }
+
+  /** Takes up members that have moved. */
+  public void tryAlso(List<String> members) {
     members.forEach(this::startTrying);
   }
 

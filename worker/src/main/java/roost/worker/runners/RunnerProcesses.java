@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
 import roost.wire.methods.RunnerMethods;
@@ -20,7 +21,7 @@ import roost.wire.rpc.RpcServer;
 public final class RunnerProcesses implements AutoCloseable {
   private final List<String> command;
   private final long memoryBytes;
-  private final RunnerConfig template;
+  private final Supplier<RunnerConfig> templates;
   private final Map<Long, RunnerProcess> live = new ConcurrentHashMap<>();
   private final ExecutorService lives = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -31,15 +32,16 @@ public final class RunnerProcesses implements AutoCloseable {
    * @param memoryBytes for all runners together
    */
   public RunnerProcesses(
-      List<String> command, long memoryBytes, RunnerConfig template, RpcServer server) {
+      List<String> command, long memoryBytes, Supplier<RunnerConfig> templates, RpcServer server) {
     this.command = command;
     this.memoryBytes = memoryBytes;
-    this.template = template;
+    this.templates = templates;
     server.stream(RunnerMethods.ATTACH, this::attach);
   }
 
   public Runner start(Runner.Listener listener) {
     long id = ids.incrementAndGet();
+    RunnerConfig template = templates.get();
     RunnerProcess runner =
         new RunnerProcess(template.toBuilder().setRunner(id).build(), memoryBytes, listener);
     live.put(id, runner);

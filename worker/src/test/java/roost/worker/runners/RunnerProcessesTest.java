@@ -79,7 +79,7 @@ class RunnerProcessesTest implements Runner.Listener {
 
   private Runner start(String script) {
     RunnerConfig config = RunnerConfig.newBuilder().setSecret(SECRET).build();
-    processes = new RunnerProcesses(List.of("sh", "-c", script), 1 << 30, config, server);
+    processes = new RunnerProcesses(List.of("sh", "-c", script), 1 << 30, () -> config, server);
     return processes.start(this);
   }
 
