@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -149,6 +150,29 @@ class IdsTest {
     assertThat(next.ids.hasLossToLog()).isFalse();
 
     next.hear("b", Heartbeat.newBuilder().setAppliedIndex(lost.log.state.lastIndex()));
+
+    assertThat(next.ids.hasLossToLog()).isTrue();
+  }
+
+  @Test
+  @KnownBug("workers learn of a commit only with their next report")
+  void theLossOfACommitSinceTheWorkersLastReportShows() throws RoostException {
+    Leader lost = new Leader(TestLog.withBlock());
+    Leader next = new Leader(TestLog.withBlock());
+    lost.open("a");
+    Heartbeat.Builder known = lost.knowledge();
+    // The same history up to here.
+    next.log.run(
+        Command.newBuilder()
+            .setFloor(lost.ids.floor())
+            .setOpenBlock(
+                OpenBlock.newBuilder()
+                    .setHead("a")
+                    .setIncarnation(next.log.incarnation("a"))
+                    .addAllMembers(WORKERS)));
+    lost.log.put("/lost");
+
+    next.hear("a", known);
 
     assertThat(next.ids.hasLossToLog()).isTrue();
   }

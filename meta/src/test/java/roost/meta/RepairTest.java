@@ -17,8 +17,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import roost.meta.TestCluster.Worker;
 import roost.meta.repair.Repair;
 import roost.meta.stored.GroupRecord;
+import roost.testing.KnownBug;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.GroupStep;
+import roost.wire.proto.OpenBlock;
 
 class RepairTest {
   private static TestCluster loaded(int racks, int each, int blocksEach) throws IOException {
@@ -133,6 +135,29 @@ class RepairTest {
 
     assertThat(cluster.group(1).getHoldersList()).isEqualTo(group.getHoldersList());
     assertThat(cluster.health().getMissing()).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug("a block that no live worker has keeps its group's other blocks at two copies")
+  void theOtherBlocksOfItsGroupGetTheirThirdCopy() throws IOException {
+    TestCluster cluster = loaded(4, 3, 0);
+    GroupRecord group = cluster.write("r1w1");
+    long missing = cluster.log.block;
+    cluster.log.openBlock(
+        OpenBlock.newBuilder()
+            .setHead("r1w1")
+            .setIncarnation(cluster.log.incarnation("r1w1"))
+            .addAllMembers(group.getHoldersList())
+            .build());
+    cluster.log.put("/sound");
+    cluster.stop("r1w1");
+    cluster.workers.values().forEach(worker -> worker.damaged.add(missing));
+    cluster.run(4);
+    cluster.workers.get(cluster.group(1).getJoining()).copies.put(1, cluster.group(1).getEpoch());
+
+    cluster.run(10 * REPAIR_SECONDS);
+
+    assertThat(cluster.health().getUnderReplicated()).isZero();
   }
 
   @Test
