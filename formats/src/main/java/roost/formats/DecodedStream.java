@@ -1,20 +1,23 @@
 package roost.formats;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdIOException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.MemoryLimitException;
 import roost.api.BadInputException;
 
 /**
  * Decodes with a library, and tells its two kinds of failure apart: damaged data is {@link
  * BadInputException bad input}, whereas a failed read of the stored bytes may be retried.
  */
-public final class DecodedStream extends InputStream {
+final class DecodedStream extends InputStream {
   /** Starts decoding a stream. */
   @FunctionalInterface
-  public interface Decoder {
+  interface Decoder {
     InputStream open(InputStream stored) throws IOException;
   }
 
@@ -24,7 +27,7 @@ public final class DecodedStream extends InputStream {
   private final String format;
   private @Nullable InputStream decoded;
 
-  public DecodedStream(InputStream stored, Decoder decoder, String path, String format) {
+  DecodedStream(InputStream stored, Decoder decoder, String path, String format) {
     this.stored = stored;
     this.decoder = decoder;
     this.path = path;
@@ -47,12 +50,24 @@ public final class DecodedStream extends InputStream {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (IOException e) {
+      if (needsTooMuchMemory(e)) {
+        throw new BadInputException(
+            "Cannot read %s: its %s data needs a window of over 128 MiB. Compress it with a smaller one, or hand it to a command unchanged with roost stream --whole-file."
+                .formatted(path, format),
+            e);
+      }
       String detail = e.getMessage() == null ? "" : " (" + e.getMessage() + ")";
       throw new BadInputException(
           "Cannot read %s: its %s data is damaged or cut short%s. Replace it with a good copy."
               .formatted(path, format, detail),
           e);
     }
+  }
+
+  private static boolean needsTooMuchMemory(IOException failure) {
+    return failure instanceof MemoryLimitException
+        || (failure instanceof ZstdIOException zstd
+            && zstd.getErrorCode() == Zstd.errFrameParameterWindowTooLarge());
   }
 
   @Override

@@ -92,7 +92,8 @@ final class GzipMember {
     position -= inflater.getRemaining();
     if (stored.number(position, 4) != (int) crc.getValue()
         || stored.number(position + 4, 4) != (int) inflater.getBytesWritten()) {
-      throw stored.bad("the gzip member that ends at byte " + position + " fails its CRC check");
+      throw stored.bad(
+          "the gzip member that ends at byte " + position + " is damaged: it fails its CRC check");
     }
     position += 8;
     inMember = false;

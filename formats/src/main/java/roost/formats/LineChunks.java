@@ -62,6 +62,7 @@ public final class LineChunks implements AutoCloseable {
   private int readBytes;
   private boolean inForeignLine;
   private boolean atFileStart;
+  private boolean judgeDecoded;
   private boolean newlineAdded;
   private boolean closed;
 
@@ -112,7 +113,7 @@ public final class LineChunks implements AutoCloseable {
     open(split, split.start(), split.end());
   }
 
-  /** The same, and also decodes bzip2, xz and zstd. Refuses other compression that it knows. */
+  /** The same, and also decodes bzip2, xz and zstd. Refuses what it knows to be no text. */
   public void openAnyCompression(Split split) throws IOException {
     open(split, split.start(), Math.min(split.end(), split.fileSize()), USUAL_CAPACITY, true);
   }
@@ -134,6 +135,7 @@ public final class LineChunks implements AutoCloseable {
     startOver(from == 0);
     newlineAdded = false;
     source = opener.open(split, from, to, text, readBytes, anyCompression);
+    judgeDecoded = anyCompression && !(source instanceof PlainSource);
   }
 
   /** Moves to the next chunk, which overwrites the last. */
@@ -141,6 +143,9 @@ public final class LineChunks implements AutoCloseable {
     start = end;
     while (source != null && start == end) {
       readMore(source);
+    }
+    if (atFileStart && judgeDecoded) {
+      NotText.refuseDecoded(path, text, newlineAdded ? filled - 1 : filled);
     }
     if (atFileStart
         && end - start > 3

@@ -21,7 +21,8 @@ final class SourceOpener implements AutoCloseable {
    * Opens a range of the file, or returns null if it can own no line.
    *
    * @param text where the caller's first read will go, so that a small file is read only once
-   * @param anyCompression if false, compression other than gzip is not looked for
+   * @param anyCompression if false, compression other than gzip is not looked for, nor {@link
+   *     NotText}
    */
   @Nullable TextSource open(
       Split split, long start, long end, byte[] text, int room, boolean anyCompression)
@@ -30,13 +31,17 @@ final class SourceOpener implements AutoCloseable {
     if (start >= end) {
       return null;
     }
-    long wanted = start == 0 ? Math.max(SNIFF_BYTES, Math.min(end, room)) : SNIFF_BYTES;
+    int least = anyCompression ? NotText.HEAD_BYTES : SNIFF_BYTES;
+    long wanted = start == 0 ? Math.max(least, Math.min(end, room)) : SNIFF_BYTES;
     int head = split.read(0, text, 0, (int) Math.min(wanted, split.fileSize()));
     if (head < 2 || text[0] != 0x1F || text[1] != (byte) 0x8B) {
       Compression other = anyCompression ? Compression.ofFile(text, head) : null;
       if (other != null) {
         stream = start == 0 ? new StreamSource(split, other) : null;
         return stream;
+      }
+      if (anyCompression && start == 0) {
+        NotText.refuseStored(split.path(), text, head);
       }
       return new PlainSource(split, start, end, start == 0 ? head : 0);
     }

@@ -3,21 +3,16 @@ package roost.formats;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import roost.api.BadInputException;
 import roost.api.Split;
 
 /** The whole text of a file whose {@link Compression} can't be split. Its first split reads it. */
 final class StreamSource implements TextSource, Closeable {
   private final InputStream text;
 
-  StreamSource(Split split, Compression compression) throws BadInputException {
-    DecodedStream.Decoder decoder = compression.decoder();
-    if (decoder == null) {
-      throw new BadInputException(
-          "Cannot read %s: it is compressed with %s. Store it as plain text, gzip, bzip2, xz or zstd, or hand it to a command unchanged with roost stream --whole-file."
-              .formatted(split.path(), compression.name()));
-    }
-    text = new DecodedStream(new WholeFile(split), decoder, split.path(), compression.name());
+  StreamSource(Split split, Compression compression) {
+    text =
+        new DecodedStream(
+            new WholeFile(split), compression.decoder(), split.path(), compression.name());
   }
 
   @Override

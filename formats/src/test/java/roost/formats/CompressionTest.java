@@ -1,5 +1,7 @@
 package roost.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +17,11 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,14 +34,21 @@ import roost.api.BadInputException;
 
 class CompressionTest {
   private static byte[] compress(String format, String text) throws IOException {
+    return compress(format, text.getBytes(UTF_8));
+  }
+
+  private static byte[] compress(String format, byte[] text) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     try (OutputStream out =
         switch (format) {
           case "bzip2" -> new BZip2CompressorOutputStream(file, 1);
+          case "gzip" -> new GZIPOutputStream(file);
+          case "zlib" -> new DeflaterOutputStream(file);
+          case "deflate" -> new DeflaterOutputStream(file, new Deflater(6, true));
           case "xz" -> new XZOutputStream(file, new LZMA2Options(0));
           default -> new ZstdOutputStream(file).setChecksum(true);
         }) {
-      out.write(text.getBytes(UTF_8));
+      out.write(text);
     }
     return file.toByteArray();
   }
@@ -124,5 +138,57 @@ class CompressionTest {
         };
     assertThatThrownBy(() -> new DecodedStream(stored, XZInputStream::new, "/in/data", "xz").read())
         .isSameAs(failure);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"zlib, 1", "zlib, 50000", "deflate, 30", "deflate, 50000"})
+  void refusesDeflatedData(String format, int lines) throws IOException {
+    String text = String.join("\n", IntStream.range(0, lines).mapToObj(i -> "row " + i).toList());
+    assertRefused(compress(format, text), "deflate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd", "bzip2"})
+  void refusesWhatIsNoTextInsideCompression(String format) throws IOException {
+    assertRefused(compress(format, compress("gzip", "a\n")), "decompresses to", "gzip");
+    assertRefused(compress(format, compress("xz", "a\n")), "decompresses to", "xz");
+    assertRefused(compress(format, tar()), "tar archive");
+    assertRefused(compress(format, "a\n".getBytes(UTF_16)), "UTF-16");
+  }
+
+  private static byte[] tar() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (TarArchiveOutputStream out = new TarArchiveOutputStream(file)) {
+      out.putArchiveEntry(new TarArchiveEntry("empty.txt"));
+      out.closeArchiveEntry();
+    }
+    return file.toByteArray();
+  }
+
+  @Test
+  void refusesAnArchiveAndWideText() throws IOException {
+    assertRefused(tar(), "tar archive");
+    assertRefused("\uFEFFa\n".getBytes(UTF_16LE), "UTF-16");
+    assertRefused("one line\nanother\n".getBytes(UTF_16LE), "UTF-16");
+  }
+
+  private static List<String> linesOf(String path, byte[] file) throws IOException {
+    List<String> lines = new ArrayList<>();
+    TextInput.lines()
+        .read(new MemorySplit(path, 0, file, 0, file.length), line -> lines.add(line.toString()));
+    return lines;
+  }
+
+  @Test
+  void aSuffixDecidesOnlyForWhatIsNoText() throws IOException {
+    byte[] brotli = HexFormat.of().parseHex("0b0180610a0a03");
+    assertThatThrownBy(() -> linesOf("/in/a.br", brotli)).hasMessageContaining("ends with .br");
+    assertThat(linesOf("/in/example.com.br", "x^2\n".getBytes(UTF_8))).containsExactly("x^2");
+  }
+
+  @Test
+  void aLargeWindowIsNoDamage() {
+    byte[] file = HexFormat.of().parseHex("28b52ffd00a8110000610a");
+    assertRefused(file, "window", "--whole-file");
   }
 }
