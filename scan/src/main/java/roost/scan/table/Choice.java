@@ -13,6 +13,7 @@ final class Choice {
   private final Map<String, String> skipped;
   private final List<Column> covariates = new ArrayList<>();
   private final List<Column> phenotypes = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
 
   /**
    * Starts with nothing chosen.
@@ -27,15 +28,8 @@ final class Choice {
 
   List<Column> chooseCovariates(TableFile file, Header header) throws BadInputException {
     List<String> names = options.covariates();
-    if (names.isEmpty() && options.covariatePath() != null) {
-      names =
-          header.valueColumns().stream()
-              .map(header::name)
-              .filter(name -> !name.isEmpty() && !options.phenotypes().contains(name))
-              .toList();
-      if (names.isEmpty()) {
-        throw file.error("it has no column of covariates. Check its header, or leave out --covar");
-      }
+    if (takesAllCovariates()) {
+      names = allCovariates(file, header);
     }
     for (String name : options.categorical()) {
       if (!names.contains(name)) {
@@ -46,10 +40,69 @@ final class Choice {
     }
     for (String name : names) {
       Role role = options.categorical().contains(name) ? Role.CATEGORICAL : Role.COVARIATE;
-      covariates.add(
-          new Column(file, name, header.column(name), role, options.minusNineIsNumber(), store));
+      covariates.add(new Column(file, name, header, role, options.minusNineIsNumber(), store));
     }
     return covariates;
+  }
+
+  private boolean takesAllCovariates() {
+    return options.covariates().isEmpty() && options.covariatePath() != null;
+  }
+
+  private List<String> allCovariates(TableFile file, Header header) throws BadInputException {
+    header.refuseIfValues();
+    List<String> names = new ArrayList<>();
+    for (int column : header.valueColumns()) {
+      String name = header.name(column);
+      if (!options.phenotypes().contains(name)) {
+        names.add(name);
+      } else if (options.phenotypes().size() > 1) {
+        // Leaving it out would make the other phenotypes' results depend on this one being tested.
+        throw file.error(
+            "its column %s is a covariate, and is also in --pheno-name. Choose the covariates with --covar-name, or scan %s alone"
+                .formatted(name, name));
+      } else {
+        notes.add(
+            "Column %s of %s is the phenotype, so it is no covariate".formatted(name, file.name()));
+      }
+    }
+    names.removeIf(Spelling::isNoName);
+    if (names.isEmpty()) {
+      throw noCovariates(file);
+    }
+    return names;
+  }
+
+  private static BadInputException noCovariates(TableFile file) {
+    return file.error("it has no column of covariates. Check its header, or leave out --covar");
+  }
+
+  /** Once the rows are read: drops the columns that nobody named, and that only repeat the ids. */
+  void dropSecondIds() throws BadInputException {
+    if (takesAllCovariates()) {
+      TableFile file = covariates.getFirst().file();
+      dropSecondIds(covariates);
+      if (covariates.isEmpty()) {
+        throw noCovariates(file);
+      }
+    }
+    if (options.allPhenotypes()) {
+      dropSecondIds(phenotypes);
+    }
+  }
+
+  private void dropSecondIds(List<Column> columns) {
+    for (Column column : columns.stream().filter(Column::repeatsIds).toList()) {
+      columns.remove(column);
+      notes.add(
+          "Column %s of %s repeats the ids, so it is not used"
+              .formatted(column.name(), column.file().name()));
+    }
+  }
+
+  /** Lines for the summary. */
+  List<String> notes() {
+    return notes;
   }
 
   /** Comes after the covariates. */
@@ -57,13 +110,13 @@ final class Choice {
     List<String> names = options.allPhenotypes() ? usableNames(header) : options.phenotypes();
     for (String name : names) {
       phenotypes.add(
-          new Column(
-              file, name, header.column(name), Role.PHENOTYPE, options.minusNineIsNumber(), store));
+          new Column(file, name, header, Role.PHENOTYPE, options.minusNineIsNumber(), store));
     }
     return phenotypes;
   }
 
-  private List<String> usableNames(Header header) {
+  private List<String> usableNames(Header header) throws BadInputException {
+    header.refuseIfValues();
     List<String> covariateNames = covariates.stream().map(Column::name).toList();
     List<String> names = new ArrayList<>();
     for (int column : header.valueColumns()) {
@@ -71,7 +124,7 @@ final class Choice {
       if (covariateNames.contains(name)) {
         continue;
       }
-      if (name.isEmpty()) {
+      if (Spelling.isNoName(name)) {
         skipped.put("column " + (column + 1), "It has no name.");
       } else if (header.isRepeated(name)) {
         skipped.put(name, "Two columns have this name.");

@@ -33,6 +33,7 @@ final class Column {
   private final boolean missingCodeIsNumber;
   private final Values values;
   private final Grouping grouping;
+  private final IdEcho idEcho;
   private final Levels levels = new Levels();
   private final Map<String, Double> valuesByText = new HashMap<>();
   private @Nullable Example number;
@@ -44,21 +45,24 @@ final class Column {
   Column(
       TableFile file,
       String name,
-      int index,
+      Header header,
       Role role,
       boolean missingCodeIsNumber,
-      ValueStore store) {
+      ValueStore store)
+      throws BadInputException {
+    index = header.column(name);
+    idEcho = new IdEcho(index, header.idColumn());
     values = new Values(store);
     grouping = new Grouping(index);
     this.file = file;
     this.name = name;
-    this.index = index;
     this.role = role;
     this.missingCodeIsNumber = missingCodeIsNumber;
   }
 
   /** Adds the block's rows. The slot is this column's place among the chosen ones. */
   void add(Block block, int slot) {
+    idEcho.add(block);
     try {
       for (int row = 0; row < block.rows() && fault == null; row++) {
         double value = role == Role.CATEGORICAL ? Block.OTHER : block.number(row, slot);
@@ -182,6 +186,11 @@ final class Column {
           "%s has the text '%s', but the number %s in line %d. Use numbers only (like 1234.5) with NA for missing, or name the column in --categorical"
               .formatted(name, text.cell(), number.cell(), number.line()));
     }
+    if (levels.twinWithFullStop().orElse(null) instanceof String level) {
+      throw file.error(
+          "%s has the level '%s' both with and without its full stop. Spell them alike, or rename one"
+              .formatted(name, level));
+    }
     if (missingCode != null && nearMissingCode != null) {
       throw file.error(
           missingCode.line(),
@@ -200,6 +209,10 @@ final class Column {
   /** Such as "WEIGHT (3.450)", if nothing in the column shows that its points are decimal. */
   Optional<String> doubt() {
     return grouping.doubtful().map(example -> "%s (%s)".formatted(name, example.cell()));
+  }
+
+  boolean repeatsIds() {
+    return idEcho.isFound();
   }
 
   TableFile file() {

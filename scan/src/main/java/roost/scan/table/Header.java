@@ -78,6 +78,42 @@ final class Header {
         .toList();
   }
 
+  /**
+   * For a caller that takes every column, and so has no name to show that this row is a header.
+   * Whole numbers alone may be the codes of a biobank's fields, under a heading such as eid.
+   */
+  void refuseIfValues() throws BadInputException {
+    boolean startsLikeId = Spelling.hasDigit(name(0)) && !name(0).equalsIgnoreCase("ID_1");
+    for (int column = 1; !namesIds() && column < names.size(); column++) {
+      String name = name(column);
+      boolean isNumber = !Double.isNaN(Spelling.number(name));
+      if ((isNumber && (startsLikeId || !name.matches("[1-9]\\d*")))
+          || (startsLikeId && !name.isEmpty() && Spelling.isMissing(name))) {
+        throw missing("'%s' is a value".formatted(Spelling.shown(name)));
+      }
+    }
+  }
+
+  /** Refuses a first row that starts with this id, which is known to be a sample's. */
+  void refuseIfHeadedBy(String sample) throws BadInputException {
+    if (!namesIds() && names.getFirst().equals(sample)) {
+      throw missing("'%s' is a sample".formatted(Spelling.shown(sample)));
+    }
+  }
+
+  void refuseIfHeadedByOneOf(SampleIds samples) throws BadInputException {
+    if (samples.rowOfIid(names.getFirst()) != Table.NO_ROW) {
+      refuseIfHeadedBy(names.getFirst());
+    }
+  }
+
+  private BadInputException missing(String sign) {
+    return file.error(
+        line,
+        "this row is no header, since %s. Add a header that names each column, and the ids IID"
+            .formatted(sign));
+  }
+
   boolean isRepeated(String name) {
     return columnsByName.getOrDefault(name, ABSENT) == REPEATED;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The levels of a categorical covariate, numbered and spelled as they first appear. */
 final class Levels {
@@ -16,6 +17,15 @@ final class Levels {
       names.add(Spelling.shown(text));
     }
     return level;
+  }
+
+  /** A level that ends in a full stop, and differs from another in nothing else. */
+  Optional<String> twinWithFullStop() {
+    return byKey.entrySet().stream()
+        .filter(level -> level.getKey().endsWith("."))
+        .filter(level -> byKey.containsKey(level.getKey().replaceFirst("\\.$", "")))
+        .map(level -> names.get(level.getValue()))
+        .min(String::compareTo);
   }
 
   List<String> names() {

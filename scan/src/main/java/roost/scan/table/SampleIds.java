@@ -1,6 +1,9 @@
 package roost.scan.table;
 
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 
@@ -10,6 +13,9 @@ final class SampleIds {
 
   /** For a FID that repeats the IID, as most do. */
   private static final int OWN_FAMILY = -2;
+
+  /** R numbers a row that it has repeated as 7.1. */
+  private static final Pattern ROW_NUMBER = Pattern.compile("(0|[1-9]\\d*)(\\.\\d+)?");
 
   private final TableFile file;
   private final NumberedTexts ids = new NumberedTexts();
@@ -66,15 +72,18 @@ final class SampleIds {
     return ids.get(row);
   }
 
-  /** Whether the ids count up from 0 or 1, as the row names of pandas and R do. */
-  boolean areRowNumbers() {
-    int first = id(0).equals("0") ? 0 : 1;
-    for (int row = 0; row < size(); row++) {
-      if (!id(row).equals(Integer.toString(first + row))) {
-        return false;
-      }
-    }
-    return true;
+  /** Whether the ids could be the row names of pandas or R, which survive sorting and filtering. */
+  boolean mayBeRowNumbers() {
+    return IntStream.range(0, size()).allMatch(row -> ROW_NUMBER.matcher(id(row)).matches());
+  }
+
+  /** The first id that labels a total, a mean or the like. */
+  Optional<String> summaryRow() {
+    boolean numbered = Spelling.hasDigit(id(size() / 2)) || Spelling.hasDigit(id(0));
+    return IntStream.range(0, size())
+        .mapToObj(this::id)
+        .filter(id -> Spelling.isSummary(id, numbered))
+        .findFirst();
   }
 
   int rowOfIid(String id) {

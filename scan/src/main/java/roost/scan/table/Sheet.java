@@ -170,17 +170,17 @@ final class Sheet {
     if (ids.size() == 0) {
       throw file.error("it has a header but no rows");
     }
-    String last = ids.id(ids.size() - 1);
-    if (Spelling.isTotal(last)) {
+    if (ids.summaryRow().orElse(null) instanceof String label) {
       // Its values would turn a case/control phenotype into a linear one.
       throw file.error(
-          "its last row, '%s', sums up the others and is no sample. Remove it".formatted(last));
+          "its row '%s' sums up the others and is no sample. Remove it"
+              .formatted(Spelling.shown(label)));
     }
     if (header.namesIds()) {
       return;
     }
     String name = header.name(0);
-    if ((name.isEmpty() || name.equals("Unnamed: 0")) && ids.areRowNumbers()) {
+    if (Spelling.mayHeadRowNumbers(name) && ids.mayBeRowNumbers()) {
       throw file.error(
           "no column is named IID, and the first holds row numbers, as R and pandas add them. Name the column of the samples' ids IID");
     }
@@ -191,6 +191,10 @@ final class Sheet {
 
   TableFile file() {
     return file;
+  }
+
+  Header header() {
+    return header;
   }
 
   SampleIds ids() {

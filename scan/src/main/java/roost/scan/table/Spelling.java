@@ -1,8 +1,11 @@
 package roost.scan.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import roost.scan.text.Decimals;
 
 /** What the text of a cell means, where it is not a plain number. */
 final class Spelling {
@@ -23,7 +26,23 @@ final class Spelling {
 
   private static final Pattern WHOLE_NUMBER_WITH_ZEROS = Pattern.compile("^(-?\\d+)\\.0+$");
 
-  private static final Pattern TOTAL = Pattern.compile("(?i)((grand )?totals?|sum|average|mean):?");
+  private static final String STATISTIC =
+      "(sub)?totals?|sums?|averages?|avg|means?|medians?|st(d|andard)?[. _]*dev(iation|\\.[sp])?"
+          + "|standard error|variance|minimum|maximum|count|summe|gesamt(ergebnis)?|mittelwert|moyenne";
+
+  /** Such as Mean, Mean (SD) or North Total. */
+  private static final Pattern SUMMARY =
+      Pattern.compile("(?i)(.* )?(%s)[.:]?( .*)?".formatted(STATISTIC));
+
+  /** These could also be a name, or initials. */
+  private static final Pattern SHORT_SUMMARY =
+      Pattern.compile("(?i)(n|s\\.?d|std|se|sem|var|min|max|range|iqr|all|overall|\\d\\d%)[.:]?");
+
+  /** What pandas, R and spreadsheets call a column that has no name of its own. */
+  private static final Pattern NO_NAME = Pattern.compile("|Unnamed: \\d+|\\.\\.\\.\\d+");
+
+  private static final Pattern ROW_NUMBERS =
+      Pattern.compile("X|(?i:index|level_0|row([ ._]?(names?|id|num(ber)?))?)");
 
   private Spelling() {}
 
@@ -44,8 +63,32 @@ final class Spelling {
     return NO_VALUE.matcher(text).matches();
   }
 
-  static boolean isTotal(String id) {
-    return TOTAL.matcher(id).matches();
+  /**
+   * Whether an id is the label of a row that sums up the others.
+   *
+   * @param amongNumbered whether the samples' ids have digits, so that a short word stands out
+   */
+  static boolean isSummary(String id, boolean amongNumbered) {
+    return (amongNumbered && id.length() <= 8 && SHORT_SUMMARY.matcher(id).matches())
+        || ((!hasDigit(id) || id.contains(" ")) && SUMMARY.matcher(id).matches());
+  }
+
+  static boolean hasDigit(String text) {
+    return text.chars().anyMatch(Character::isDigit);
+  }
+
+  static boolean isNoName(String heading) {
+    return NO_NAME.matcher(heading).matches();
+  }
+
+  static boolean mayHeadRowNumbers(String heading) {
+    return isNoName(heading) || ROW_NUMBERS.matcher(heading).matches();
+  }
+
+  /** NaN if the text is no plain number. */
+  static double number(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return Decimals.parse(bytes, 0, bytes.length);
   }
 
   static boolean isFormattedNumber(String text) {

@@ -30,6 +30,7 @@ public final class Table {
   private record Untestable(String name, String reason) implements Outcome {}
 
   private final SampleIds ids;
+  private final List<Header> headers = new ArrayList<>();
   private final Covariates covariates;
   private final List<Phenotype> phenotypes = new ArrayList<>();
   private final Map<String, String> skipped = new LinkedHashMap<>();
@@ -71,11 +72,17 @@ public final class Table {
       TableFile second = new TableFile(options.paths().getLast(), files.getLast());
       Sheet covariateSheet = Sheet.read(second, header -> choice.chooseCovariates(second, header));
       sheet = Sheet.read(file, header -> choice.choosePhenotypes(file, header));
+      covariateSheet.header().refuseIfHeadedByOneOf(sheet.ids());
+      sheet.header().refuseIfHeadedByOneOf(covariateSheet.ids());
+      headers.add(covariateSheet.header());
       int[] rows = join(sheet, covariateSheet);
       byTableRow = values -> reordered(values, rows, store);
     }
     ids = sheet.ids();
+    headers.add(sheet.header());
+    choice.dropSecondIds();
     notes.addAll(sheet.notes());
+    notes.addAll(choice.notes());
     counts.put("Rows in the table", (long) ids.size());
 
     checkAll(choice.covariates(), options.allPhenotypes() ? List.of() : choice.phenotypes());
@@ -200,7 +207,14 @@ public final class Table {
    * So two ids may have one row.
    */
   public int rowOf(String rawId) throws BadInputException {
-    return ids.rowOf(Cells.decode(rawId.getBytes(ISO_8859_1), 0, rawId.length()));
+    String id = Cells.decode(rawId.getBytes(ISO_8859_1), 0, rawId.length());
+    int row = ids.rowOf(id);
+    if (row == NO_ROW) {
+      for (Header header : headers) {
+        header.refuseIfHeadedBy(id);
+      }
+    }
+    return row;
   }
 
   public String shownId(int row) {

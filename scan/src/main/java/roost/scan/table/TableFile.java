@@ -12,9 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import roost.api.BadInputException;
-import roost.formats.DecodedStream;
+import roost.formats.GzipStream;
 
 /**
  * A table's file: its text, and its name in errors.
@@ -47,14 +46,9 @@ record TableFile(String name, Path local) {
   record Text(BufferedReader reader, boolean decoded) {}
 
   Text open() throws IOException {
-    InputStream stored = Files.newInputStream(local);
+    InputStream stored = isGzip() ? new GzipStream(local, name) : Files.newInputStream(local);
     try {
       InputStream in = new BufferedInputStream(stored, BUFFER_BYTES);
-      if (signature(in).startsWith("1f8b")) {
-        in =
-            new BufferedInputStream(
-                new DecodedStream(in, TableFile::gunzip, name, "gzip"), BUFFER_BYTES);
-      }
       String signature = signature(in);
       for (Map.Entry<String, String> format : NOT_TEXT.entrySet()) {
         if (signature.startsWith(format.getKey())) {
@@ -75,12 +69,10 @@ record TableFile(String name, Path local) {
     }
   }
 
-  /** The JDK's own stream takes a member with a damaged header for the end of the file. */
-  private static InputStream gunzip(InputStream in) throws IOException {
-    return GzipCompressorInputStream.builder()
-        .setInputStream(in)
-        .setDecompressConcatenated(true)
-        .get();
+  private boolean isGzip() throws IOException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(local))) {
+      return signature(in).startsWith("1f8b");
+    }
   }
 
   private static String signature(InputStream in) throws IOException {

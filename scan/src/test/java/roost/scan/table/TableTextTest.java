@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.formats.Bgzf;
 import roost.scan.text.Names;
 
 /** From a file's bytes to its cells. */
@@ -130,7 +132,12 @@ class TableTextTest extends TableFixture {
         Arguments.of("Study of 2026,\nIID,Y\nA,1\n", "must be the first row"),
         Arguments.of("Y,name\n1,A\n2,B\n", "Y holds the samples' ids"),
         Arguments.of(",eid,Y\n0,2,1\n1,0,2\n2,1,5\n", "holds row numbers"),
-        Arguments.of("IID,Y\nA,1\nB,2\nTotal,3\n", "its last row, 'Total'"),
+        Arguments.of("IID,Y\nA,1\nB,2\nTotal,3\n", "its row 'Total'"),
+        Arguments.of("IID,Y\nA,1\nB,2\nMean,1.5\nSD,0.7\n", "its row 'Mean'"),
+        Arguments.of("IID,Y\nS1,1\nSite 1 Total,1\nS2,2\n", "its row 'Site 1 Total'"),
+        Arguments.of("IID,Y\nS1,1\nS2,2\nN,2\n", "its row 'N'"),
+        Arguments.of(",eid,Y\n7,2,1\n1,0,2\n3,1,5\n", "holds row numbers"),
+        Arguments.of("X,eid,Y\n7,2,1\n1,0,2\n3,1,5\n", "holds row numbers"),
         Arguments.of("IID,Y\n", "no rows"),
         Arguments.of("", "empty"));
   }
@@ -152,5 +159,15 @@ class TableTextTest extends TableFixture {
   void warnsOfQuotesThatMayHaveSwallowedRows() throws IOException {
     text("IID,Y,N\nA,1,same\nB,5,\"\nC,3,\"\n");
     assertThat(read().notes()).singleElement().asString().contains("Warning", "line 3");
+  }
+
+  @Test
+  void refusesBgzfWithoutItsLastBlock() throws IOException {
+    text("IID,Y\nA,1.5\nB,2.25\nC,-4\n");
+    byte[] plain = bytes;
+    bytes = Bgzf.compress(ByteBuffer.wrap(plain), true);
+    assertIsTheUsualTable();
+    bytes = Bgzf.compress(ByteBuffer.wrap(plain), false);
+    assertFails("/pheno.tsv", "cut short");
   }
 }

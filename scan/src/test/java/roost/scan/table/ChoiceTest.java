@@ -1,0 +1,82 @@
+package roost.scan.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which columns are taken where none is named. */
+class ChoiceTest extends TableFixture {
+  @BeforeEach
+  void phenotypeTable() {
+    text("IID Y Z\n11 1.5 3\n12 4 1\n15 2 8\n19 7 4\n");
+  }
+
+  private List<String> covariateNames() throws IOException {
+    return read().covariates().named().stream().map(Covariates.Covariate::name).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "99 0.5 -1\n12 1 3\n15 2 1\n19 7 7\n",
+        "99 54 1\n12 41 3\n15 62 1\n19 57 7\n",
+        "11 north\n12 south\n15 north\n19 south\n"
+      })
+  void refusesCovariatesWithoutAHeader(String table) {
+    covariateTable = table;
+    assertFails("/covar.tsv, line 1", "no header");
+  }
+
+  @Test
+  void refusesPhenotypesWithoutAHeader() throws IOException {
+    phenotypes = List.of();
+    text("A 0.5\nB 1\nC 5\n");
+    assertFails("/pheno.tsv, line 1", "no header");
+    text("A 31\nB 1\nC 5\n");
+    Table table = read();
+    assertThatThrownBy(() -> table.rowOf("A")).hasMessageContaining("no header");
+  }
+
+  @Test
+  void takesTheCodesOfFieldsForNames() throws IOException {
+    covariateTable = "eid,31,21001-0.0\n11,1,5\n12,0,3\n15,1,1\n19,0,9\n";
+    assertThat(covariateNames()).containsExactly("31", "21001-0.0");
+  }
+
+  @Test
+  void aSecondColumnOfIdsIsTakenOnlyByName() throws IOException {
+    covariateTable = "Unnamed: 0,IID,eid,PC\n0,11,11.0,5\n1,12,12,3\n2,15,NA,1\n3,19,19,9\n";
+    assertThat(covariateNames()).containsExactly("PC");
+    covariates = List.of("eid");
+    assertThat(covariateNames()).containsExactly("eid");
+  }
+
+  @Test
+  void aSecondColumnOfIdsIsNoPhenotype() throws IOException {
+    text("ID_1 ID_2 Y\n11 11 1.5\n12 12 4\n15 15 2\n");
+    phenotypes = List.of();
+    assertThat(read().phenotypes()).extracting(Phenotype::name).containsExactly("Y");
+  }
+
+  @Test
+  void anotherPhenotypeNeverTakesACovariateAway() throws IOException {
+    covariateTable = "IID AGE Z\n11 50 3\n12 41 1\n15 62 8\n19 77 4\n";
+    assertThat(covariateNames()).containsExactly("AGE", "Z");
+    phenotypes = List.of("Z");
+    assertThat(covariateNames()).containsExactly("AGE");
+    phenotypes = List.of("Y", "Z");
+    assertFails("/covar.tsv", "column Z", "--covar-name");
+  }
+
+  @Test
+  void refusesALevelWithAndWithoutAFullStop() {
+    covariateTable = "IID SITE\n11 north\n12 south\n15 North.\n19 south\n";
+    assertFails("SITE", "'North.'");
+  }
+}
