@@ -32,11 +32,20 @@ final class BadFiles {
     last = notice.file();
   }
 
+  /** Relies on the order of a file's notices: if it lacks calls throughout, that comes first. */
+  void add(Notice.Calls notice) {
+    if (notice.found()) {
+      last = notice.file();
+    } else {
+      String problem =
+          "none of its records has GT or dosages, so its samples would be lost; LGT and PL are not read";
+      add(new Notice.Bad(notice.file(), BadFile.whole(problem)));
+    }
+  }
+
   void add(Notice.Unread notice) {
     if (++count <= MOST_NAMED) {
-      unread.add(
-          "%s: genotypes in %s files are not read, and would be lost; convert it to .vcf.gz"
-              .formatted(notice.relativePath(), notice.suffix()));
+      unread.add(notice.relativePath() + ": " + notice.problem());
     }
   }
 

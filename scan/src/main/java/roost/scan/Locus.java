@@ -2,6 +2,7 @@ package roost.scan;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.FileId;
+import roost.scan.genotype.GenotypeEncoder;
+import roost.scan.genotype.Genotypes;
+import roost.scan.genotype.Piece;
 import roost.scan.shuffle.Alleles;
+import roost.scan.shuffle.Origin;
 import roost.scan.shuffle.RecordValue;
 import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteReader;
@@ -25,10 +30,21 @@ final class Locus {
    * @param start where its value is stored
    * @param flipped whether its REF is the variant's ALT
    */
-  record Listing(FileId file, int list, int start, RecordValue.Layout layout, boolean flipped) {}
+  record Listing(FileId file, int list, int start, RecordValue.Layout layout, boolean flipped) {
+    Listing turnedRound() {
+      return new Listing(file, list, start, layout, true);
+    }
+  }
 
   private final SampleLists lists;
   private final NavigableMap<Alleles, List<Listing>> variants = new TreeMap<>();
+
+  /** Records without ALT that start before this position and cover it, by their origin. */
+  private final Map<Long, List<Listing>> echoes = new HashMap<>();
+
+  /** The origins of the variants that were written here, and lie further on. */
+  private final Set<Long> traces = new HashSet<>();
+
   private final ByteWriter stored = new ByteWriter();
   private final ByteReader in = new ByteReader();
   private ByteWriter smallestId = new ByteWriter();
@@ -47,19 +63,29 @@ final class Locus {
     variants.clear();
     stored.clear();
     latest = List.of();
-    flipped = 0;
+    echoes.clear();
+    traces.clear();
   }
 
   void add(Bytes value, FileId file, long headerDigest) {
+    long trace = RecordValue.decodeTrace(value, in);
+    if (trace != Origin.NONE) {
+      traces.add(trace);
+      return;
+    }
     RecordValue.Layout layout;
     if (!latest.isEmpty() && startsLike(value, latest.getLast())) {
       layout = latest.getLast().layout();
     } else {
       layout = RecordValue.decode(value, in);
-      latest = variants.computeIfAbsent(layout.alleles(), _ -> new ArrayList<>());
+      latest =
+          layout.alleles().hasNoAlt() && layout.origin() != Origin.NONE
+              ? echoes.computeIfAbsent(layout.origin(), _ -> new ArrayList<>())
+              : variants.computeIfAbsent(layout.alleles(), _ -> new ArrayList<>());
     }
     // A repeat's genotypes are never read, and all unplaced variants of a file may be at POS 0.
-    boolean repeat = !latest.isEmpty() && latest.getLast().file().equals(file);
+    boolean repeat =
+        !latest.isEmpty() && latest.getLast().file().equals(file) && !layout.alleles().hasNoAlt();
     latest.add(new Listing(file, lists.numberOf(headerDigest), stored.length(), layout, false));
     stored.put(value.array(), value.offset(), repeat ? layout.turnedAt() : value.length());
   }
@@ -79,72 +105,43 @@ final class Locus {
 
   /** The variants in output order, each with the records that count for it. Call it once. */
   NavigableMap<Alleles, List<Listing>> join() {
-    if (variants.size() > 1) {
-      for (Alleles alleles : List.copyOf(variants.keySet())) {
-        turnRoundIfSwapped(alleles);
-      }
-      for (Alleles alleles : List.copyOf(variants.keySet())) {
-        if (alleles.hasNoAlt()) {
-          shareOut(alleles);
-        }
-      }
+    flipped = 0;
+    if (variants.size() > 1 || !echoes.isEmpty() || !traces.isEmpty()) {
+      flipped = new Joining(variants, lists, this::united).join(echoes, traces);
     }
     return variants;
   }
 
-  /**
-   * Provisional records join the opposite variant if another batch vouches for it, and none for
-   * theirs.
-   */
-  private void turnRoundIfSwapped(Alleles alleles) {
-    List<Listing> own = variants.getOrDefault(alleles, List.of());
-    List<Listing> opposite = variants.get(alleles.turnedRound());
-    if (opposite == null || !vouchingBatches(own).isEmpty()) {
-      return;
+  /** One record in place of a file's several without ALT. A sample is called if any calls it. */
+  private Listing united(List<Listing> records) {
+    Listing first = records.getFirst();
+    if (records.size() == 1) {
+      return first;
     }
-    Set<Long> vouching = vouchingBatches(opposite);
-    List<Listing> staying = new ArrayList<>();
-    for (Listing listing : own) {
-      if (vouching.size() > (vouching.contains(lists.batch(listing.list())) ? 1 : 0)) {
-        opposite.add(
-            new Listing(listing.file(), listing.list(), listing.start(), listing.layout(), true));
-        flipped++;
-      } else {
-        staying.add(listing);
+    int samples = lists.samples(first.list());
+    int[] timesMissing = new int[samples];
+    Piece piece = new Piece();
+    for (Listing record : records) {
+      ByteReader coded = genotypes(record);
+      int uncalled = piece.open(coded, samples);
+      int[] columns = new int[uncalled];
+      piece.listMissing(coded, 0, columns, 0);
+      for (int column : columns) {
+        timesMissing[column]++;
       }
     }
-    variants.compute(alleles, (_, _) -> staying.isEmpty() ? null : staying);
-  }
-
-  private Set<Long> vouchingBatches(List<Listing> listings) {
-    Set<Long> batches = new HashSet<>();
-    for (Listing listing : listings) {
-      if (!listing.layout().provisional()) {
-        batches.add(lists.batch(listing.list()));
+    Genotypes calls = new Genotypes();
+    calls.reset(samples);
+    for (int column = 0; column < samples; column++) {
+      if (timesMissing[column] == records.size()) {
+        calls.setMissing(column);
       }
     }
-    return batches;
-  }
-
-  /** Records with no ALT count for each variant with their REF that their batch doesn't list. */
-  private void shareOut(Alleles noAlt) {
-    List<Listing> references = variants.getOrDefault(noAlt, List.of());
-    boolean hasVariant = false;
-    for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
-      if (variant.getKey().ref().equals(noAlt.ref()) && !variant.getKey().hasNoAlt()) {
-        hasVariant = true;
-        Set<Long> listed = new HashSet<>();
-        variant.getValue().forEach(listing -> listed.add(lists.batch(listing.list())));
-        for (Listing reference : references) {
-          if (!listed.contains(lists.batch(reference.list()))) {
-            variant.getValue().add(reference);
-          }
-        }
-      }
-    }
-    if (hasVariant) {
-      variants.remove(noAlt);
-    }
+    int start = stored.length();
+    int genotypesAt = first.start() + first.layout().genotypesAt();
+    stored.put(Bytes.of(Arrays.copyOfRange(stored.view().array(), first.start(), genotypesAt)));
+    new GenotypeEncoder().encode(calls, stored);
+    return new Listing(first.file(), first.list(), start, first.layout(), false);
   }
 
   /** How many records {@link #join} turned round. */

@@ -168,6 +168,10 @@ final class SampleLists {
     return matched.stream().map(list -> list.rows).toList();
   }
 
+  int samples(int list) {
+    return matched.get(list).rows.length;
+  }
+
   /** The same for lists that have the same samples, in any order. */
   long batch(int list) {
     return matched.get(list).batch;

@@ -29,6 +29,7 @@ final class ScanGatherer implements Gatherer {
     switch (Notice.decode(notice)) {
       case Notice.Header(long digest) -> examples.add(new Example(digest, file));
       case Notice.Unread unread -> badFiles.add(unread);
+      case Notice.Calls calls -> badFiles.add(calls);
       case Notice.Bad bad -> badFiles.add(bad);
     }
   }

@@ -1,24 +1,24 @@
 package roost.scan;
 
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.genotype.Genotypes;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.shuffle.Notice;
+import roost.scan.shuffle.Origin;
 import roost.scan.shuffle.RecordValue;
 import roost.scan.text.ByteWriter;
 import roost.scan.vcf.BadFile;
 import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.HeaderCache;
 import roost.scan.vcf.ReadCount;
+import roost.scan.vcf.Variant;
 import roost.scan.vcf.VcfFiles;
 import roost.scan.vcf.VcfReader;
 
@@ -30,13 +30,6 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   /** How the names of the counters start that say why files were skipped. */
   static final String SKIPPED = TaskContext.FILES_SKIPPED + ": ";
 
-  /** With the suffix before it, where that says more than .gz does. */
-  private static final Pattern SUFFIX =
-      Pattern.compile("(\\.[A-Za-z]{1,8})?\\.(gz|bgz|zst|bz2|xz)$|\\.[A-Za-z][A-Za-z0-9]{0,9}$");
-
-  /** Keeps a folder of files like part.aa, part.ab within a task's limit of counters. */
-  private static final int MOST_SUFFIXES = 100;
-
   private static final ReadCount[] COUNTS = ReadCount.values();
 
   private final TaskContext context;
@@ -44,7 +37,6 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   private final VcfReader reader;
   private final ByteWriter key = new ByteWriter();
   private final RecordValue value = new RecordValue();
-  private final Set<String> suffixes = new HashSet<>();
 
   ScanMapper(TaskContext context, VcfFiles files, DecodeOptions options) throws IOException {
     this.context = context;
@@ -59,9 +51,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
           split,
           (header, variant, genotypes, allAlts) -> {
             out.label(header.digest());
-            out.emit(
-                LocusKey.encode(variant.contig(), variant.position(), key),
-                value.encode(variant, genotypes, allAlts));
+            emit(variant, genotypes, allAlts, out);
           });
     } catch (BadFile e) {
       out.post(new Notice.Bad(context.source(), e).encode());
@@ -70,6 +60,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     if (split.start() == 0) {
       out.post(new Notice.Header(reader.header(split).digest()).encode());
     }
+    postWhetherCalled(split, out);
     for (ReadCount count : COUNTS) {
       if (reader.count(count) > 0) {
         context.count(count.counter(), reader.count(count));
@@ -77,22 +68,45 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     }
   }
 
+  private void emit(
+      Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts, Emitter<Bytes, Bytes> out)
+      throws IOException {
+    out.emit(keyAt(variant, 0), value.encode(variant, genotypes, allAlts));
+    if (variant.moved() > 0) {
+      out.emit(keyAt(variant, -variant.moved()), value.encodeTrace(variant));
+    }
+    if (variant.hasNoAlt() && variant.ref().length() > 1) {
+      // A variant that was written with this REF may have moved to any of its bases.
+      long origin = Origin.of(variant.ref());
+      long last = Math.min(variant.ref().length() - 1, LocusKey.MAX_POSITION - variant.position());
+      for (int base = 1; base <= last; base++) {
+        out.emit(
+            keyAt(variant, base), value.encodeEcho(variant, Origin.after(origin, base), genotypes));
+      }
+    }
+  }
+
+  private Bytes keyAt(Variant variant, int offset) {
+    return LocusKey.encode(variant.contig(), variant.position() + offset, key);
+  }
+
+  /** Only the gatherer sees all of a file's splits. A sound file in one split costs no notice. */
+  private void postWhetherCalled(Split split, Emitter<Bytes, Bytes> out) throws IOException {
+    long records = reader.count(ReadCount.RECORDS);
+    boolean found = records > reader.count(ReadCount.RECORDS_WITHOUT_CALLS);
+    boolean whole = split.start() == 0 && split.end() >= split.fileSize();
+    if (records > 0 && !(found && whole)) {
+      out.post(new Notice.Calls(context.source(), found).encode());
+    }
+  }
+
   @Override
   public void skipped(String path, Emitter<Bytes, Bytes> out) throws IOException {
-    Optional<String> unread = files.unreadFormat(path);
+    Optional<String> unread = files.whyLost(path);
     if (unread.isPresent()) {
       out.post(new Notice.Unread(path, unread.get()).encode());
     }
-    context.count(SKIPPED + (files.isExcluded(path) ? "by --exclude" : suffixOf(path)), 1);
-  }
-
-  private String suffixOf(String path) {
-    Matcher suffix = SUFFIX.matcher(path);
-    if (suffix.find() && (suffixes.size() < MOST_SUFFIXES || suffixes.contains(suffix.group()))) {
-      suffixes.add(suffix.group());
-      return suffix.group();
-    }
-    return "other names";
+    context.count(SKIPPED + (files.isExcluded(path) ? "by --exclude" : Suffixes.of(path)), 1);
   }
 
   @Override

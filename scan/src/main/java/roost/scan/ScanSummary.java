@@ -130,7 +130,8 @@ final class ScanSummary {
       case SHALLOW_CALLS -> plain.filter(_ -> options.minDepth() > 0);
       case UNSURE_CALLS -> plain.filter(_ -> options.minQuality() > 0);
       case CALLS_WITHOUT_DOSAGE -> plain.filter(_ -> options.useDosages());
-      case POLYPLOID_CALLS, CALLS_OF_NO_ALT -> Optional.of(", taken as missing");
+      case RECORDS_WITHOUT_CALLS, POLYPLOID_CALLS, CALLS_OF_NO_ALT ->
+          Optional.of(", taken as missing");
       case HALF_CALLS ->
           Optional.of(
               switch (options.halfCall()) {

@@ -97,13 +97,13 @@ class BadFilesTest extends ScanFixture {
   @Test
   void countsSkippedFilesBySuffix() throws IOException {
     for (String name :
-        List.of("a.vcf.gz.tbi", "b.vcf.gz.tbi", "c.gvcf.gz", "D.VCF", "v1.2/README")) {
+        List.of("a.vcf.gz.tbi", "b.vcf.gz.tbi", "c.gvcf.gz", "d.md5", "v1.2/README")) {
       file(name, "x");
     }
     assertThat(run().counters())
         .containsEntry("files skipped: .tbi", 2L)
         .containsEntry("files skipped: .gvcf.gz", 1L)
-        .containsEntry("files skipped: .VCF", 1L)
+        .containsEntry("files skipped: .md5", 1L)
         .containsEntry("files skipped: other names", 1L);
     assertThat(counted(".tbi")).isEqualTo(2);
   }

@@ -58,7 +58,8 @@ class ChoosingTest extends ScanFixture {
         "GT:DS:HDS:GP 0/0:.:0.5,0.25:0,0,1 # 0.75",
         "GT:DS:HDS:GP 0/0:1,1:0.5:0.5,0.25,0.25 # 0.75",
         "GT:HDS:GP 0/1:0.5,.:0.5,0.5 # 1",
-        "GT:GP 0/1:0,0,0 # 1",
+        "GT:GP 0/1:0,0,0 # .",
+        "GT:GP 0/0:0,1,1 # 1.5",
         "GT:GP ./.:.,.,. # .",
         "GT:HDS 1:0.75 # 1.5",
         "GT:GP 1:0.25,0.75 # 1.5",
@@ -106,7 +107,6 @@ class ChoosingTest extends ScanFixture {
       delimiter = '#',
       value = {
         "--dosage DS # GT:GP 0/0:0,30,60 # GP '30'",
-        "--dosage DS # GT:GP 0/0:0,1,1 # GP '0,1,1'",
         "--dosage DS # GT:HDS 0/0:1.2,0 # HDS '1.2'",
         "--min-dp 1 # GT:DP 0/0:many # DP 'many'",
         "--pass-only # GT:LEN 0/0:2 # joint-call"

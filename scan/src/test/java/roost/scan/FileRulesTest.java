@@ -219,4 +219,68 @@ class FileRulesTest extends ScanFixture {
     file("a.vcf", vcf("A B R", record(1, "GT ./. . 0/1")));
     assertFails("no call for any of the 2 samples", "Y");
   }
+
+  @Test
+  void refusesAFileInWhichNoRecordHasCalls() throws IOException {
+    file("a.vcf", vcf("A B C", record(1, THREE_CALLS), record(2, THREE_CALLS)));
+    file("b.vcf", vcf("D E F", record(1, "LGT 0/0 0/1 1/1"), record(2, "PL 0,1,2 0,1,2 2,1,0")));
+    assertFails("1 file is bad", "/in/b.vcf: none of its records has GT");
+    file(
+        "b.vcf",
+        vcf("D E F", record(1, "DP 1 2 3"), record(2, THREE_CALLS), record(3, "DP 1 2 3")));
+    assertThat(counted("Records without GT")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "chr2.vcf.bgz/part-00000.bgz",
+    "b/chr2.vcf/part-r-00000",
+    "chr2.vcf.gz/part-0-9f3a.txt.gz",
+    "chr2.vcf/000000_0",
+    "chr2.VCF.GZ",
+    "chr2.vcf.zip"
+  })
+  void refusesGenotypesThatWouldBeSkipped(String name) throws IOException {
+    records(record(1, CALLS));
+    file(name, vcf("A B C D E F", record(2, CALLS)));
+    assertFails(name, "would be lost");
+    flags += " --exclude *chr2*";
+    assertThat(rows()).hasSize(1);
+  }
+
+  @Test
+  void aFolderNamedLikeAFileMayHoldWholeFilesAndTheirCompanions() throws IOException {
+    file("b.vcf/part-0.vcf", vcf("A B C D E F", record(1, CALLS)));
+    for (String name : List.of("part-0.vcf.tbi", "_SUCCESS", "README", "SHA256SUMS", "run1.log")) {
+      file("b.vcf/" + name, "other");
+    }
+    assertThat(rows()).hasSize(1);
+  }
+
+  @Test
+  void theNamesOfSkippedFilesDoNotDependOnTheirOrder() throws IOException {
+    records(record(1, CALLS));
+    file("a.vcf.tbi", "");
+    for (int i = 0; i < 150; i++) {
+      file("x.a" + i, "");
+    }
+    assertThat(counted("\\.tbi")).isEqualTo(1);
+    assertThat(counted("other names")).isEqualTo(150);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void acceptsLinesThatEndWithTabs(int tabs, boolean crlf) throws IOException {
+    String text = vcf("A B C D E F", record(1, CALLS), record(2, CALLS.replace("GT", "GT:DP")));
+    file("a.vcf", text);
+    String plain = run().table("");
+    file("a.vcf", text.replace("\n", "\t".repeat(tabs) + (crlf ? "\r\n" : "\n")));
+    assertThat(run().table("")).isEqualTo(plain);
+  }
+
+  @Test
+  void refusesAContigInFullWidthDigits() {
+    records("chr\uFF11 1 . A C . . . " + CALLS);
+    assertFails("a.vcf, line 3", "full-width");
+  }
 }

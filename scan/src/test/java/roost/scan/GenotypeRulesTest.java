@@ -100,7 +100,7 @@ class GenotypeRulesTest extends ScanFixture {
   @CsvSource({
     "GT 0/0 0/1 0/1 0/0 1/1, 14",
     "GT 0/0 0/1 0/1 0/0 1/1 1/1 0/0, 16",
-    "'GT 0/0 0/1 0/1 0/0 1/1 1/1 ', 16",
+    "'GT 0/0 0/1 0/1 0/0 1/1 1/1  0/0', 17",
     "GT:DP 0/0:1, 10",
     "GT, 9"
   })
@@ -189,5 +189,36 @@ class GenotypeRulesTest extends ScanFixture {
       records("1 1 . A " + alt + " . . DP=1;END=9" + calls);
       assertFails("a.vcf, line 3", "joint-call");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GP 0.5,0,0 0,0.3,0 0.2,0.1,0.2 1,0,0 0,0,0.9 0,0,0.01",
+        "GP 5e-1,0,0 0,3e-1,0 2e-1,0.1,0.2 1e0,0,0 0,0,9e-1 0,0,1e-2",
+        "GT:GP 0:0.5,0 0:0.3,0.3 0:0.2,0.2 0:1,0 1:0,0.9 1:0,0.1"
+      })
+  void dividesGpByItsSum(String calls) throws IOException {
+    flags += " --dosage DS";
+    records(record(1, calls));
+    assertThat(results()).containsExactly(ALL_CALLED);
+  }
+
+  @Test
+  void aGpOfZerosIsMissingWhateverGtSays() throws IOException {
+    flags += " --dosage DS";
+    records(record(1, "GT:GP 0/0:0,0,0 0/1:0,1,0 0/1:0,1,0 0/0:1,0,0 1/1:0,0,1 1/1:0,0,1"));
+    assertThat(results()).containsExactly(FIRST_MISSING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chrX", "23", "Y", "chrM"})
+  void refusesADosageOfUnknownPloidyWhereItMayBeHaploid(String contig) throws IOException {
+    flags += " --dosage DS";
+    records(contig + " 1 . A C . . . DS 0 1 1 0 1 0");
+    assertFails("a.vcf, line 3", "sample A", "Add GT");
+    records(
+        "XY 1 . A C . . . DS 0 1 1 0 2 2", "X 1 . A C . . . DS:HDS 0:0 1:0,1 1:1,0 0:0 1:1 1:1");
+    assertThat(results()).containsExactly(ALL_CALLED, ALL_CALLED);
   }
 }

@@ -169,4 +169,66 @@ class VariantIdentityTest extends ScanFixture {
     batchB("1 1 " + smaller + " A C . . ." + B_CALLS);
     assertThat(firstColumns(3)).containsExactly("1 1 " + smaller);
   }
+
+  @Test
+  void noAltTwiceInAFileCountsOnceWithTheCallsOfBoth() throws IOException {
+    batchA("1 1 . A C,G . . . GT 0/2 0/1 0/1");
+    batchB("1 1 . A . . . . GT ./. 0/0 ./.", "1 1 . A . . . . GT 0/0 ./. ./.");
+    assertThat(results())
+        .isEqualTo(resultsOf("0/0 0/1 0/1 0/0 0/0 ./.", "0/1 0/0 0/0 0/0 0/0 ./."));
+  }
+
+  @Test
+  void noAltCountsForEachVariantThatWasWrittenWithItsRef() throws IOException {
+    batchA(
+        "1 1 . CAG C,TAG,CAT . . . GT 0/2 0/1 0/3",
+        "1 2 . A G . . ." + A_CALLS,
+        "1 7 . GA GT . . ." + A_CALLS);
+    batchB("1 1 . cag . . . ." + REFERENCE, "1 7 . GA . . . ." + REFERENCE);
+    assertThat(firstColumns(7))
+        .containsExactly(
+            "1 1 . C T T 6", "1 1 . CAG C C 6", "1 2 . A G G 3", "1 3 . G T T 6", "1 8 . A T T 6");
+  }
+
+  @Test
+  void ofABatchsRecordsWithNoAltEachVariantTakesOne() throws IOException {
+    batchA("1 1 . C T . . ." + A_CALLS, "1 1 . CA C . . ." + A_CALLS);
+    batchB("1 1 . CA . . . ." + REFERENCE);
+    assertThat(firstColumns(7)).containsExactly("1 1 . C T T 6", "1 1 . CA C C 6");
+    file("b2.vcf", vcf("F E D", "1 1 . C . . . . GT 0/0 0/0 ./."));
+    assertThat(firstColumns(7)).containsExactly("1 1 . C T T 5", "1 1 . CA C C 6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A G, G", "A AT, AT", "AT A, A"})
+  void aProvisionalRecordWithNoAltMayBeHomozygousForAlt(String alleles, String only)
+      throws IOException {
+    batchA("1 1 . " + alleles + " . . ." + A_CALLS);
+    batchB("1 1 . " + only + " . . . PR GT 0/0 ./. 0/0");
+    assertThat(counted("Records with PR that were turned round")).isEqualTo(1);
+    assertThat(results()).isEqualTo(resultsOf("0/0 0/1 0/1 1/1 ./. 1/1"));
+  }
+
+  @Test
+  void aRecordWithNoAltVouchesForItsRef() throws IOException {
+    batchA("1 1 . A . . . ." + REFERENCE);
+    batchB("1 1 . G A . . PR GT 0/0 0/1 1/1");
+    assertThat(firstColumns(7)).containsExactly("1 1 . A G G 6");
+    assertThat(results()).isEqualTo(resultsOf("0/0 0/0 0/0 1/1 0/1 0/0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "<INS>, END=10;",
+    "<INS:ME:ALU>, END=11;",
+    "<ALU>, SVTYPE=INS;END=11;",
+    "<DUP>, END=10;"
+  })
+  void insertionsDifferByTheirLengths(String alt, String info) throws IOException {
+    String site = " N " + alt + " . . " + info + "SVLEN=";
+    batchA("1 10 long" + site + 6020 + A_CALLS, "1 10 short" + site + 310 + A_CALLS);
+    batchB("1 10 ." + site + 310 + B_CALLS);
+    assertThat(rows().stream().map(row -> row.get(2) + " " + row.get(Scans.OBS_CT)))
+        .containsExactly("short 6", "long 3");
+  }
 }

@@ -148,6 +148,33 @@ class DailyUseTest {
   }
 
   @Test
+  void aScanRefusesAPatternWhoseFoldersAreInNoInput() throws IOException {
+    cluster.ok("put", tree("sites", "north/old/a.vcf", "south/b [2]/c.vcf"), "/sites");
+    for (String slip :
+        List.of("nroth/*", "*/odl/*", "nro*/*", "/sites/north/*", "./north/*", "north/a.vcf")) {
+      assertThat(scanError("/sites", "--exclude=" + slip)).contains(slip, "names nothing");
+    }
+    assertThat(scanError("/sites", "--exclude=*/old")).contains("--exclude '*/old/*'");
+    for (String sound :
+        List.of("north/*", "*/old/*", "north/*.bcf", "*.bcf", "*/x.bcf", "south/b [2]/c.vcf")) {
+      assertThat(scanError("/sites", "--exclude=" + sound)).contains("/no-table");
+    }
+  }
+
+  @Test
+  void aScanRefusesAnInputThatIsAFolderOfShards() throws IOException {
+    cluster.ok("put", tree("shards", "part-00000.bgz"), "/chr2.vcf.bgz");
+    assertThat(scanError("/chr2.vcf.bgz", "--maps=1")).contains("holds shards");
+  }
+
+  private static String scanError(String input, String option) throws IOException {
+    return cluster
+        .roost(
+            "scan", "--input", input, option, "--pheno=/no-table", "--pheno-name=Y", "--output=/no")
+        .err();
+  }
+
+  @Test
   void aPutResumesAndReportsWhatHasChanged() throws IOException {
     Path local = tree("resumed", "1", "sub/2");
     cluster.ok("put", local, "/resumed");

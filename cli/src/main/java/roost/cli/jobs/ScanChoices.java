@@ -1,12 +1,9 @@
 package roost.cli.jobs;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import roost.cli.Connection;
-import roost.client.RoostClient;
 import roost.scan.ScanOptions;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.TableOptions;
@@ -78,25 +75,6 @@ final class ScanChoices {
 
   @Option(names = "--max-p", paramLabel = "P", description = "Write only rows at or below this P.")
   double maxP = RowFilters.NONE.maxP();
-
-  /** A folder's name matches none of its files, so all that it should keep out would be scanned. */
-  void requireNoFolderExcluded(Connection connection, List<String> inputs) throws IOException {
-    if (excluded.isEmpty()) {
-      return;
-    }
-    try (RoostClient client = connection.open()) {
-      for (String input : inputs) {
-        for (String glob : excluded) {
-          String path = input + "/" + glob;
-          if (client.exists(path) && client.stat(path).folder()) {
-            throw new IllegalArgumentException(
-                "--exclude matches files, and %s is a folder. Give --exclude '%s/*'"
-                    .formatted(glob, glob.replaceFirst("/+$", "")));
-          }
-        }
-      }
-    }
-  }
 
   ScanOptions with(TableOptions table, boolean plotted) {
     if (dosage != null && !dosage.equals("DS")) {

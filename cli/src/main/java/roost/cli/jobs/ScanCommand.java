@@ -109,7 +109,9 @@ public final class ScanCommand implements Callable<Integer> {
     if (plotFolder != null) {
       Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.
     }
-    choices.requireNoFolderExcluded(job.connection, job.inputs);
+    try (RoostClient client = job.connection.open()) {
+      new ScanInputs(client, job.inputs).check(options.excluded());
+    }
     job.setReduceCost(1 + ((allPhenotypes ? MANY_PHENOTYPES : phenotypes.size()) - 1) / 4.0);
     int exitCode =
         job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);

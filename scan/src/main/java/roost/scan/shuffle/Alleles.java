@@ -9,19 +9,26 @@ import roost.scan.vcf.Variant;
  * Names raw} strings, with bases in capitals.
  *
  * @param end see {@link Variant#end}
+ * @param inserted see {@link Variant#inserted}
  */
-public record Alleles(String ref, String alt, long end) implements Comparable<Alleles> {
+public record Alleles(String ref, String alt, long end, long inserted)
+    implements Comparable<Alleles> {
   private static final Comparator<Alleles> ORDER =
       Comparator.comparing(Alleles::ref)
           .thenComparing(Alleles::alt)
-          .thenComparingLong(Alleles::end);
+          .thenComparingLong(Alleles::end)
+          .thenComparingLong(Alleles::inserted);
+
+  public static Alleles withNoAlt(String ref) {
+    return new Alleles(ref, ".", Variant.NO_END, 0);
+  }
 
   public boolean hasNoAlt() {
     return alt.equals(".");
   }
 
   public Alleles turnedRound() {
-    return new Alleles(/* ref= */ alt, /* alt= */ ref, end);
+    return new Alleles(/* ref= */ alt, /* alt= */ ref, end, inserted);
   }
 
   @Override

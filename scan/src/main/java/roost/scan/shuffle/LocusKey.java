@@ -3,6 +3,7 @@ package roost.scan.shuffle;
 import java.util.Arrays;
 import roost.api.Bytes;
 import roost.scan.text.ByteWriter;
+import roost.scan.text.Contigs;
 
 /**
  * A position as bytes that sort in output order: the contig's code (then its name and a tab, if it

@@ -6,21 +6,34 @@ import roost.api.Bytes;
 import roost.api.FileId;
 import roost.scan.vcf.BadFile;
 
-/** What a map tells the gatherer. A file's problems sort together, from the file's top down. */
+/**
+ * What a map tells the gatherer. Those about one file sort together: its problems from the top
+ * down, then that it has calls, then that it lacks them.
+ */
 public sealed interface Notice {
   /** The file has the header with this digest. */
   record Header(long digest) implements Notice {}
 
   /** A file that is skipped although it holds genotypes. */
-  record Unread(String relativePath, String suffix) implements Notice {}
+  record Unread(String relativePath, String problem) implements Notice {}
 
   /** The id keeps the notices of two equal files apart. */
   record Bad(FileId file, BadFile cause) implements Notice {}
 
+  /** Whether any of the records in one split of a file has GT or dosages. */
+  record Calls(FileId file, boolean found) implements Notice {}
+
+  /** In place of a split's start. As bytes they sort after any real one. */
+  long HAS_CALLS = -2;
+
+  long LACKS_CALLS = -1;
+
   default Bytes encode() {
     return switch (this) {
       case Header(long digest) -> encode('H', "", digest);
-      case Unread(String path, String suffix) -> encode('U', suffix + "\t" + path);
+      case Unread(String path, String problem) -> encode('U', problem + "\t" + path);
+      case Calls(FileId file, boolean found) ->
+          encode('B', "", file.block(), file.offset(), found ? HAS_CALLS : LACKS_CALLS);
       case Bad(FileId file, BadFile cause) ->
           encode(
               'B',
@@ -53,6 +66,9 @@ public sealed interface Notice {
       default -> {
         FileId file = new FileId(in.getLong(), in.getLong());
         long splitStart = in.getLong();
+        if (splitStart == HAS_CALLS || splitStart == LACKS_CALLS) {
+          yield new Calls(file, splitStart == HAS_CALLS);
+        }
         long line = in.getLong();
         String[] texts = twoTexts(in);
         yield new Bad(file, new BadFile(splitStart, line, texts[0], texts[1]));

@@ -18,14 +18,19 @@ import roost.scan.vcf.Variant;
  *
  * <ol>
  *   <li>A byte of flags, which also holds the alleles if each is one base, or ALT is a dot.
- *   <li>Other alleles and their end, spelled out.
+ *   <li>Other alleles, their end and their inserted bases, spelled out.
+ *   <li>The {@link Origin}, if the record is not as it was written.
  *   <li>The {@link VariantId ID}.
  *   <li>For a provisional record with several ALTs, the copies of any of them, after their size.
  *   <li>The genotypes.
  * </ol>
+ *
+ * <p>A variant that shortening has moved also leaves a trace where it was written: a byte and its
+ * origin.
  */
 public final class RecordValue {
   private static final String BASES = "ACGT";
+  private static final Bytes ANY_BASE = Bytes.of("A");
   private static final int LOWER_CASE = 0x20;
 
   /** By character; -1 for one that is no base. */
@@ -35,6 +40,10 @@ public final class RecordValue {
   private static final int SPELLED_OUT = 1 << 4;
   private static final int PROVISIONAL = 1 << 5;
   private static final int HAS_ALL_ALTS = 1 << 6;
+  private static final int HAS_ORIGIN = 1 << 7;
+
+  /** No record has these flags, since alleles that are spelled out have no code. */
+  private static final int TRACE = SPELLED_OUT | 1;
 
   /** By two bits for each of REF and ALT. An ALT that repeats REF stands for a dot. */
   private static final Alleles[] SINGLE_BASES = new Alleles[SPELLED_OUT];
@@ -45,7 +54,7 @@ public final class RecordValue {
         code -> {
           String ref = String.valueOf(BASES.charAt(code >> 2));
           String alt = String.valueOf(BASES.charAt(code & 3));
-          return new Alleles(ref, alt.equals(ref) ? "." : alt, Variant.NO_END);
+          return new Alleles(ref, alt.equals(ref) ? "." : alt, Variant.NO_END, 0);
         });
   }
 
@@ -55,7 +64,7 @@ public final class RecordValue {
    * @param turnedAt the genotypes that give REF's copies when they are flipped
    */
   public record Layout(
-      Alleles alleles, boolean provisional, int idAt, int genotypesAt, int turnedAt) {}
+      Alleles alleles, boolean provisional, long origin, int idAt, int genotypesAt, int turnedAt) {}
 
   private final GenotypeEncoder encoder = new GenotypeEncoder();
   private final ByteWriter out = new ByteWriter();
@@ -63,16 +72,38 @@ public final class RecordValue {
 
   /** The result is valid until the next call. */
   public Bytes encode(Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts) {
-    int code = codeOf(variant.ref(), variant.alt());
+    long origin =
+        variant.ref().length() == variant.writtenRef().length()
+            ? Origin.NONE
+            : Origin.after(Origin.of(variant.writtenRef()), variant.moved());
+    return encode(variant, variant.ref(), origin, genotypes, allAlts);
+  }
+
+  /** The copy of a record without ALT for a later base of its REF. Only the origin tells whose. */
+  public Bytes encodeEcho(Variant variant, long origin, Genotypes genotypes) {
+    return encode(variant, ANY_BASE, origin, genotypes, null);
+  }
+
+  public Bytes encodeTrace(Variant variant) {
+    return out.clear().put(TRACE).putLong(Origin.of(variant.writtenRef())).view();
+  }
+
+  private Bytes encode(
+      Variant variant, Bytes ref, long origin, Genotypes genotypes, @Nullable Genotypes allAlts) {
+    int code = codeOf(ref, variant.alt());
     out.clear()
         .put(
             code
                 | (variant.isProvisional() ? PROVISIONAL : 0)
-                | (allAlts == null ? 0 : HAS_ALL_ALTS));
+                | (allAlts == null ? 0 : HAS_ALL_ALTS)
+                | (origin == Origin.NONE ? 0 : HAS_ORIGIN));
     if (code == SPELLED_OUT) {
-      putAllele(variant.ref());
+      putAllele(ref);
       putAllele(variant.alt());
-      out.putVarint(variant.end());
+      out.putVarint(variant.end()).putVarint(variant.inserted());
+    }
+    if (origin != Origin.NONE) {
+      out.putLong(origin);
     }
     VariantId.encode(variant.id(), out);
     if (allAlts != null) {
@@ -104,17 +135,24 @@ public final class RecordValue {
     }
   }
 
+  /** The origin that a trace holds, or {@link Origin#NONE} if the value is a record. */
+  public static long decodeTrace(Bytes value, ByteReader in) {
+    return in.open(value).get() == TRACE ? in.getLong() : Origin.NONE;
+  }
+
   public static Layout decode(Bytes value, ByteReader in) {
     int flags = in.open(value).get();
     Alleles alleles =
         (flags & SPELLED_OUT) == 0
             ? SINGLE_BASES[flags & (SPELLED_OUT - 1)]
-            : new Alleles(getAllele(in), getAllele(in), in.getVarint());
+            : new Alleles(getAllele(in), getAllele(in), in.getVarint(), in.getVarint());
+    long origin = (flags & HAS_ORIGIN) == 0 ? Origin.NONE : in.getLong();
     int idAt = in.position() - value.offset();
     VariantId.skip(in);
     int allAltsBytes = (flags & HAS_ALL_ALTS) == 0 ? 0 : in.getCount();
     int turnedAt = in.position() - value.offset();
-    return new Layout(alleles, (flags & PROVISIONAL) != 0, idAt, turnedAt + allAltsBytes, turnedAt);
+    return new Layout(
+        alleles, (flags & PROVISIONAL) != 0, origin, idAt, turnedAt + allAltsBytes, turnedAt);
   }
 
   private static String getAllele(ByteReader in) {

@@ -23,7 +23,7 @@ public final class BadFile extends IOException {
     this.problem = problem;
   }
 
-  static BadFile whole(String problem) {
+  public static BadFile whole(String problem) {
     return new BadFile(0, 0, "", problem);
   }
 

@@ -23,7 +23,9 @@ final class Dosages {
   }
 
   /** An ALT's dosages, with its hard calls where there are none. */
-  Genotypes of(VcfHeader header, int alt, int alts) throws MalformedLine {
+  Genotypes of(VcfHeader header, int alt, Site site) throws MalformedLine {
+    int alts = site.alts();
+    boolean mayBeHaploid = site.mayBeHaploid();
     int samples = header.samples();
     if (values.length < samples + Long.SIZE) {
       values = new double[samples + Long.SIZE];
@@ -38,7 +40,7 @@ final class Dosages {
     boolean mayHidePloidy =
         keys.gt == FormatKeys.ABSENT
             && keys.ds != FormatKeys.ABSENT
-            && (keys.hds != FormatKeys.ABSENT || keys.gp != FormatKeys.ABSENT);
+            && (mayBeHaploid || keys.hds != FormatKeys.ABSENT || keys.gp != FormatKeys.ABSENT);
     boolean simple = alts == 1 && !mayHidePloidy;
     for (int word = 0; word < result.words(); word++) {
       long left = CallParser.columnsIn(word, samples);
@@ -46,7 +48,8 @@ final class Dosages {
         left &= parseShortNumbers(word, samples) | calls.uncommon(word);
       }
       for (; left != 0; left &= left - 1) {
-        parseColumn(header, word << 6 | Long.numberOfTrailingZeros(left), alt, alts, hard);
+        parseColumn(
+            header, word << 6 | Long.numberOfTrailingZeros(left), alt, alts, mayBeHaploid, hard);
       }
     }
     return result;
@@ -77,14 +80,18 @@ final class Dosages {
         : isHds ? shortNumbers.hds(text, values, first) : shortNumbers.gp(text, values, first);
   }
 
-  private void parseColumn(VcfHeader header, int column, int alt, int alts, Genotypes hard)
+  private void parseColumn(
+      VcfHeader header, int column, int alt, int alts, boolean mayBeHaploid, Genotypes hard)
       throws MalformedLine {
     try {
-      values[column] = general.parse(column, alt, alts);
+      values[column] = general.parse(column, alt, alts, mayBeHaploid);
     } catch (MalformedLine e) {
       throw header.inColumn(column, e);
     }
-    if (Double.isNaN(values[column])) {
+    if (values[column] == SampleDosage.UNCALLED) {
+      values[column] = 0;
+      result.setMissing(column);
+    } else if (Double.isNaN(values[column])) {
       without.set(column);
       values[column] = hard.copies(column);
       if (hard.isMissing(column)) {

@@ -3,6 +3,7 @@ package roost.scan.vcf;
 /** What reading counts, each under the name of a counter of the job. */
 public enum ReadCount {
   RECORDS("records"),
+  RECORDS_WITHOUT_CALLS("records without GT"),
   FAILED_RECORDS("records left out by --pass-only"),
   FAILED_CALLS("calls left out by --pass-only"),
   SHALLOW_CALLS("calls left out by --min-dp"),

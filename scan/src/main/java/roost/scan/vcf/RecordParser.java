@@ -42,6 +42,9 @@ final class RecordParser {
     }
     filter.refuseBlocks(header);
     counts.add(ReadCount.RECORDS, 1);
+    if (header.samples() > 0 && keys.gt == FormatKeys.ABSENT && !keys.hasDosages()) {
+      counts.add(ReadCount.RECORDS_WITHOUT_CALLS, 1);
+    }
     if (options.passOnly() && !site.passesFilter()) {
       counts.add(ReadCount.FAILED_RECORDS, 1);
     } else {
@@ -74,7 +77,7 @@ final class RecordParser {
       throw site.wrongColumnCount(header);
     }
     calls.parseIndexed();
-    return fields.start(header.samples());
+    return fields.nextLine();
   }
 
   private void passOn(VcfReader.Sink sink) throws IOException {
@@ -101,7 +104,7 @@ final class RecordParser {
   }
 
   private Genotypes unfiltered(int alt) throws MalformedLine {
-    return readsDosages() ? dosages.of(header, alt, site.alts()) : calls.calls(alt);
+    return readsDosages() ? dosages.of(header, alt, site) : calls.calls(alt);
   }
 
   /** With no ALT there is nothing for a dosage to count, so GT says who was called. */

@@ -5,7 +5,13 @@ import roost.scan.text.Names;
 
 /** One sample's dosage, of any ploidy and from any of DS, HDS and GP, parsed in place. */
 final class SampleDosage {
+  /** The sample has no dosage, so its GT counts. */
   private static final double NONE = Double.NaN;
+
+  /** The sample's dosage says that it was not called, whatever its GT. */
+  static final double UNCALLED = Double.NEGATIVE_INFINITY;
+
+  private static final int UNKNOWN_PLOIDY = 0;
 
   /** Imputation programs round, so a value may lie this far outside its range. */
   private static final double SLACK = 0.01;
@@ -26,8 +32,11 @@ final class SampleDosage {
     this.keys = keys;
   }
 
-  /** The copies of an ALT, from 0 to 2 with a haploid sample's doubled, or NaN if it has none. */
-  double parse(int column, int alt, int alts) throws MalformedLine {
+  /**
+   * The copies of an ALT, from 0 to 2 with a haploid sample's doubled; or NaN if it has none; or
+   * {@link #UNCALLED}.
+   */
+  double parse(int column, int alt, int alts, boolean mayBeHaploid) throws MalformedLine {
     this.column = column;
     text = fields.text();
     locate(keys.gt);
@@ -35,8 +44,13 @@ final class SampleDosage {
     if (call.isPolyploid()) {
       return NONE;
     }
-    int ploidy = ploidy(alts);
+    int stated = ploidy(alts);
+    int ploidy = stated == UNKNOWN_PLOIDY ? 2 : stated;
     double copies = locate(keys.ds) == alts ? fromDs(alt, ploidy) : NONE;
+    if (!Double.isNaN(copies) && stated == UNKNOWN_PLOIDY && mayBeHaploid) {
+      throw new MalformedLine(
+          "nothing says whether DS runs to 1 or to 2, and on X, Y and MT it may do either. Add GT");
+    }
     if (Double.isNaN(copies) && alts == 1 && locate(keys.hds) == ploidy) {
       copies = fromHds(ploidy);
     }
@@ -56,7 +70,7 @@ final class SampleDosage {
         return ploidy;
       }
     }
-    return call.isSingle() ? 1 : 2;
+    return call.isSingle() ? 1 : UNKNOWN_PLOIDY;
   }
 
   private static long genotypes(int alts, int ploidy) {
@@ -78,33 +92,27 @@ final class SampleDosage {
   private double fromHds(int ploidy) throws MalformedLine {
     int listStart = from;
     double copies = next("HDS", 1) + (ploidy == 2 ? next("HDS", 1) : 0);
-    return roundedIn(copies, ploidy, "HDS", listStart);
+    // A sum of decimals that is just at the limit must not fail on its binary rounding.
+    if (copies < -SLACK - 1e-9 || copies > ploidy + SLACK + 1e-9) {
+      throw new MalformedLine(
+          "HDS '%s' gives a dosage outside 0 to %d"
+              .formatted(Names.shown(text, listStart, end), ploidy));
+    }
+    return Math.clamp(copies, 0, ploidy);
   }
 
   private double fromGp(int alt, int alts, int ploidy) throws MalformedLine {
-    int listStart = from;
     double copies = 0;
     double total = 0;
     for (int second = 0; second <= alts; second++) {
       for (int first = 0; first <= (ploidy == 2 ? second : 0); first++) {
-        double chance = next("GP", 1);
+        double chance = Math.max(0, next("GP", 1));
         copies += chance * ((first == alt ? 1 : 0) + (second == alt ? 1 : 0));
         total += chance;
       }
     }
     // Files made from Oxford's formats give a missing call as zeros.
-    return total == 0 ? NONE : roundedIn(copies, ploidy, "GP", listStart);
-  }
-
-  private double roundedIn(double copies, int ploidy, String name, int listStart)
-      throws MalformedLine {
-    // A sum of decimals that is just at the limit must not fail on its binary rounding.
-    if (copies < -SLACK - 1e-9 || copies > ploidy + SLACK + 1e-9) {
-      throw new MalformedLine(
-          "%s '%s' gives a dosage outside 0 to %d"
-              .formatted(name, Names.shown(text, listStart, end), ploidy));
-    }
-    return Math.clamp(copies, 0, ploidy);
+    return total == 0 ? UNCALLED : Math.min(copies / total, ploidy);
   }
 
   /** Takes the list's next value, which is NaN for a dot. */

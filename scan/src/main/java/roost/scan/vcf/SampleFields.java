@@ -18,6 +18,7 @@ final class SampleFields {
 
   private byte[] text = {};
   private int lastEnd;
+  private int nextLine;
   private int[] starts = {};
   private byte[] heads = {};
 
@@ -25,14 +26,19 @@ final class SampleFields {
    * Indexes the fields after a tab.
    *
    * @param gtKey the index of GT in FORMAT
-   * @return whether there are exactly this many
+   * @return whether there are exactly this many, but for tabs that end the line
    */
   boolean index(byte[] text, int tab, int samples, int gtKey) {
     if (starts.length <= samples + Long.SIZE + STRIDE) {
       starts = new int[samples + Long.SIZE + STRIDE + 1];
       heads = new byte[BYTES_PER_CALL * starts.length];
     }
-    if (findStarts(text, tab, samples) != samples) {
+    int found = findStarts(text, tab, samples);
+    if (found < samples) {
+      return false;
+    }
+    nextLine = starts[samples];
+    if (found > samples && !skipEmptyRest(text)) {
       return false;
     }
     this.text = text;
@@ -44,6 +50,14 @@ final class SampleFields {
       INTS.set(heads, BYTES_PER_CALL * column, (int) INTS.get(text, valueStart(column, gtKey)));
     }
     return true;
+  }
+
+  private boolean skipEmptyRest(byte[] text) {
+    while (text[nextLine] == '\t') {
+      nextLine++;
+    }
+    nextLine += text[nextLine] == '\r' ? 1 : 0;
+    return text[nextLine++] == '\n';
   }
 
   private void copyHeads(int samples) {
@@ -89,7 +103,10 @@ final class SampleFields {
     return count;
   }
 
-  /** Where a field starts. For the one after the last, that is the next line's start. */
+  int nextLine() {
+    return nextLine;
+  }
+
   int start(int column) {
     return starts[column];
   }

@@ -6,6 +6,7 @@ import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
@@ -58,20 +59,29 @@ final class ShortNumbers {
   /** Sets 64 values, and returns the samples that need the general parser. */
   long ds(byte[] text, double[] values, int offset) {
     parse(fetch(text, first), ':', '\t', '\n');
-    return sum(first, ZEROS, ZEROS, ZEROS, 0, 2 * ONE, values, offset);
+    return sum(first, ZEROS, 2 * ONE, values, offset);
   }
 
   long hds(byte[] text, double[] values, int offset) {
     parse(fetch(text, first), ',', ',', ',');
     parse(fetchNext(text, second), ':', '\t', '\n');
-    return sum(first, second, ZEROS, ZEROS, 0, ONE, values, offset);
+    return sum(first, second, ONE, values, offset);
   }
 
   long gp(byte[] text, double[] values, int offset) {
     parse(fetch(text, first), ',', ',', ',');
     parse(fetchNext(text, second), ',', ',', ',');
     parse(fetchNext(text, third), ':', '\t', '\n');
-    return sum(second, third, third, first, 1, ONE, values, offset);
+    long unusual = 0;
+    for (int i = 0; i < Long.SIZE; i += LONGS.length()) {
+      LongVector largest = at(first, i).max(at(second, i)).max(at(third, i)).reinterpretAsLongs();
+      unusual |= largest.lt(1).or(largest.compare(GT, ONE)).toLong() << i;
+      IntVector carrying = at(second, i).add(at(third, i));
+      asDoubles(carrying.add(at(third, i)))
+          .div(asDoubles(carrying.add(at(first, i))))
+          .intoArray(values, offset + i);
+    }
+    return unusual;
   }
 
   private long[] fetch(byte[] text, long[] lanes) {
@@ -122,25 +132,22 @@ final class ShortNumbers {
     }
   }
 
-  /**
-   * Sets each value to a + b + c. Returns the lanes where that is over 2, or where the largest of
-   * all four numbers is outside a range.
-   */
-  private static long sum(
-      long[] a, long[] b, long[] c, long[] d, long least, long most, double[] values, int offset) {
+  /** Sets each value to a + b. Returns the lanes where either is over the most. */
+  private static long sum(long[] a, long[] b, long most, double[] values, int offset) {
     long unusual = 0;
     for (int i = 0; i < Long.SIZE; i += LONGS.length()) {
-      LongVector sum = at(a, i).add(at(b, i)).add(at(c, i)).reinterpretAsLongs();
-      LongVector largest = at(a, i).max(at(b, i)).max(at(c, i)).max(at(d, i)).reinterpretAsLongs();
-      VectorMask<Long> outside = largest.lt(least).or(largest.compare(GT, most));
-      unusual |= outside.or(sum.compare(GT, 2 * ONE)).toLong() << i;
-      sum.or(Double.doubleToRawLongBits(TWO_TO_52))
-          .reinterpretAsDoubles()
-          .sub(TWO_TO_52)
-          .div((double) ONE)
-          .intoArray(values, offset + i);
+      unusual |= at(a, i).max(at(b, i)).reinterpretAsLongs().compare(GT, most).toLong() << i;
+      asDoubles(at(a, i).add(at(b, i))).div((double) ONE).intoArray(values, offset + i);
     }
     return unusual;
+  }
+
+  private static DoubleVector asDoubles(IntVector numbers) {
+    return numbers
+        .reinterpretAsLongs()
+        .or(Double.doubleToRawLongBits(TWO_TO_52))
+        .reinterpretAsDoubles()
+        .sub(TWO_TO_52);
   }
 
   /** As ints, of which AVX2 can take the larger. Every other one is 0. */

@@ -2,6 +2,7 @@ package roost.scan.vcf;
 
 import roost.api.Bytes;
 import roost.formats.ByteSearch;
+import roost.scan.text.Contigs;
 import roost.scan.text.Names;
 
 /** A record's first eight columns, and one of its ALT alleles. A view of the reader's text. */
@@ -41,11 +42,21 @@ final class Site {
     if (ends[CHROM] == start || ends[REF] == ends[ID] + 1) {
       throw new MalformedLine("CHROM or REF is empty");
     }
+    refuseFullWidthContig();
     position = number("POS", ends[CHROM] + 1, ends[POS]);
     alts = Fields.parts(text, ends[REF] + 1, ends[ALT], ',');
     altsGiven = 0;
     altEnd = ends[REF];
     variant.provisional = infoKey("PR") != ABSENT;
+  }
+
+  /** Such a name would pass for a contig of its own. In UTF-8 they start with these two bytes. */
+  private void refuseFullWidthContig() throws MalformedLine {
+    for (int at = start; at < ends[CHROM]; at++) {
+      if (text[at] == (byte) 0xEF && (text[at + 1] & 0xFE) == 0xBC) {
+        throw new MalformedLine("CHROM has full-width characters, so write it in ASCII");
+      }
+    }
   }
 
   private void column(int column, Bytes into) {
@@ -75,7 +86,11 @@ final class Site {
     column(REF, variant.ref());
     variant.alt().set(text, from, altEnd - from);
     variant.position = position;
-    variant.end = text[from] == '<' ? symbolicEnd(altsGiven) : Variant.NO_END;
+    variant.end = Variant.NO_END;
+    variant.inserted = 0;
+    if (text[from] == '<') {
+      measureSymbolic(altsGiven);
+    }
     variant.shorten();
     if (variant.position > MAX_POSITION) {
       throw new MalformedLine("the alleles first differ beyond position " + MAX_POSITION);
@@ -84,18 +99,26 @@ final class Site {
     return variant;
   }
 
-  private long symbolicEnd(int alt) throws MalformedLine {
+  private void measureSymbolic(int alt) throws MalformedLine {
     long end = infoNumber("END", alt);
-    if (end != ABSENT && alts == 1) {
-      return end;
-    }
     long length = infoNumber("SVLEN", alt);
+    long refEnd = position + variant.ref().length() - 1;
+    // The END of several ALTs is only the furthest one's.
+    boolean ownEnd = end != ABSENT && alts == 1;
     if (length == ABSENT) {
-      return end == ABSENT ? Variant.NO_END : end;
+      variant.end = end == ABSENT ? Variant.NO_END : end;
+    } else if (isInsertion() || (end != ABSENT && end <= refEnd)) {
+      variant.end = ownEnd ? end : refEnd;
+      variant.inserted = length;
+    } else {
+      variant.end = ownEnd ? end : position + length;
     }
-    // The END of several ALTs is the furthest one's. An insertion alone would end where REF does.
-    boolean inserted = Fields.startsWith(text, variant.alt().offset(), altEnd, "<INS");
-    return position + (end != ABSENT && inserted ? variant.ref().length() - 1 : length);
+  }
+
+  private boolean isInsertion() {
+    int type = infoKey("SVTYPE");
+    return Fields.startsWith(text, variant.alt().offset(), altEnd, "<INS")
+        || (alts == 1 && type != ABSENT && Fields.startsWith(text, type, infoTextEnd(), "=INS"));
   }
 
   /** An INFO value without its sign. Of a list, it is the one for this ALT, from 0. */
@@ -145,6 +168,10 @@ final class Site {
             || Fields.is(text, from, ends[ALT], "<NON_REF>")
             || Fields.is(text, from, ends[ALT], "<*>"))
         && infoNumber("END", 0) > position;
+  }
+
+  boolean mayBeHaploid() {
+    return Contigs.mayBeHaploid(variant.contig());
   }
 
   boolean passesFilter() {

@@ -13,8 +13,11 @@ public final class Variant {
   private final Bytes id = new Bytes();
   private final Bytes ref = new Bytes();
   private final Bytes alt = new Bytes();
+  private final Bytes writtenRef = new Bytes();
+  private int moved;
   long position;
   long end;
+  long inserted;
   boolean provisional;
 
   public Bytes contig() {
@@ -42,13 +45,28 @@ public final class Variant {
     return end;
   }
 
+  /** How many bases a symbolic insertion has, or 0. */
+  public long inserted() {
+    return inserted;
+  }
+
+  /** REF before it was shortened. */
+  public Bytes writtenRef() {
+    return writtenRef;
+  }
+
+  /** How far shortening moved the position. */
+  public int moved() {
+    return moved;
+  }
+
   /** Whether the record has PR: its REF is PLINK's guess, and may be the true ALT. */
   public boolean isProvisional() {
     return provisional;
   }
 
   /** Whether ALT is a dot, which says that the file's samples have no other allele here. */
-  boolean hasNoAlt() {
+  public boolean hasNoAlt() {
     return alt.length() == 1 && alt.array()[alt.offset()] == '.';
   }
 
@@ -63,6 +81,8 @@ public final class Variant {
 
   /** Cuts the bases that both alleles end with, then those that they start with, but the last. */
   void shorten() {
+    writtenRef.set(ref.array(), ref.offset(), ref.length());
+    moved = 0;
     int most = Math.min(ref.length(), alt.length()) - 1;
     if (most == 0 || !isBases(ref) || !isBases(alt)) {
       return;
@@ -75,6 +95,7 @@ public final class Variant {
     while (suffix + prefix < most && sameBase(prefix, prefix)) {
       prefix++;
     }
+    moved = prefix;
     position += prefix;
     ref.set(ref.array(), ref.offset() + prefix, ref.length() - prefix - suffix);
     alt.set(alt.array(), alt.offset() + prefix, alt.length() - prefix - suffix);

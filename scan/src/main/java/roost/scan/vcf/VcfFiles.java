@@ -2,7 +2,6 @@ package roost.scan.vcf;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,9 +13,25 @@ import roost.api.Split;
  * keeps its buffers, and its place in a long line, from split to split.
  */
 public final class VcfFiles implements InputFormat<Split> {
+  public static final String SHARDS_ARE_LOST =
+      "its folder is named like a VCF file and holds shards, which are not read, and would be lost; join them into one .vcf.gz";
+
   private static final List<String> READ = List.of(".vcf", ".vcf.gz", ".vcf.bgz");
-  private static final List<String> NOT_READ =
-      List.of(".bcf", ".bgen", ".pgen", ".vcf.zst", ".vcf.bz2", ".vcf.xz");
+  private static final String GENOTYPES =
+      "\\.(bcf|bgen|pgen|vcf)(\\.(gz|bgz|gzip|bgzf|bgzip|zst|zstd|bz2|xz|lz4|lzma|zip|7z|br|z|deflate|snappy))*";
+
+  private static final Pattern GENOTYPE_FILE = Pattern.compile("(?i)" + GENOTYPES + "$");
+
+  /** Below a folder that is named like a file, as Hail and Spark write them. */
+  private static final Pattern IN_SHARDED_FILE = Pattern.compile("(?i)" + GENOTYPES + "/");
+
+  /** Numbered with no suffix, called a part, or compressed with nothing to say what it holds. */
+  private static final Pattern SHARD =
+      Pattern.compile(
+          "(?i)(part|shard|chunk)[-_.]?([mr]-)?\\d.*|[^.]*\\d[^.]*|[^.]*(\\.\\d+)?\\.(gz|bgz|bgzf|zst|bz2|xz)");
+
+  private static final Pattern INDEX_OR_SUM =
+      Pattern.compile("(?i)\\.(tbi|csi|gzi|idx|crc|md5|sha\\d+)$|^(md5|sha\\d+)sums?$");
 
   /** A star, a question mark, a class in brackets, or any other character. */
   private static final Pattern GLOB_PART = Pattern.compile("(?s)\\[([!^]?)([^\\[\\]]+)]|.");
@@ -64,12 +79,33 @@ public final class VcfFiles implements InputFormat<Split> {
     return globs.contains(path) || excluded.stream().anyMatch(glob -> glob.matcher(path).matches());
   }
 
-  /** The suffix of a file that holds genotypes which the scan would lose by skipping it. */
-  public Optional<String> unreadFormat(String path) {
-    String lowerCase = path.toLowerCase(Locale.ROOT);
-    return NOT_READ.stream()
-        .filter(suffix -> lowerCase.endsWith(suffix) && isWanted(path))
-        .findAny();
+  /** For a file that is not accepted: what is wrong, if skipping it would lose genotypes. */
+  public Optional<String> whyLost(String path) {
+    Matcher suffix = GENOTYPE_FILE.matcher(path);
+    if (suffix.find() && isWanted(path)) {
+      return Optional.of(
+          "genotypes in %s files are not read, and would be lost; convert it to .vcf.gz"
+              .formatted(suffix.group()));
+    }
+    return isShard("", path) ? Optional.of(SHARDS_ARE_LOST) : Optional.empty();
+  }
+
+  /**
+   * Whether a file would be skipped though it is part of a VCF.
+   *
+   * @param input the folder that the path is below, if that is known
+   */
+  public boolean isShard(String input, String path) {
+    String name = path.substring(path.lastIndexOf('/') + 1);
+    return IN_SHARDED_FILE.matcher(input + "/" + path).find()
+        && SHARD.matcher(name).matches()
+        && !INDEX_OR_SUM.matcher(name).find()
+        && isWanted(path)
+        && !accepts(path);
+  }
+
+  public static boolean isNamedLikeGenotypes(String path) {
+    return GENOTYPE_FILE.matcher(path).find();
   }
 
   private boolean isWanted(String path) {

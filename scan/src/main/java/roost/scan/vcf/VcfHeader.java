@@ -60,7 +60,7 @@ public final class VcfHeader {
         for (int at = top.start(); at < top.end(); line++) {
           int newline = ByteSearch.first(text, at, top.end(), '\n');
           if (!VcfReader.isIgnored(text, at)) {
-            return parser.parse(text, at, Fields.withoutReturn(text, at, newline));
+            return parser.parse(text, at, endOf(text, at, newline));
           }
           at = newline + 1;
         }
@@ -72,6 +72,15 @@ public final class VcfHeader {
         file.fileSize() == 0
             ? "it has 0 bytes, not even a header, so its copy may have failed"
             : "it ends with no #CHROM line (lines must end with LF or CRLF)");
+  }
+
+  /** Where a header's text ends: before any tabs and the CR at the end of its line. */
+  static int endOf(byte[] text, int from, int newline) {
+    int end = Fields.withoutReturn(text, from, newline);
+    while (end > from && text[end - 1] == '\t') {
+      end--;
+    }
+    return end;
   }
 
   static VcfHeader parse(byte[] text, int from, int to) throws MalformedLine {
@@ -92,7 +101,7 @@ public final class VcfHeader {
     Set<String> seen = HashSet.newHashSet(columns.size());
     for (String id : columns.subList(fixed, columns.size())) {
       if (id.isEmpty()) {
-        throw new MalformedLine("the header has an empty sample id, or ends with a tab");
+        throw new MalformedLine("the header has an empty sample id");
       }
       if (!seen.add(id)) {
         throw new MalformedLine("sample %s is in the header twice".formatted(Names.shown(id)));

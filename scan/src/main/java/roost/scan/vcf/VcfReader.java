@@ -88,7 +88,7 @@ public final class VcfReader implements AutoCloseable {
       return records.parse(text, start, header(split), chunks.newlineAdded(), sink);
     }
     int newline = ByteSearch.first(text, start, chunks.end(), '\n');
-    int end = Fields.withoutReturn(text, start, newline);
+    int end = VcfHeader.endOf(text, start, newline);
     if (!ignored && headerDue) {
       header = headers.get(text, start, end);
     } else if (!ignored && !header(split).hasText(text, start, end)) {

@@ -77,7 +77,12 @@ class ShortNumbersTest {
           copies.add(parts.get(i).multiply(BigDecimal.valueOf(WEIGHTS.get(length - 1).get(i))));
     }
     double largest = parts.stream().mapToDouble(BigDecimal::doubleValue).max().orElseThrow();
-    boolean inRange = copies.doubleValue() <= 2 && (length == 1 || largest <= 1);
-    return inRange && (length < 3 || largest > 0) ? copies.doubleValue() : -1;
+    if (length < 3) {
+      return largest <= (length == 1 ? 2 : 1) ? copies.doubleValue() : -1;
+    }
+    BigDecimal total = parts.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+    return largest > 0 && largest <= 1
+        ? copies.movePointRight(6).doubleValue() / total.movePointRight(6).doubleValue()
+        : -1;
   }
 }

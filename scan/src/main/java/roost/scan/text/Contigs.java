@@ -1,16 +1,15 @@
-package roost.scan.shuffle;
+package roost.scan.text;
 
 import java.util.List;
 import roost.api.Bytes;
-import roost.scan.text.ByteWriter;
 
 /** Numbers the human contigs in output order, under all their usual names. */
-final class Contigs {
-  static final int Y = 24;
-  static final int MT = 26;
+public final class Contigs {
+  public static final int Y = 24;
+  public static final int MT = 26;
 
   /** Any other name. */
-  static final int OTHER = 27;
+  public static final int OTHER = 27;
 
   private static final int X = 23;
   private static final int XY = 25;
@@ -20,7 +19,13 @@ final class Contigs {
 
   private Contigs() {}
 
-  static int code(Bytes name) {
+  /** Whether some or all people have one copy of the contig. */
+  public static boolean mayBeHaploid(Bytes name) {
+    int code = code(name);
+    return code == X || code == Y || code == MT;
+  }
+
+  public static int code(Bytes name) {
     byte[] text = name.array();
     int at = name.offset();
     int length = name.length();
@@ -55,7 +60,7 @@ final class Contigs {
     return character >= '0' && character <= '9';
   }
 
-  static void print(int code, ByteWriter out) {
+  public static void print(int code, ByteWriter out) {
     if (code < X) {
       out.putDecimal(code);
     } else {
