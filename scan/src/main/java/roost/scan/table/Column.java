@@ -186,7 +186,8 @@ final class Column {
           "%s has the text '%s', but the number %s in line %d. Use numbers only (like 1234.5) with NA for missing, or name the column in --categorical"
               .formatted(name, text.cell(), number.cell(), number.line()));
     }
-    if (levels.twinWithFullStop().orElse(null) instanceof String level) {
+    String level = levels.twinWithFullStop().orElse(null);
+    if (level != null) {
       throw file.error(
           "%s has the level '%s' both with and without its full stop. Spell them alike, or rename one"
               .formatted(name, level));

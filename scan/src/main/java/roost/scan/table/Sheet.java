@@ -170,7 +170,8 @@ final class Sheet {
     if (ids.size() == 0) {
       throw file.error("it has a header but no rows");
     }
-    if (ids.summaryRow().orElse(null) instanceof String label) {
+    String label = ids.summaryRow().orElse(null);
+    if (label != null) {
       // Its values would turn a case/control phenotype into a linear one.
       throw file.error(
           "its row '%s' sums up the others and is no sample. Remove it"
