@@ -12,9 +12,19 @@ roost_fail() {
 roost_check_early_stages() {
   # An exit trap puts a command, and so this check, after a shell's last pipeline.
   if [[ $roost_shell == unsure$BASHPID ]]; then
-    [[ $(trap -p EXIT) ]] || trap : EXIT
+    [[ `trap -p EXIT` ]] || trap : EXIT
   elif [[ $roost_shell != "$BASHPID" ]]; then
     trap : EXIT
+    # This one comes straight after a pipeline, also where no command follows it.
+    [[ $roost_substitutes ]] || trap 'roost_check_early_stages "${PIPESTATUS[@]}" "$_"' CHLD
+  fi
+  if [[ ! $roost_substitutes && $BASH_COMMAND == *[\$\<\>]\(* ]]; then
+    roost_substitutes=1
+    trap - CHLD
+  fi
+  # functrace would hand the command's own RETURN trap down to the functions that it calls.
+  if [[ $BASH_COMMAND == trap\ *RETURN* ]]; then
+    set +o functrace
   fi
   roost_shell=$BASHPID
   [[ $BASH_COMMAND != trap\ * ]] || roost_shell=unsure$BASHPID
@@ -33,7 +43,13 @@ roost_check_last_stage() {
 }
 
 roost_shell=
+# Bash 5.2 misreads a $(...) while a CHLD trap is due.
+roost_substitutes=
+[[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
 set -o errtrace -o functrace
 trap 'roost_check_last_stage "${PIPESTATUS[@]}" "$_"' ERR
-trap 'case ${PIPESTATUS[1]-}$BASHPID:$BASH_COMMAND in "$roost_shell":[!t]*) ;;
+# A function's status replaces those of its last pipeline.
+trap 'roost_check_early_stages "${PIPESTATUS[@]}" "$_"' RETURN
+# The check is skipped where it has nothing to do, since a loop may run millions of commands.
+trap 'case ${PIPESTATUS[1]-}$BASHPID:${BASH_COMMAND/*\(*/t} in "$roost_shell":[!t]*) ;;
   *) roost_check_early_stages "${PIPESTATUS[@]}" "$_" ;; esac' DEBUG

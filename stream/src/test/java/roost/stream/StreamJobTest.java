@@ -162,6 +162,10 @@ class StreamJobTest {
         "{ seq 999999 | cat; echo more; } | head -1; true | false && :; [[ a == b ]]; echo on",
         "cat <<END\nan open here-document",
         "trap 'echo bye' EXIT; (trap 'echo inner' EXIT; echo a); echo $(echo b) $#",
+        "log() { :; }; f() { trap 'echo cleanup' RETURN; log; seq 2 | cat; echo work; }; f",
+        "for i in 1 2 3; do sleep 0.0$i & done; read n < <(sleep 0.1; echo 7); wait; echo $? $n",
+        "echo 'echo $(seq 2) $(seq 3)' >script; seq 2 | cat; . ./script",
+        "for i in 1 2 3; do sleep 0.0$i & done; seq 3 | cat; wait; echo $?",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
@@ -183,6 +187,13 @@ class StreamJobTest {
         "while read n; do :; done < <(false | cat)",
         "f() { local n=$(false | cat); }; f",
         "(false | cat); true",
+        "f() { false | cat; }; f",
+        "f() { false | cat; }; x=$(f)",
+        "for i in 1; do false | cat; done | sort",
+        "eval 'false | cat'",
+        "f() { false | cat; }; f $(echo x)",
+        "echo 'false | cat' >script; . ./script",
+        "trap '' EXIT; false | cat",
         "{ false | cat; } | cat",
         "{ false | cat; } & wait",
         "trap 'exit 0' EXIT; false | cat",
@@ -204,6 +215,13 @@ class StreamJobTest {
   @KnownBug("a background process that sleeps for a second is taken for an idle daemon, and killed")
   void theOutputOfASleepingBackgroundProcessIsHeard() throws IOException {
     assertThat(task.map(mapOnly("{ sleep 5; echo late; } &"))).isEqualTo("late\n");
+  }
+
+  @Test
+  @KnownBug("no trap can follow a piped loop's last pipeline in a command that has a $(...)")
+  void aFailedStageAtTheEndOfAPipedLoopFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("for i in $(seq 1); do false | cat; done | sort")))
+        .hasMessageContaining("status");
   }
 
   @Test
