@@ -9,8 +9,8 @@ import roost.scan.stats.Trait;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.SixDigits;
 
-/** Prints the lines of the tables. Not thread-safe. */
-final class RowText {
+/** Prints the lines of the tables. Not thread-safe. Tests extend it to see every bit. */
+class RowText {
   private static final Bytes NA = Bytes.of("NA");
   private static final Bytes NO_STATISTICS = Bytes.of("NA\tNA\tNA\tNA");
   private static final Bytes REDUNDANT = Bytes.of("REDUNDANT_COVARIATE");

@@ -39,6 +39,10 @@ public final class RowWriter {
 
   /** Opens the parts. The first reducer's get the headers. */
   public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
+    this(study, filters, context, new RowText());
+  }
+
+  RowWriter(Study study, RowFilters filters, TaskContext context, RowText text) throws IOException {
     this.context = context;
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
@@ -52,7 +56,6 @@ public final class RowWriter {
             .orElseThrow();
     maxBlockVariants = Math.clamp(budget.sums() / sumBytes, 1, MAX_BLOCK_VARIANTS);
     tester = new BlockTester(study, filters, () -> progress(context));
-    RowText text = new RowText();
     for (Trait trait : traits) {
       Part part =
           new Part(

@@ -42,7 +42,7 @@ record CaseControlJudge(Cohort cohort, String phenotype) {
         return row + " should have a log10 P in " + Arrays.toString(range);
       }
     }
-    return truth.firth(row.beta()).anyMatch(peak -> isNear(row, peak, truth))
+    return truth.firth(row.beta()).anyMatch(peak -> isNear(row, peak))
         ? ""
         : row + " should have one of " + truth.firth(row.beta()).toList();
   }
@@ -51,13 +51,9 @@ record CaseControlJudge(Cohort cohort, String phenotype) {
     return row.note().equals(note) ? "" : row + " should be " + note;
   }
 
-  private static boolean isNear(Row row, Effect firth, LogisticOracle truth) {
-    boolean tail = row.log10P() < -2;
-    double other = tail ? firth.error() : 1 / Math.sqrt(truth.variance);
-    double most = Math.max(firth.error(), other);
-    double allowed = tail ? Math.max(most / 4, 0.05 * Math.abs(firth.beta())) : most;
+  private static boolean isNear(Row row, Effect firth) {
+    double allowed = Math.max(firth.error() / 4, 0.05 * Math.abs(firth.beta()));
     return Math.abs(row.beta() - firth.beta()) <= allowed
-        && row.error() >= 0.9 * Math.min(firth.error(), other)
-        && row.error() <= 1.1 * most;
+        && Math.abs(row.error() - firth.error()) <= 0.1 * firth.error();
   }
 }

@@ -54,6 +54,7 @@ final class Reduction {
   int reducers = 1;
   long seed;
   boolean halved;
+  RowText printer = new RowText();
   Runnable progress = () -> {};
 
   private final Cohort cohort;
@@ -80,7 +81,7 @@ final class Reduction {
     tally = new RowTally(phenotypes.size());
     int count = cohort.variants.size();
     for (int reducer = 0; reducer < reducers; reducer++) {
-      RowWriter writer = new RowWriter(study, filters, task.context(reducer));
+      RowWriter writer = new RowWriter(study, filters, task.context(reducer), printer);
       for (int i = count * reducer / reducers; i < count * (reducer + 1) / reducers; i++) {
         addPieces(i, lists, random, writer);
         writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), halved);

@@ -17,8 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A row depends on its variant and its phenotype alone. Six digits would hide nearly any change in
- * the order of a sum, so some phenotypes are almost fully explained by a variant, whose tiny P
- * brings the sums' last bits into print.
+ * the order of a sum, so each row also gets the exact doubles of its statistics.
  */
 class SameBytesTest {
   @TempDir Path folder;
@@ -63,6 +62,12 @@ class SameBytesTest {
     return age + (Double.isNaN(copies) ? 0 : copies / 2) + noise;
   }
 
+  private static Reduction reduction(Cohort cohort, Path folder) {
+    Reduction reduction = new Reduction(cohort, folder);
+    reduction.printer = new ExactRowText();
+    return reduction;
+  }
+
   private static String everything(Reduction reduction) {
     return reduction.phenotypes.stream()
         .sorted()
@@ -73,11 +78,11 @@ class SameBytesTest {
   @Test
   void aloneOrWithAnyOtherPhenotypes() throws IOException {
     Cohort cohort = cohort(200);
-    Reduction all = new Reduction(cohort, folder).run();
+    Reduction all = reduction(cohort, folder).run();
     assertThat(all.rows("Y1")).filteredOn(row -> row.error() > 0).hasSizeGreaterThan(50);
     for (List<String> chosen :
         List.of(List.of("Y0"), List.of("Y1"), List.of("Y2", "Y9"), List.of("Y44", "Y10", "Y12"))) {
-      Reduction some = new Reduction(cohort, folder);
+      Reduction some = reduction(cohort, folder);
       some.phenotypes = chosen;
       some.run();
       chosen.forEach(name -> assertThat(some.text(name)).isEqualTo(all.text(name)));
@@ -102,9 +107,9 @@ class SameBytesTest {
       cohort.phenotype(
           "Y" + p, i -> cohort.sometimesMissing(0.1, almostExplained(cohort, age[i], g[i])));
     }
-    Reduction all = new Reduction(cohort, folder).run();
+    Reduction all = reduction(cohort, folder).run();
     assertThat(all.rows("Y2")).filteredOn(row -> row.error() > 0).hasSize(100);
-    Reduction alone = new Reduction(cohort, folder);
+    Reduction alone = reduction(cohort, folder);
     alone.phenotypes = List.of("Y2");
     assertThat(alone.run().text("Y2")).isEqualTo(all.text("Y2"));
   }
@@ -114,8 +119,8 @@ class SameBytesTest {
   @ValueSource(ints = {5, 12, 1000})
   void inAnyMemoryWithAnyReducersAndOrderOfPieces(int mebibytes) throws IOException {
     Cohort cohort = cohort(800);
-    String expected = everything(new Reduction(cohort, folder).run());
-    Reduction other = new Reduction(cohort, folder);
+    String expected = everything(reduction(cohort, folder).run());
+    Reduction other = reduction(cohort, folder);
     other.memory = (long) mebibytes << 20;
     other.reducers = 1 + mebibytes % 11;
     other.seed = mebibytes;
@@ -141,10 +146,10 @@ class SameBytesTest {
             .start();
     String found = new String(child.getInputStream().readAllBytes(), UTF_8);
     assertThat(child.waitFor()).isZero();
-    assertThat(found).isEqualTo(everything(new Reduction(cohort(200), folder).run()));
+    assertThat(found).isEqualTo(everything(reduction(cohort(200), folder).run()));
   }
 
   public static void main(String[] args) throws IOException {
-    System.out.print(everything(new Reduction(cohort(200), Path.of(args[0])).run()));
+    System.out.print(everything(reduction(cohort(200), Path.of(args[0])).run()));
   }
 }
