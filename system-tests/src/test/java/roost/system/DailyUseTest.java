@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.testing.KnownBug;
 
 /** Two analysts and an admin on one cluster: owners, the trash, and the everyday commands. */
 class DailyUseTest {
@@ -159,6 +160,13 @@ class DailyUseTest {
         List.of("north/*", "*/old/*", "north/*.bcf", "*.bcf", "*/x.bcf", "south/b [2]/c.vcf")) {
       assertThat(scanError("/sites", "--exclude=" + sound)).contains("/no-table");
     }
+  }
+
+  @Test
+  @KnownBug("A misspelt --exclude with a wildcard and no folder is accepted")
+  void aScanRefusesAMisspeltPatternWithoutAFolder() throws IOException {
+    cluster.ok("put", tree("misspelt", "batch6.vcf", "batch7.vcf"), "/misspelt");
+    assertThat(scanError("/misspelt", "--exclude=bacth7*")).contains("bacth7*", "names nothing");
   }
 
   @Test

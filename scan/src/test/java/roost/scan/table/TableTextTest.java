@@ -19,8 +19,10 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.api.BadInputException;
 import roost.formats.Bgzf;
 import roost.scan.text.Names;
+import roost.testing.KnownBug;
 
 /** From a file's bytes to its cells. */
 class TableTextTest extends TableFixture {
@@ -140,6 +142,17 @@ class TableTextTest extends TableFixture {
         Arguments.of("X,eid,Y\n7,2,1\n1,0,2\n3,1,5\n", "holds row numbers"),
         Arguments.of("IID,Y\n", "no rows"),
         Arguments.of("", "empty"));
+  }
+
+  @Test
+  @KnownBug("A summary row with an unlisted label makes a case/control phenotype linear")
+  void aSummaryRowWithAnyLabelLeavesAPhenotypeCaseControl() throws IOException {
+    text("IID,Y\nS1,0\nS2,1\nS3,0\nS4,0\nPrevalence,0.25\n");
+    try {
+      assertThat(phenotype().kind()).isNotEqualTo(Phenotype.Kind.LINEAR);
+    } catch (BadInputException refusal) {
+      assertThat(refusal).hasMessageContaining("Prevalence");
+    }
   }
 
   @ParameterizedTest
