@@ -74,7 +74,7 @@ public final class Restoration {
             index,
             blocks,
             new Actor("", true, cluster.getStampMillis(), MetaState.FORMAT));
-    for (JobRecord job : new JobRecords(state).list()) {
+    for (JobRecord job : new JobRecords(state).running()) {
       EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setState(JobState.CANCELLED);
       end.getReportBuilder()
           .setError("The metadata was restored from a backup made while this job ran");

@@ -29,7 +29,7 @@ class JobHistoryTest {
 
     log.failOver();
 
-    assertThat(records.list().getFirst().getProgress()).isEqualTo(mapsDone(2).build());
+    assertThat(records.running().getFirst().getProgress()).isEqualTo(mapsDone(2).build());
   }
 
   @Test

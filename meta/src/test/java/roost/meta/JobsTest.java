@@ -20,10 +20,12 @@ import org.junit.jupiter.api.Test;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
 import roost.meta.tables.Table;
+import roost.testing.KnownBug;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
@@ -115,7 +117,7 @@ class JobsTest {
 
     record(job, result(Phase.GATHER, 0, 2, "part-0"));
     log.reap(3);
-    assertThat(records.results(job)).hasSize(1);
+    assertThat(resultsOf(job)).hasSize(1);
     assertThat(log.liveBytes()).isEqualTo(108);
 
     record(job, result(REDUCE, 0, 1, "part-0"));
@@ -175,7 +177,27 @@ class JobsTest {
 
     record(job, done);
     assertRefused(BLOCK_SEALED, "sealed", () -> record(job, late));
-    assertThat(records.results(job)).containsExactly(done);
+    assertThat(resultsOf(job)).containsExactly(done);
+  }
+
+  private List<TaskResult> resultsOf(long job) {
+    List<TaskResult> results = new ArrayList<>();
+    records.readResults(job, results::add);
+    return results;
+  }
+
+  @Test
+  @KnownBug("The leader holds every running job's arguments, and nothing bounds their sum")
+  void runningJobsArgumentsAreBoundedTogether() {
+    JobSpec.Builder spec = spec().addArgs("x".repeat(8 << 20));
+    assertRefused(
+        ErrorCode.UNAVAILABLE,
+        "arguments",
+        () -> {
+          for (int job = 0; job < 20; job++) {
+            log.submit(spec);
+          }
+        });
   }
 
   @Test
@@ -243,10 +265,9 @@ class JobsTest {
 
     assertRefused(NOT_FOUND, "no job " + oldest, () -> records.get(oldest));
     assertThat(log.rows(Table.JOBS)).isEqualTo(Jobs.KEPT_ENDED + 1);
-    assertThat(records.list().stream().map(JobRecord::getId).toList())
-        .hasSize(101)
-        .isSorted()
-        .startsWith(running);
+    List<Long> listed = new ArrayList<>();
+    records.list(0, job -> listed.add(job.getId()));
+    assertThat(listed).hasSize(101).isSorted().startsWith(running);
   }
 
   private static JobSpec.Builder spec() {

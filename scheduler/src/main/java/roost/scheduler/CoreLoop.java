@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
-import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.wire.proto.Attach;
 import roost.wire.proto.JobRecord;
@@ -29,6 +28,7 @@ final class CoreLoop {
   /** A session waits while this many of its events are queued. */
   private static final int MOST_QUEUED_PER_SESSION = 64;
 
+  final Plans plans;
   private final JobLedger ledger;
   private final long epoch;
   private final SchedulerCore core;
@@ -43,16 +43,18 @@ final class CoreLoop {
     this.ledger = ledger;
     this.epoch = epoch;
     this.core = new SchedulerCore(epoch, firstAttempt, System.nanoTime(), ledger::locate);
-    this.effects = new Effects(ledger, planner, epoch, this::post);
+    this.plans = new Plans(ledger, planner, this::post);
+    this.effects = new Effects(ledger, plans, epoch, this::post);
     this.quiet = new QuietSessions(ledger);
   }
 
   /** Runs until {@link #stop}. When it returns or throws, nothing of this core is in flight. */
   void run() throws IOException, InterruptedException {
-    try (effects) {
+    try (plans;
+        effects) {
       try {
         // Changes since this loop was published are in the queue, and so come after these.
-        ledger.jobs().forEach(job -> handle(new Event.JobChanged(job)));
+        ledger.runningJobs().forEach(job -> handle(new Event.JobChanged(job)));
         drain();
       } finally {
         stopped = true;
@@ -93,7 +95,7 @@ final class CoreLoop {
     queue.add(
         () -> {
           if (job.getState() != JobState.RUNNING) {
-            effects.stopPlanning(job.getId());
+            plans.stop(job.getId());
           }
           handle(new Event.JobChanged(job));
         });
@@ -104,11 +106,6 @@ final class CoreLoop {
     CompletableFuture<@Nullable JobReport> report = new CompletableFuture<>();
     queue.add(() -> report.complete(core.report(job)));
     return report;
-  }
-
-  /** For any thread. Null unless the job is planned here. */
-  @Nullable Plan planOf(long job) {
-    return effects.planOf(job);
   }
 
   /** Holds a worker's session until it breaks or the loop stops. */

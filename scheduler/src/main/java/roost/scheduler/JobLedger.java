@@ -5,11 +5,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NotePage;
+import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 
@@ -18,11 +22,20 @@ public interface JobLedger {
   /** Read linearizably. Fails with NOT_FOUND for an unknown id. */
   JobRecord job(long id) throws IOException;
 
-  /** Every running job and the latest ended ones, oldest first, read linearizably. */
-  List<JobRecord> jobs() throws IOException;
+  /** With their progress, oldest first, read linearizably. */
+  List<JobRecord> runningJobs() throws IOException;
 
-  /** The results recorded for a running job, one for each task at most. */
-  List<TaskResult> results(long job) throws IOException;
+  /**
+   * Passes on the running jobs and the latest ended ones that follow an id, oldest first, for as
+   * long as the reader returns true. Read linearizably.
+   */
+  void listJobs(long after, Predicate<JobRecord> reader) throws IOException;
+
+  /** Passes on the results recorded for a running job, one for each task at most. */
+  void readResults(long job, Consumer<TaskResult> reader) throws IOException;
+
+  /** Read linearizably. */
+  NotePage notes(NotesRequest request) throws IOException;
 
   /** Walks a running job's input as it was at submission, depth first in bytewise name order. */
   void walkInput(JobRecord job, FileSink files) throws IOException;

@@ -2,11 +2,15 @@ package roost.scheduler;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.core.Excerpts;
 import roost.scheduler.plan.Plan;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -17,6 +21,8 @@ import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
+import roost.wire.proto.JobReportsRequest;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.JobStatusRequest;
 
@@ -27,6 +33,8 @@ import roost.wire.proto.JobStatusRequest;
 final class JobQueries {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
   private static final Duration REPORT_PATIENCE = Duration.ofSeconds(1);
+  private static final int PAGE_BYTES = 4 << 20;
+  private static final int MOST_LISTED_CHARS = 2000;
 
   /** Completed with the job's last record, or with null to make the caller look again. */
   private record Waiter(long job, CompletableFuture<@Nullable JobRecord> end) {}
@@ -56,21 +64,67 @@ final class JobQueries {
   }
 
   JobList list(CoreLoop loop) throws IOException {
+    List<JobRecord> jobs = new ArrayList<>();
+    ledger.listJobs(0, job -> jobs.add(figuresOf(job)));
     JobList.Builder list = JobList.newBuilder();
-    for (JobRecord job : ledger.jobs()) {
-      JobRecord.Builder brief = withReport(job, loop).toBuilder().clearBoundaries().clearStaged();
-      list.addJobs(brief.clearProgress().setReport(brief.getReport().toBuilder().clearLogs()));
+    for (JobRecord job : jobs) {
+      list.addJobs(figuresOf(withReport(job, loop)));
     }
     return list.build();
   }
 
+  /** Leaves out all that a job's author can make long. */
+  private static JobRecord figuresOf(JobRecord job) {
+    JobRecord.Builder figures = listed(job).toBuilder();
+    JobSpec spec = job.getSpec();
+    figures.setSpec(
+        JobSpec.newBuilder().setName(head(spec.getName())).setOutput(head(spec.getOutput())));
+    figures
+        .getReportBuilder()
+        .clearCounters()
+        .clearSummary()
+        .clearStatuses()
+        .clearWaiting()
+        .addAllWaiting(
+            job.getReport().getWaitingList().stream().limit(1).map(JobQueries::head).toList())
+        .setError(head(job.getReport().getError()));
+    return figures.build();
+  }
+
+  private static String head(String text) {
+    return Excerpts.head(text, MOST_LISTED_CHARS);
+  }
+
+  private static JobRecord listed(JobRecord job) {
+    JobRecord.Builder listed = job.toBuilder().clearBoundaries().clearStaged().clearProgress();
+    listed.getSpecBuilder().clearArgs();
+    listed.getReportBuilder().clearLogs();
+    return listed.build();
+  }
+
+  JobList reports(JobReportsRequest request, CoreLoop loop) throws IOException {
+    List<JobRecord> jobs = new ArrayList<>();
+    AtomicLong read = new AtomicLong();
+    ledger.listJobs(
+        request.getAfterJob(),
+        job -> jobs.add(listed(job)) && read.addAndGet(job.getSerializedSize()) < PAGE_BYTES);
+    JobList.Builder page = JobList.newBuilder();
+    long bytes = 0;
+    for (int i = 0; i < jobs.size() && bytes < PAGE_BYTES; i++) {
+      JobRecord job = listed(withReport(jobs.get(i), loop));
+      page.addJobs(job);
+      bytes += job.getSerializedSize();
+    }
+    return page.build();
+  }
+
   FoundInputFile findInputFile(FindInputFile request, CoreLoop loop) throws IOException {
-    Plan plan = loop.planOf(request.getJob());
+    Plan plan = loop.plans.of(request.getJob());
     if (plan == null && ledger.job(request.getJob()).getState() == JobState.RUNNING) {
       // The caller tries again, as it did during the failover.
       throw new RoostException(ErrorCode.NOT_LEADER, "A new scheduler is still planning the job");
     }
-    InputSplit split = plan == null ? null : plan.findFile(request.getBlock(), request.getOffset());
+    InputSplit split = plan == null ? null : findFile(plan, request, loop);
     if (split == null) {
       throw new RoostException(
           ErrorCode.NOT_FOUND,
@@ -85,6 +139,16 @@ final class JobQueries {
         .distinct()
         .forEach(group -> found.addLocations(ledger.locate(group)));
     return found.build();
+  }
+
+  private static @Nullable InputSplit findFile(Plan plan, FindInputFile request, CoreLoop loop)
+      throws RoostException {
+    try {
+      return plan.findFile(request.getBlock(), request.getOffset());
+    } catch (IOException e) {
+      loop.plans.repair(request.getJob());
+      throw new RoostException(ErrorCode.NOT_LEADER, "The job's plan is being made again", e);
+    }
   }
 
   private JobRecord withReport(JobRecord job, CoreLoop loop) throws IOException {

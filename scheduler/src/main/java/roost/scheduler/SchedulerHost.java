@@ -46,6 +46,14 @@ public final class SchedulerHost implements AutoCloseable {
         SchedulerMethods.FIND_INPUT_FILE,
         request -> queries.findInputFile(request, leading().loop()));
     server.handle(SchedulerMethods.LIST_JOBS, _ -> queries.list(leading().loop()));
+    server.handle(
+        SchedulerMethods.JOB_REPORTS, request -> queries.reports(request, leading().loop()));
+    server.handle(
+        SchedulerMethods.READ_NOTES,
+        request -> {
+          var _ = leading();
+          return ledger.notes(request);
+        });
   }
 
   private static void removeOldPlans(Path scratch) {

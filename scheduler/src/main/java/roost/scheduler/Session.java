@@ -8,6 +8,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.rpc.Exchange;
 
@@ -18,6 +20,9 @@ final class Session implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final Duration SIGN_OF_LIFE_INTERVAL = Duration.ofMillis(200);
   private static final int MOST_QUEUED = 10_000;
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private record Queued(Draft order, long since) {}
 
   /** An order that is built on the session's thread. Null if there is nothing to send after all. */
   interface Draft {
@@ -26,33 +31,41 @@ final class Session implements AutoCloseable {
 
   private final Exchange exchange;
   private final SchedulerOrder signOfLife;
-  private final BlockingQueue<Draft> outbox = new LinkedBlockingQueue<>(MOST_QUEUED);
+  private final BlockingQueue<Queued> outbox = new LinkedBlockingQueue<>();
 
   Session(Exchange exchange, long epoch) {
     this.exchange = exchange;
     this.signOfLife = SchedulerOrder.newBuilder().setEpoch(epoch).build();
   }
 
-  /** Never blocks. A worker that is too far behind is cut off, and starts afresh. */
+  /** Never blocks. A worker that stays far behind is cut off, and starts afresh. */
   void send(Draft order) {
-    if (!outbox.offer(order)) {
+    long now = System.nanoTime();
+    Queued oldest = outbox.size() < MOST_QUEUED ? null : outbox.peek();
+    if (oldest != null && now - oldest.since > LONGEST_WAIT_NANOS) {
       close();
+    } else {
+      outbox.add(new Queued(order, now));
     }
   }
 
   /** Sends until the exchange breaks or is closed. */
   void write() {
     try (exchange) {
-      for (Draft next = null;
+      for (Queued next = null;
           ;
           next = outbox.poll(SIGN_OF_LIFE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
-        SchedulerOrder order = next == null ? signOfLife : next.build();
+        SchedulerOrder order = next == null ? signOfLife : next.order.build();
         if (order != null) {
           exchange.send(order);
         }
       }
     } catch (IOException | InterruptedException e) {
-      LOG.debug("A session ended: {}", e.getMessage());
+      if (e instanceof RoostException known && known.code() == ErrorCode.INVALID) {
+        LOG.warn("An order can't be sent: {}", e.getMessage());
+      } else {
+        LOG.debug("A session ended: {}", e.getMessage());
+      }
     }
   }
 

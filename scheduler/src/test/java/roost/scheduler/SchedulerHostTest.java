@@ -7,6 +7,7 @@ import static roost.scheduler.Inputs.file;
 import static roost.scheduler.Inputs.spec;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,11 +39,15 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FindInputFile;
 import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.GroupLocation;
+import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.JobStatusRequest;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.NotePage;
+import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.TaskResult;
@@ -59,9 +68,11 @@ class SchedulerHostTest {
   private final Rpc rpc = new Rpc("secret");
   private RpcServer server;
   private SchedulerHost host;
+  private Path scratch;
 
   @BeforeEach
   void start(@TempDir Path scratch) throws IOException {
+    this.scratch = scratch;
     server = new RpcServer("127.0.0.1:0", "secret");
     host = new SchedulerHost(ledger, server, scratch);
     server.start();
@@ -140,6 +151,59 @@ class SchedulerHostTest {
   }
 
   @Test
+  void planningOutlastsAFaultOfTheLeadersDisk() throws IOException {
+    ledger.walkFailures.add(new IOException("No space left on device"));
+    submit(1);
+
+    try (Exchange session = attach(0)) {
+      assertThat(nextLaunch(session).getAttempt().getJob()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aDamagedPlanIsMadeAgain() throws IOException {
+    // Long names, so that the plan goes to the disk.
+    ledger.input =
+        IntStream.range(0, 6000)
+            .mapToObj(
+                i -> file("/in/%04d%s".formatted(i, "x".repeat(1000)), extent(1, i + 1, 0, 100)))
+            .toList();
+    ledger.jobs.put(1L, Inputs.job(1, spec().setMaps(1).setReduces(0)));
+    host.jobChanged(ledger.job(1));
+    JobStatusRequest status = JobStatusRequest.newBuilder().setJob(1).setWaitMillis(20).build();
+    int maps = 0;
+    while (maps == 0) {
+      maps =
+          rpc.call(server.address(), SchedulerMethods.JOB_STATUS, status, PATIENCE)
+              .getReport()
+              .getMaps();
+    }
+    try (Stream<Path> files = Files.list(scratch)) {
+      Files.write(files.findFirst().orElseThrow(), new byte[0]);
+    }
+
+    try (Exchange session = attach(0)) {
+      Launch launch = nextLaunch(session);
+      assertThat(launch.getSplitsList()).hasSize(6000);
+      assertThat(launch.getAttempt().getNumber()).isGreaterThan(1);
+    }
+  }
+
+  @Test
+  void jobsWithLongArgumentsAreListed() throws IOException {
+    JobSpec.Builder spec = spec().addArgs("x".repeat(10 << 20));
+    for (long id = 1; id <= 7; id++) {
+      ledger.jobs.put(id, Inputs.job(id, spec).toBuilder().setState(JobState.SUCCEEDED).build());
+    }
+
+    JobList list =
+        rpc.call(
+            server.address(), SchedulerMethods.LIST_JOBS, Empty.getDefaultInstance(), PATIENCE);
+
+    assertThat(list.getJobsCount()).isEqualTo(7);
+  }
+
+  @Test
   void aNewTermEndsOldSessionsAndTakesUpRunningJobs() throws IOException {
     submit(1);
     try (Exchange old = attach(0)) {
@@ -210,6 +274,7 @@ class SchedulerHostTest {
   private final class Ledger implements JobLedger {
     final Map<Long, JobRecord> jobs = new ConcurrentSkipListMap<>();
     volatile boolean answersPings;
+    volatile List<NamedFile> input = List.of(INPUT);
     final Queue<Exception> walkFailures = new ConcurrentLinkedQueue<>();
 
     @Override
@@ -218,13 +283,21 @@ class SchedulerHostTest {
     }
 
     @Override
-    public List<JobRecord> jobs() {
-      return List.copyOf(jobs.values());
+    public List<JobRecord> runningJobs() {
+      return jobs.values().stream().filter(job -> job.getState() == JobState.RUNNING).toList();
     }
 
     @Override
-    public List<TaskResult> results(long job) {
-      return List.of();
+    public void listJobs(long after, Predicate<JobRecord> reader) {
+      var _ = jobs.values().stream().filter(job -> job.getId() > after).allMatch(reader);
+    }
+
+    @Override
+    public void readResults(long job, Consumer<TaskResult> reader) {}
+
+    @Override
+    public NotePage notes(NotesRequest request) {
+      return NotePage.getDefaultInstance();
     }
 
     @Override
@@ -232,7 +305,7 @@ class SchedulerHostTest {
       switch (walkFailures.poll()) {
         case IOException e -> throw e;
         case RuntimeException e -> throw e;
-        case null, default -> files.accept(INPUT);
+        case null, default -> input.forEach(files);
       }
     }
 

@@ -4,15 +4,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import roost.client.RoostClient;
 import roost.client.Upload;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Command;
-import roost.wire.proto.Empty;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReport;
+import roost.wire.proto.JobReportsRequest;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.JobStatusRequest;
@@ -22,6 +24,7 @@ import roost.wire.proto.SubmitJob;
 /** Submits, follows and cancels jobs. A job goes on if its submitter goes away. Thread-safe. */
 public final class JobClient {
   private static final int POLL_MILLIS = 500;
+  private static final int MOST_SENT_REPORT_BYTES = 1 << 20;
 
   private final RoostClient client;
 
@@ -66,15 +69,25 @@ public final class JobClient {
     return record;
   }
 
-  /** Running jobs and the latest ended ones, oldest first. */
+  /** Running jobs and the latest ended ones, oldest first, without their arguments and logs. */
   public List<JobRecord> list() throws IOException {
-    return client.meta().call(SchedulerMethods.LIST_JOBS, Empty.getDefaultInstance()).getJobsList();
+    List<JobRecord> jobs = new ArrayList<>();
+    JobReportsRequest.Builder request = JobReportsRequest.newBuilder();
+    while (jobs.addAll(
+        client.meta().call(SchedulerMethods.JOB_REPORTS, request.build()).getJobsList())) {
+      request.setAfterJob(jobs.getLast().getId());
+    }
+    return jobs;
   }
 
   /** Returns the job's final record, which is not CANCELLED if it had ended already. */
   public JobRecord cancel(long job) throws IOException {
     EndJob.Builder end = EndJob.newBuilder().setJob(job).setState(JobState.CANCELLED);
-    end.setReport(status(job).getReport());
+    JobReport report = status(job).getReport();
+    // A large one is left to the scheduler, which logs its last report after the end.
+    if (report.getSerializedSize() <= MOST_SENT_REPORT_BYTES) {
+      end.setReport(report);
+    }
     return client.meta().mutate(Command.newBuilder().setEndJob(end)).getJob();
   }
 

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.namespace.FilePath;
@@ -24,6 +26,8 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NotePage;
+import roost.wire.proto.NotesRequest;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.TaskResult;
 
@@ -31,6 +35,8 @@ import roost.wire.proto.TaskResult;
 public final class JobRecords {
   /** These keep their timelines too. */
   static final int LISTED_ENDED = 100;
+
+  private static final int BYTES_READ_FOR_A_PAGE = 4 << 20;
 
   private final View view;
 
@@ -49,16 +55,29 @@ public final class JobRecords {
     return job;
   }
 
-  /** Every running job with its progress, and the latest ended ones, oldest first. */
-  public List<JobRecord> list() throws RoostException {
-    TreeSet<Long> ids = new TreeSet<>(latestEnded());
-    index().getRunningList().forEach(job -> ids.add(job.getId()));
+  /** With their progress, oldest first. */
+  public List<JobRecord> running() throws RoostException {
     List<JobRecord> jobs = new ArrayList<>();
-    for (long id : ids) {
-      JobProgress progress = progress(id);
-      jobs.add(progress.hasReport() ? get(id).toBuilder().setProgress(progress).build() : get(id));
+    for (RunningJob job : index().getRunningList()) {
+      JobProgress progress = progress(job.getId());
+      JobRecord record = get(job.getId());
+      jobs.add(progress.hasReport() ? record.toBuilder().setProgress(progress).build() : record);
     }
     return jobs;
+  }
+
+  /**
+   * Passes on the running jobs and the latest ended ones that follow an id, oldest first, for as
+   * long as the reader returns true.
+   */
+  public void list(long after, Predicate<JobRecord> reader) throws RoostException {
+    TreeSet<Long> ids = new TreeSet<>(latestEnded());
+    index().getRunningList().forEach(job -> ids.add(job.getId()));
+    for (long id : ids.tailSet(after, false)) {
+      if (!reader.test(get(id))) {
+        return;
+      }
+    }
   }
 
   /** In the order of their ends. */
@@ -79,15 +98,30 @@ public final class JobRecords {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** In the order of phase and task. */
-  public List<TaskResult> results(long job) {
-    List<TaskResult> results = new ArrayList<>();
+  /** In the order of phase and task. Together they may name more files than a heap holds. */
+  public void readResults(long job, Consumer<TaskResult> reader) {
     try (View.Cursor cursor = Table.RESULTS.scan(view, job, new byte[0])) {
       while (cursor.next()) {
-        results.add(Values.parse(TaskResult.parser(), cursor.value()));
+        reader.accept(Values.parse(TaskResult.parser(), cursor.value()));
       }
     }
-    return results;
+  }
+
+  /** Ends before a task that has no result, so it is empty if the first one has none. */
+  public NotePage notes(NotesRequest request) throws RoostException {
+    requireRunning(request.getJob());
+    NotePage.Builder page = NotePage.newBuilder();
+    long bytesRead = 0;
+    for (int task = request.getFirstTask(); bytesRead < BYTES_READ_FOR_A_PAGE; task++) {
+      byte[] key = Results.key(request.getJob(), request.getPhaseValue(), task);
+      TaskResult result = Values.find(view, key, TaskResult.parser());
+      if (result == null) {
+        break;
+      }
+      page.addNotes(result.getNote());
+      bytesRead += result.getSerializedSize();
+    }
+    return page.build();
   }
 
   /** Walks a running job's input as it was at submission, with help from {@code readers}. */

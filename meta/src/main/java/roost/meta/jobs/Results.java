@@ -208,8 +208,11 @@ final class Results {
   }
 
   private byte[] key(Task task) {
-    return Table.RESULTS.key(
-        job, ByteBuffer.allocate(8).putInt(task.phase).putInt(task.number).array());
+    return key(job, task.phase, task.number);
+  }
+
+  static byte[] key(long job, int phase, int task) {
+    return Table.RESULTS.key(job, ByteBuffer.allocate(8).putInt(phase).putInt(task).array());
   }
 
   private RoostException notWhole(String reason) {

@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import roost.consensus.View;
 import roost.meta.MetaState;
 import roost.meta.blocks.Catalog;
@@ -17,6 +19,8 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NotePage;
+import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.TaskResult;
 import roost.wire.rpc.Rpc;
@@ -36,17 +40,31 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   }
 
   @Override
-  public List<JobRecord> jobs() throws IOException {
+  public List<JobRecord> runningJobs() throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLatest()) {
-      return new JobRecords(snapshot).list();
+      return new JobRecords(snapshot).running();
+    }
+  }
+
+  @Override
+  public void listJobs(long after, Predicate<JobRecord> reader) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLatest()) {
+      new JobRecords(snapshot).list(after, reader);
+    }
+  }
+
+  @Override
+  public NotePage notes(NotesRequest request) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLatest()) {
+      return new JobRecords(snapshot).notes(request);
     }
   }
 
   /** A leader has applied all that earlier schedulers logged, and only it logs more. */
   @Override
-  public List<TaskResult> results(long job) {
+  public void readResults(long job, Consumer<TaskResult> reader) {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      return new JobRecords(snapshot).results(job);
+      new JobRecords(snapshot).readResults(job, reader);
     }
   }
 

@@ -39,6 +39,9 @@ public final class Attempt {
     void run(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException;
   }
 
+  /** With the log's end, a result must fit the 16 MiB of a runner's message. */
+  private static final int MOST_RESULT_BYTES = (16 << 20) - (128 << 10);
+
   private final Machine machine;
   private final RunningJob job;
   private final Launch launch;
@@ -136,11 +139,22 @@ public final class Attempt {
     }
     result.addAllFiles(outputFiles.finish());
     faults.check();
-    return result
-        .setAttempt(id())
-        .addAllCounters(context.counters.toList())
-        .setNote(context.note)
-        .build();
+    TaskResult whole =
+        result
+            .setAttempt(id())
+            .addAllCounters(context.counters.toList())
+            .setNote(context.note)
+            .build();
+    if (whole.getSerializedSize() > MOST_RESULT_BYTES) {
+      throw new IOException(
+          "The names of the task's %d files and %d counters and its note take %d bytes, and the limit is %d. Use fewer files or shorter names."
+              .formatted(
+                  whole.getFilesCount(),
+                  whole.getCountersCount(),
+                  whole.getSerializedSize(),
+                  MOST_RESULT_BYTES));
+    }
+    return whole;
   }
 
   private AttemptFailure judge(Throwable error) {

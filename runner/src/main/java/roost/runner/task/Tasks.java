@@ -1,6 +1,5 @@
 package roost.runner.task;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -59,7 +58,7 @@ public final class Tasks {
 
           @Override
           public List<byte[]> notes() {
-            return attempt.launch().getNotesList().stream().map(ByteString::toByteArray).toList();
+            return new LoggedNotes(attempt);
           }
 
           @Override

@@ -15,21 +15,23 @@ final class Counters {
   private final SortedMap<String, Total> totals = new TreeMap<>();
 
   void add(List<Counter> counters) {
-    apply(counters, 1);
+    counters.forEach(counter -> apply(counter.getName(), counter.getValue(), 1));
   }
 
   void subtract(List<Counter> counters) {
-    apply(counters, -1);
+    counters.forEach(counter -> apply(counter.getName(), -counter.getValue(), -1));
   }
 
-  private void apply(List<Counter> counters, int sign) {
-    for (Counter counter : counters) {
-      Total total = totals.computeIfAbsent(counter.getName(), _ -> new Total());
-      total.value += sign * counter.getValue();
-      total.contributions += sign;
-      if (total.contributions == 0) {
-        totals.remove(counter.getName());
-      }
+  void subtract(Counters part) {
+    part.totals.forEach((name, total) -> apply(name, -total.value, -total.contributions));
+  }
+
+  private void apply(String name, long value, int contributions) {
+    Total total = totals.computeIfAbsent(name, _ -> new Total());
+    total.value += value;
+    total.contributions += contributions;
+    if (total.contributions == 0) {
+      totals.remove(name);
     }
   }
 

@@ -21,10 +21,13 @@ public sealed interface Event {
   /** A job was found running, was submitted, or has ended. */
   record JobChanged(JobRecord job) implements Event {}
 
-  /** Answers {@link Action.PlanJob}. */
+  /** Answers {@link Action.PlanJob}. The results are {@link Condensed}. */
   record Planned(long job, Plan plan, List<TaskResult> recorded) implements Event {}
 
-  /** The job could not be planned, or its plan could not be read back. */
+  /** Planning met a fault of this machine, and is tried again. */
+  record PlanDelayed(long job, String reason) implements Event {}
+
+  /** The job can never be planned. */
   record PlanFailed(long job, Failure failure) implements Event {}
 
   /** Answers an {@link Action.Propose}; with OUTCOME_UNKNOWN if the log gave no answer. */

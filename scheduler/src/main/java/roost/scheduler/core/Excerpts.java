@@ -1,10 +1,10 @@
 package roost.scheduler.core;
 
 /** Bounds text that comes from tasks. */
-final class Excerpts {
+public final class Excerpts {
   private Excerpts() {}
 
-  static String head(String text, int chars) {
+  public static String head(String text, int chars) {
     return text.length() <= chars ? text : text.substring(0, chars) + "...";
   }
 

@@ -1,7 +1,6 @@
 package roost.scheduler.core;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -41,6 +40,7 @@ final class Job {
   final Chronicle chronicle;
   final Space space;
   final FailedStarts failedStarts = new FailedStarts();
+  final CounterNames counterNames = new CounterNames();
   final Forecast forecast = new Forecast();
   private final Ranges ranges;
   private final Context context;
@@ -69,7 +69,9 @@ final class Job {
             plan,
             record.getSpec(),
             crew,
-            each -> new Stage(context, roster, timeline, each, this::placeOf, this::canStart));
+            each ->
+                new Stage(
+                    context, roster, timeline, counterNames, each, this::placeOf, this::canStart));
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     ranges = new Ranges(plan, tasks, shuffle.kept);
     space = new Space(context, roster, tasks, shuffle);
@@ -184,12 +186,14 @@ final class Job {
       tally.inherit(result.getHandover());
       Stage stage = tasks.of(result.getAttempt().getPhase());
       if (!stage.equals(tasks.finisher)) {
-        stage.accept(stage.tasks.get(result.getAttempt().getTask()), result);
+        Task task = stage.tasks.get(result.getAttempt().getTask());
+        stage.accept(task, result);
+        stage.logged(task);
       }
     }
     if (tasks.reduces.complete() && tasks.gatherer.complete()) {
-      List<TaskResult> readers = new ArrayList<>(tasks.reduces.results());
-      readers.addAll(tasks.gatherer.results());
+      List<TaskResult> readers =
+          recorded.stream().filter(r -> r.getAttempt().getPhase() != Phase.FINISH).toList();
       if (readers.stream().map(TaskResult::getDigest).distinct().count() == 1) {
         readers.stream()
             .map(TaskResult::getHandover)
@@ -283,7 +287,10 @@ final class Job {
 
   private Handover handover(TaskResult result) {
     Handover.Builder handover = tally.handover().setPlan(plan.fingerprint());
-    if (mapTotals != null && digest().stream().anyMatch(d -> d == result.getDigest())) {
+    // A successor that lacks a reduce needs the maps again, and so counts them itself.
+    if (mapTotals != null
+        && tasks.reduces.complete()
+        && digest().stream().anyMatch(d -> d == result.getDigest())) {
       handover.setMapsCounted(true).addAllMapCounters(mapTotals);
     }
     return handover.build();
@@ -306,7 +313,8 @@ final class Job {
     tasks.maps.setOpen(!partsDone);
     tasks.gatherer.setOpen(digest().isPresent());
     tasks.reduces.setOpen(digest().isPresent() && gathered && !record.getBoundaries().getUncut());
-    tasks.finisher.setOpen(partsDone);
+    // It reads the parts' notes from the log.
+    tasks.finisher.setOpen(partsDone && recorder.hasLogged(tasks.parts()));
     if (!partsDone) {
       tasks.finisher.tasks.forEach(tasks.finisher::undo);
       shuffle.announceOutputs();

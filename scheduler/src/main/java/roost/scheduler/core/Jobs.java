@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,6 +33,12 @@ final class Jobs {
   private final SortedMap<Long, Unplanned> unplanned = new TreeMap<>();
   private final SortedMap<Long, Job> planned = new TreeMap<>();
 
+  /** By job, the memory for its tasks: what it has been given, or what it waits for. */
+  private final Map<Long, Long> given = new HashMap<>();
+
+  private final SortedMap<Long, Long> wanted = new TreeMap<>();
+  private final Map<Long, String> planningTroubles = new HashMap<>();
+
   Jobs(Context context, Roster roster) {
     this.context = context;
     this.roster = roster;
@@ -46,6 +54,14 @@ final class Jobs {
     return ids;
   }
 
+  boolean isPlanned(long id) {
+    return planned.containsKey(id);
+  }
+
+  boolean isRunning(long id) {
+    return isPlanned(id) || unplanned.containsKey(id);
+  }
+
   Job of(Attempt attempt) {
     return Objects.requireNonNull(planned.get(attempt.id.getJob()));
   }
@@ -54,7 +70,7 @@ final class Jobs {
     long id = record.getId();
     if (record.getState() != JobState.RUNNING) {
       remove(id);
-    } else if (!planned.containsKey(id) && !unplanned.containsKey(id)) {
+    } else if (!isRunning(id)) {
       unplanned.put(id, new Unplanned(record, context.now(), new ArrayList<>()));
       context.act(new Action.PlanJob(record));
     }
@@ -75,13 +91,49 @@ final class Jobs {
       job.shuffle.briefings.dismissAll();
       context.act(new Action.Release(job.plan));
     }
+    planningTroubles.remove(id);
+    wanted.remove(id);
+    given.remove(id);
+    for (long waiting : List.copyOf(wanted.keySet())) {
+      if (giveMemory(waiting, Objects.requireNonNull(wanted.get(waiting)))) {
+        context.act(new Action.PlanJob(Objects.requireNonNull(unplanned.get(waiting)).record));
+      }
+    }
   }
 
   void planned(long id, Plan plan, List<TaskResult> recorded) {
-    if (unplanned.containsKey(id)) {
+    planningTroubles.remove(id);
+    if (unplanned.containsKey(id)
+        && (given.containsKey(id) || giveMemory(id, Footprint.ofTasks(plan)))) {
       admit(id, plan, job -> job.inherit(recorded));
     } else {
       context.act(new Action.Release(plan));
+    }
+  }
+
+  /** A job that is alone always gets it. One that doesn't is planned again when it does. */
+  private boolean giveMemory(long id, long bytes) {
+    long taken = given.values().stream().mapToLong(Long::longValue).sum();
+    if (!given.isEmpty() && taken + bytes > Footprint.MOST_FOR_TASKS) {
+      wanted.put(id, bytes);
+      return false;
+    }
+    wanted.remove(id);
+    given.put(id, bytes);
+    return true;
+  }
+
+  void planDelayed(long id, String reason) {
+    if (unplanned.containsKey(id)) {
+      planningTroubles.put(id, reason);
+    }
+  }
+
+  void failTheOneThatFillsTheHeap() {
+    List<Job> going = planned.values().stream().filter(job -> !job.recorder.ending()).toList();
+    if (going.stream().mapToLong(Footprint::ofResults).sum() > Footprint.MOST_FOR_RESULTS) {
+      Job largest = Collections.max(going, Comparator.comparingLong(Footprint::ofResults));
+      update(largest.id, job -> job.fail(ErrorCode.INVALID, Reports.outOfMemory(job)));
     }
   }
 
@@ -165,6 +217,12 @@ final class Jobs {
     Unplanned early = unplanned.get(id);
     return early == null
         ? null
-        : early.record.getProgress().getReport().toBuilder().addWaiting("Planning").build();
+        : early.record.getProgress().getReport().toBuilder().addWaiting(whyUnplanned(id)).build();
+  }
+
+  private String whyUnplanned(long id) {
+    return wanted.containsKey(id)
+        ? "Waiting for other jobs to end: the scheduler has no memory for more tasks"
+        : planningTroubles.getOrDefault(id, "Planning");
   }
 }

@@ -43,7 +43,6 @@ final class Launcher {
       launch.setDigest(job.digest().orElseThrow());
     } else if (task.phase == Phase.FINISH) {
       launch.addAllCounters(job.counters());
-      job.tasks.parts().results().forEach(result -> launch.addNotes(result.getNote()));
     }
     if (task.phase == Phase.REDUCE || task.phase == Phase.FINISH) {
       job.tasks.gatherer.results().stream()

@@ -12,8 +12,8 @@ import roost.wire.proto.Usage;
 final class Outcomes {
   private static final int MOST_TRIES = 4;
 
-  /** The finisher gets all notes in one message. */
-  private static final int MOST_NOTE_MIB = 48;
+  /** A report holds all of a job's counters, and goes into the log as one entry. */
+  private static final int MOST_COUNTER_MIB = 8;
 
   private Outcomes() {}
 
@@ -50,20 +50,23 @@ final class Outcomes {
     }
     if (job.tasks.isLogged(stage)) {
       stage.accept(task, result);
-      job.recorder.record(task);
-      if (stage.noteBytes() > MOST_NOTE_MIB << 20) {
-        job.fail(
-            ErrorCode.INTERNAL,
-            "The tasks left over "
-                + MOST_NOTE_MIB
-                + " MiB of notes for the finisher. Leave shorter notes.");
-      }
+      job.recorder.record(task, result, attempt.worker);
     } else if (task.phase == Phase.MAP) {
       job.space.mapFinished(task.wasDone ? 0 : usage.getShuffleBytes());
       job.shuffle.acceptMap(task, attempt.worker, result);
       job.shuffle.keepOutputs(attempt.worker, List.of(result));
     } else {
       stage.accept(task, result);
+    }
+    limitCounters(job);
+  }
+
+  static void limitCounters(Job job) {
+    if (job.counterNames.reportBytes() > MOST_COUNTER_MIB << 20 && !job.recorder.ending()) {
+      job.fail(
+          ErrorCode.INVALID,
+          "The tasks have %d different counters, and a job's may take %d MiB. Use fewer or shorter names."
+              .formatted(job.counterNames.count(), MOST_COUNTER_MIB));
     }
   }
 

@@ -109,6 +109,8 @@ final class Reconciler {
     if (task.done()) {
       job.shuffle.sources.set(task.index, held, worker);
       job.shuffle.addMapper(worker);
+    } else if (!job.partsDone() && held.getAbridged()) {
+      awaitEnd(job, task, worker, held);
     } else if (!job.partsDone()) {
       Attempt endStillToCome = worker.find(held.getAttempt());
       if (endStillToCome != null) {
@@ -117,6 +119,17 @@ final class Reconciler {
         job.tally.addEarlierMap(task.index, held.getUsage());
       }
       job.shuffle.acceptMap(task, worker, held);
+      Outcomes.limitCounters(job);
+    }
+  }
+
+  /** The map counts as running until its worker has sent the whole result. */
+  private static void awaitEnd(Job job, Task task, Worker worker, TaskResult held) {
+    if (worker.find(held.getAttempt()) == null && !job.recorder.ending()) {
+      if (!task.wasDone) {
+        job.tally.addEarlierMap(task.index, held.getUsage());
+      }
+      adopt(job, task, held.getAttempt(), worker);
     }
   }
 

@@ -1,13 +1,13 @@
 package roost.scheduler.core;
 
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Command;
@@ -19,6 +19,7 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.Reply;
+import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.SetBoundaries;
 import roost.wire.proto.TaskResult;
 
@@ -36,11 +37,19 @@ final class Recorder {
       Set.of(
           ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.FENCED);
 
+  /** The scheduler holds a whole result only here. */
+  private record Unlogged(Task task, TaskResult result, Worker worker) {
+    boolean counts() {
+      return task.result != null && task.result.getAttempt().equals(result.getAttempt());
+    }
+  }
+
   private final Context context;
   private final long job;
   private final TaskTable tasks;
-  private final SequencedSet<Task> waiting = new LinkedHashSet<>();
-  private final Map<Task, TaskResult> batch = new LinkedHashMap<>();
+  private final SequencedMap<Task, Unlogged> waiting = new LinkedHashMap<>();
+  private final Map<Task, Unlogged> batch = new LinkedHashMap<>();
+  private long unloggedBytes;
   private @Nullable EndJob end;
   private Command.@Nullable KindCase inFlight;
   private long retryAt;
@@ -51,8 +60,28 @@ final class Recorder {
     this.tasks = tasks;
   }
 
-  void record(Task task) {
-    waiting.add(task);
+  void record(Task task, TaskResult result, Worker worker) {
+    enqueue(new Unlogged(task, result, worker));
+  }
+
+  private void enqueue(Unlogged next) {
+    if (next.counts()) {
+      Unlogged replaced = waiting.put(next.task, next);
+      unloggedBytes += next.result.getSerializedSize();
+      if (replaced != null) {
+        unloggedBytes -= replaced.result.getSerializedSize();
+      }
+    }
+  }
+
+  long unloggedBytes() {
+    return unloggedBytes;
+  }
+
+  /** Whether the log holds every result of this stage that it was given. */
+  boolean hasLogged(Stage stage) {
+    return Stream.concat(batch.keySet().stream(), waiting.keySet().stream())
+        .noneMatch(task -> tasks.of(task).equals(stage));
   }
 
   /** Whether the log holds every result that it was given. */
@@ -61,7 +90,7 @@ final class Recorder {
   }
 
   boolean hasLogged(Task task) {
-    return task.done() && !waiting.contains(task) && !batch.containsKey(task);
+    return task.done() && !waiting.containsKey(task) && !batch.containsKey(task);
   }
 
   boolean ending() {
@@ -109,14 +138,16 @@ final class Recorder {
     RecordResults.Builder command = RecordResults.newBuilder().setJob(job).setEpoch(context.epoch);
     long bytes = 0;
     while (!waiting.isEmpty() && bytes < MOST_BATCH_BYTES) {
-      Task task = waiting.removeFirst();
-      TaskResult result = task.result;
-      if (result != null) {
+      Unlogged next = waiting.pollFirstEntry().getValue();
+      TaskResult result = next.result;
+      if (!next.counts()) {
+        unloggedBytes -= result.getSerializedSize();
+      } else {
         command.addResults(
             batch.isEmpty()
                 ? result.toBuilder().setHandover(handover.apply(result)).build()
                 : result);
-        batch.put(task, result);
+        batch.put(next.task, next);
         bytes += result.getSerializedSize() + BYTES_FOR_A_FOLDER * mostFolders(result);
       }
     }
@@ -151,9 +182,19 @@ final class Recorder {
     } else if (wasEnd) {
       // Nothing more to write: the job is removed when its end is announced.
       retryAt = Long.MAX_VALUE;
+    } else {
+      batch.values().forEach(this::logged);
     }
+    batch.values().forEach(each -> unloggedBytes -= each.result.getSerializedSize());
     batch.clear();
     return fatal;
+  }
+
+  private void logged(Unlogged done) {
+    if (done.counts()) {
+      tasks.of(done.task).logged(done.task);
+    }
+    context.send(done.worker, SchedulerOrder.newBuilder().setLogged(done.result.getAttempt()));
   }
 
   boolean awaitsBoundaries() {
@@ -168,26 +209,33 @@ final class Recorder {
     retryAt = context.now() + Event.Tick.INTERVAL.toNanos();
     if (PASSING.contains(failure.getCode())) {
       // Safe even if the batch was logged: recording an attempt again changes nothing.
-      waiting.addAll(batch.keySet());
+      batch.values().forEach(this::enqueue);
       return Optional.empty();
     }
     if (wasEnd && end != null && end.getState() == JobState.SUCCEEDED) {
       end = null;
+    } else if (wasEnd && end != null) {
+      // The job must end, even if its figures can't be logged.
+      JobReport.Builder bare =
+          JobReport.newBuilder()
+              .setError(end.getReport().getError())
+              .setErrorCode(end.getReport().getErrorCode());
+      end = end.toBuilder().setReport(bare).build();
     }
     return Optional.of(failure);
   }
 
   private void runAgainWhatWasSealed(Set<Long> sealed) {
     batch.forEach(
-        (task, result) -> {
+        (task, each) -> {
           boolean hit =
-              result.getFilesList().stream()
+              each.result.getFilesList().stream()
                   .flatMap(file -> file.getData().getExtentsList().stream())
                   .anyMatch(extent -> sealed.contains(extent.getBlock()));
-          if (hit && result.equals(task.result)) {
+          if (hit && each.counts()) {
             tasks.of(task).undo(task);
           } else {
-            waiting.add(task);
+            enqueue(each);
           }
         });
   }

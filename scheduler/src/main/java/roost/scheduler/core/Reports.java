@@ -109,6 +109,11 @@ final class Reports {
         .formatted(space.complaint());
   }
 
+  static String outOfMemory(Job job) {
+    return "Running jobs' counters and sampled keys may take %d MiB of the scheduler's memory, and this job has most: %d MiB. Use fewer counters or fewer maps."
+        .formatted(Footprint.MOST_FOR_RESULTS >> 20, Footprint.ofResults(job) >> 20);
+  }
+
   static String messageOf(AttemptEnded ended) {
     return Excerpts.head(ended.getFailure().getMessage(), MOST_MESSAGE_CHARS);
   }

@@ -22,6 +22,7 @@ public final class SchedulerCore {
   private final Context context;
   private final Roster roster;
   private final Jobs jobs;
+  private final Intake intake;
   private final Reconciler reconciler;
   private final Launcher launcher;
   private final Dispatcher dispatcher;
@@ -40,6 +41,7 @@ public final class SchedulerCore {
     context = new Context(epoch, nowNanos, locator);
     roster = new Roster(context);
     jobs = new Jobs(context, roster);
+    intake = new Intake(context, jobs);
     reconciler = new Reconciler(context);
     launcher = new Launcher(context, firstAttempt);
     dispatcher = new Dispatcher(roster, jobs, launcher);
@@ -53,6 +55,7 @@ public final class SchedulerCore {
       case Event.Tick _ -> tick();
       case Event.JobChanged e -> jobs.changed(e.job());
       case Event.Planned e -> jobs.planned(e.job(), e.plan(), e.recorded());
+      case Event.PlanDelayed e -> jobs.planDelayed(e.job(), e.reason());
       case Event.PlanFailed e -> jobs.planFailed(e.job(), e.failure());
       case Event.Replied e -> jobs.update(e.job(), job -> job.replied(e.reply()));
       case Event.Draining e -> roster.setDraining(e.workers());
@@ -61,7 +64,10 @@ public final class SchedulerCore {
       case Event.Heard e -> heard(e.session(), e.event());
       case Event.Detached e -> roster.detach(e.session());
     }
-    dispatcher.dispatch();
+    intake.admit();
+    if (!intake.isSwamped()) {
+      dispatcher.dispatch();
+    }
     return context.takeActions();
   }
 
@@ -127,6 +133,7 @@ public final class SchedulerCore {
       case KEPT ->
           jobs.update(
               event.getKept().getJob(), job -> job.shuffle.keptAnswered(worker, event.getKept()));
+      case OFFER -> intake.offer(worker, event.getOffer());
       case KIND_NOT_SET -> {}
     }
   }
@@ -145,6 +152,11 @@ public final class SchedulerCore {
     if (ticks % TICKS_PER_SECOND == 0) {
       jobs.failTheOneThatFillsTheDisks();
     }
+    jobs.failTheOneThatFillsTheHeap();
+    intake.tick();
+    if (intake.isSwamped()) {
+      return;
+    }
     // What these passed up before may be theirs by now, as attempts have progressed.
     roster.live().stream().filter(worker -> worker.hasRoom(Lane.SLOT)).forEach(roster::wake);
     dispatcher.dispatch();
@@ -154,8 +166,9 @@ public final class SchedulerCore {
   private void useIdleSlots() {
     IdleWorkers idle = new IdleWorkers(roster);
     for (Job job : jobs.planned()) {
+      boolean heldUp = intake.holdsUp(job);
       for (Stage stage : job.tasks.stages) {
-        if (!idle.isEmpty()) {
+        if (!idle.isEmpty() && !heldUp) {
           spillover.spill(job, stage, idle);
           stragglers.backUp(job, stage, idle);
         }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import roost.wire.proto.TaskResult;
 
 /**
  * What one job does about full disks. It first tries other workers. If that doesn't help, it fails
@@ -152,8 +153,7 @@ final class Space {
     long output =
         tasks.parts().tasks.stream()
             .flatMap(task -> Stream.ofNullable(task.result))
-            .flatMap(result -> result.getFilesList().stream())
-            .mapToLong(file -> file.getData().getSize())
+            .mapToLong(TaskResult::getFileBytes)
             .sum();
     long abandoned =
         failedBytes.entrySet().stream()

@@ -1,8 +1,10 @@
 package roost.scheduler.core;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import roost.wire.proto.Usage;
 final class Stage {
   private static final long FIRST_BACK_OFF_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MOST_DOUBLINGS = 6;
+  private static final long BYTES_FOR_A_KEY = 56;
 
   /** A task that waits out a failure of the cluster. */
   record BackOff(long until, String reason) {}
@@ -50,6 +53,8 @@ final class Stage {
   private final Context context;
   private final Roster roster;
   private final Chronicle chronicle;
+  private final CounterNames counterNames;
+  private final Map<Long, Counters> loggedByDigest = new HashMap<>();
   private final Predicate<Task> canStart;
   private final Set<Attempt> running = new LinkedHashSet<>();
   private final Map<Task, BackOff> backingOff = new LinkedHashMap<>();
@@ -61,7 +66,7 @@ final class Stage {
   private long openedAt;
   private int done;
   private double doneCost;
-  private long noteBytes;
+  private long resultBytes;
   private final Pace pace = new Pace();
   private final Pace readingPace = new Pace();
 
@@ -69,6 +74,7 @@ final class Stage {
       Context context,
       Roster roster,
       Chronicle chronicle,
+      CounterNames counterNames,
       List<Task> tasks,
       Function<Task, List<String>> holdersOf,
       Predicate<Task> canStart) {
@@ -76,6 +82,7 @@ final class Stage {
     this.context = context;
     this.roster = roster;
     this.chronicle = chronicle;
+    this.counterNames = counterNames;
     this.tasks = tasks;
     this.totalCost = tasks.stream().mapToDouble(task -> task.plannedCost).sum();
     this.backlog = new Backlog(roster, holdersOf, worker -> worker.costLeftIn(this));
@@ -125,15 +132,16 @@ final class Stage {
     return complete() ? 1 : (doneCost + begun) / totalCost;
   }
 
-  long noteBytes() {
-    return noteBytes;
+  /** About what its tasks' counters and keys take of the heap. */
+  long resultBytes() {
+    return resultBytes;
   }
 
   boolean complete() {
     return done == tasks.size();
   }
 
-  /** One for each task, in order. The stage must be complete. */
+  /** An outline for each task, in order. The stage must be complete. */
   List<TaskResult> results() {
     return tasks.stream().map(task -> Objects.requireNonNull(task.result)).toList();
   }
@@ -226,22 +234,51 @@ final class Stage {
     if (task.done()) {
       throw new IllegalStateException(task + " has a result already");
     }
-    task.result = result;
+    task.result = Condensed.outline(result);
+    task.counters = counterNames.pack(result.getCountersList());
     task.wasDone = true;
     done++;
     doneCost += (double) task.plannedCost;
-    noteBytes += result.getNote().size();
+    resultBytes += bytesOf(task);
     counters.add(result.getCountersList());
     backlog.remove(task);
     backingOff.remove(task);
     List.copyOf(task.attempts).forEach(this::kill);
   }
 
-  /** Takes a task's result back, so that it runs again. */
+  /** The task's result is in the log, so its counts are kept only as part of a total. */
+  void logged(Task task) {
+    resultBytes -= bytesOf(task);
+    loggedByDigest
+        .computeIfAbsent(
+            Condensed.cohortDigest(Objects.requireNonNull(task.result)), _ -> new Counters())
+        .add(counterNames.unpack(Objects.requireNonNull(task.counters)));
+    task.counters = null;
+    resultBytes += bytesOf(task);
+  }
+
+  private static long bytesOf(Task task) {
+    List<ByteString> keys = Objects.requireNonNull(task.result).getSampledKeysList();
+    return (task.counters == null ? 0 : task.counters.size())
+        + keys.stream().mapToLong(key -> key.size() + BYTES_FOR_A_KEY).sum();
+  }
+
+  /**
+   * Takes a task's result back, so that it runs again. With a logged one, the caller must take back
+   * all of its digest.
+   */
   void undo(Task task) {
     if (task.result != null) {
-      counters.subtract(task.result.getCountersList());
-      noteBytes -= task.result.getNote().size();
+      if (task.counters != null) {
+        counters.subtract(counterNames.unpack(task.counters));
+      } else {
+        Counters cohort = loggedByDigest.remove(Condensed.cohortDigest(task.result));
+        if (cohort != null) {
+          counters.subtract(cohort);
+        }
+      }
+      resultBytes -= bytesOf(task);
+      task.counters = null;
       task.result = null;
       done--;
       doneCost -= (double) task.plannedCost;

@@ -1,5 +1,6 @@
 package roost.scheduler.core;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,8 +41,11 @@ final class Task {
    */
   long cost;
 
-  /** The one result that counts. */
+  /** The outline of the one result that counts. */
   @Nullable TaskResult result;
+
+  /** That result's, packed, until it is logged. */
+  @Nullable ByteString counters;
 
   boolean wasDone;
   int ownFailures;

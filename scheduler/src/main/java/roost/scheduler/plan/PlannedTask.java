@@ -7,16 +7,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.InputSplit;
 
-/** A map or sample task: splits of one group, in block order. Immutable. */
+/** A map or sample task: splits of one group, in block order. Thread-safe. */
 public final class PlannedTask {
   /** The group of a task that has no stored bytes to be near. */
   public static final int NO_GROUP = 0;
+
+  private static final int BYTES_FOR_AN_INPUT = 300;
 
   private final int group;
   private final FileStarts starts;
   private final long cost;
   private final String label;
-  private final Spool.Stored pieces;
+  private volatile Spool.Stored pieces;
 
   PlannedTask(int group, FileStarts starts, long cost, String label, Spool.Stored pieces) {
     this.label = label;
@@ -37,6 +39,16 @@ public final class PlannedTask {
 
   public int group() {
     return group;
+  }
+
+  /** About what its input takes of the heap. */
+  public long heldBytes() {
+    return label.isEmpty() ? 0 : BYTES_FOR_AN_INPUT + label.length() + pieces.heldBytes();
+  }
+
+  /** Reads its splits from the same task of a second plan from now on. */
+  public void readFrom(PlannedTask twin) {
+    pieces = twin.pieces;
   }
 
   FileStarts starts() {

@@ -19,6 +19,18 @@ final class Spool implements AutoCloseable {
   /** A handle on bytes that were added. */
   interface Stored {
     ByteString read() throws IOException;
+
+    /** How many of them are in memory. */
+    default int heldBytes() {
+      return 0;
+    }
+  }
+
+  private record Held(ByteString read) implements Stored {
+    @Override
+    public int heldBytes() {
+      return read.size();
+    }
   }
 
   /**
@@ -54,7 +66,7 @@ final class Spool implements AutoCloseable {
     int length = bytes.size();
     if (length <= memoryLeft) {
       memoryLeft -= length;
-      return () -> bytes;
+      return new Held(bytes);
     }
     SpillFile spill = spillFile();
     long offset = fileBytes;

@@ -37,6 +37,7 @@ class GatherTest {
     script.commitResults();
     assertThat(script.running(REDUCE)).hasSize(3).allMatch(GatherTest::readsGathered);
     script.finishAll(REDUCE);
+    script.commitResults();
     assertThat(script.only(FINISH)).matches(GatherTest::readsGathered);
   }
 

@@ -32,6 +32,7 @@ import roost.wire.proto.JobState;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.Reply;
 import roost.wire.proto.SchedulerOrder.KindCase;
+import roost.wire.proto.TaskResult;
 
 class JobCourseTest {
   private final Script script = new Script("a1", "a2", "b1", "b2");
@@ -54,12 +55,15 @@ class JobCourseTest {
 
     script.finishAll(MAP);
     script.finishAll(REDUCE);
+    assertThat(script.running(FINISH)).as("before its notes are logged").isEmpty();
+    List<TaskResult> logged = script.commitResults();
     assertThat(script.only(FINISH).launch().getCountersList())
         .extracting(Counter::getValue)
         .containsExactly(3L, 2L);
     script.finish(script.only(FINISH), resultOf(script.only(FINISH)).setSummary("done"));
 
-    assertThat(script.commitResults())
+    logged.addAll(script.commitResults());
+    assertThat(logged)
         .extracting(result -> result.getAttempt().getPhase())
         .containsExactly(REDUCE, REDUCE, FINISH);
     EndJob end = script.proposed.remove().getEndJob();
@@ -217,19 +221,6 @@ class JobCourseTest {
     EndJob end = script.proposed.remove().getEndJob();
     assertThat(end.getState()).isEqualTo(JobState.FAILED);
     assertThat(end.getReport().getError()).isEqualTo("/in/big line 7: no tab");
-  }
-
-  @Test
-  void moreNotesThanAFinisherCanBeSentFailTheJob() {
-    script.submit(spec().setMaps(60).setReduces(0).setHasFinisher(true));
-    ByteString note = ByteString.copyFrom(new byte[1 << 20]);
-    while (!script.runs.isEmpty()) {
-      script.finish(script.runs.getFirst(), resultOf(script.runs.getFirst()).setNote(note));
-    }
-
-    script.commitResults();
-    assertThat(script.proposed.remove().getEndJob().getReport().getError())
-        .contains("over 48 MiB of notes");
   }
 
   @Test

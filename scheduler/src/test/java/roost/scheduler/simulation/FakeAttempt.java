@@ -32,7 +32,7 @@ final class FakeAttempt {
   }
 
   /** {@code read} has the maps' digests in each partition that it read. */
-  TaskResult result(long mapDigest, Set<List<Long>> read) {
+  TaskResult result(long mapDigest, Set<List<Long>> read, FakeLog log) {
     TaskResult.Builder result =
         TaskResult.newBuilder()
             .setAttempt(id)
@@ -51,7 +51,7 @@ final class FakeAttempt {
               .setDigest(launch.getDigest())
               .setSummary(read.isEmpty() ? "" : "" + read.hashCode());
       case FINISH ->
-          result.setSummary(finisherSummary(launch.getCountersList(), launch.getNotesList()));
+          result.setSummary(finisherSummary(launch.getCountersList(), log.notes(id.getJob())));
       default -> {
         if (input.group() != PlannedTask.NO_GROUP) {
           result.addKeysPerSplit(1).addSampledKeys(ByteString.copyFromUtf8("k" + id.getTask()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import roost.scheduler.core.Condensed;
 import roost.wire.Layout;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Command;
@@ -46,6 +48,20 @@ final class FakeLog {
 
   List<TaskResult> results(long job) {
     return new ArrayList<>(resultsByTask(job).values());
+  }
+
+  List<TaskResult> condensed(long job) {
+    Condensed condensed = new Condensed();
+    results(job).forEach(condensed);
+    return condensed.toList();
+  }
+
+  List<ByteString> notes(long job) {
+    return results(job).stream()
+        .filter(result -> Set.of(Phase.MAP, Phase.REDUCE).contains(result.getAttempt().getPhase()))
+        .sorted(Comparator.comparingInt(result -> result.getAttempt().getTask()))
+        .map(TaskResult::getNote)
+        .toList();
   }
 
   private Map<Key, TaskResult> resultsByTask(long job) {

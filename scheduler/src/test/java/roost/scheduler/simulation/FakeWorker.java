@@ -255,7 +255,7 @@ final class FakeWorker {
       return;
     }
     attempts.remove(attempt.id);
-    TaskResult result = attempt.result(world.digestOf(attempt.id), read);
+    TaskResult result = attempt.result(world.digestOf(attempt.id), read, world.log);
     AttemptEnded ended =
         AttemptEnded.newBuilder()
             .setAttempt(attempt.id)

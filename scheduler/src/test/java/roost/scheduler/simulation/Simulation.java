@@ -176,7 +176,7 @@ final class Simulation {
                       new Event.Planned(
                           job.getId(),
                           Inputs.plan(job, inputs.get(job.getId())),
-                          log.results(job.getId()))));
+                          log.condensed(job.getId()))));
       case Action.Release _, Action.Chronicled _ -> {}
       case Action.Note(String text) -> {
         if (text.contains("cut off")) {

@@ -5,6 +5,7 @@ import static roost.simulation.world.Violation.require;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.Reply;
+import roost.wire.proto.TaskResult;
 
 /** Follows the log with its own idea of each command, and compares the product's state with it. */
 final class Oracle implements MetaService.Witness {
@@ -196,11 +198,10 @@ final class Oracle implements MetaService.Witness {
   }
 
   private Set<Place> neededPlaces() {
+    List<TaskResult> results = new ArrayList<>();
+    running.keySet().forEach(job -> new JobRecords(meta.view()).readResults(job, results::add));
     Stream<FileData> recorded =
-        running.keySet().stream()
-            .flatMap(job -> new JobRecords(meta.view()).results(job).stream())
-            .flatMap(result -> result.getFilesList().stream())
-            .map(NamedFile::getData);
+        results.stream().flatMap(result -> result.getFilesList().stream()).map(NamedFile::getData);
     Set<Place> places = placesOf(Stream.concat(files.values().stream(), recorded));
     running.values().forEach(judge -> places.addAll(judge.pinned));
     return places;

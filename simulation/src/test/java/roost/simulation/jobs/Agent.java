@@ -67,8 +67,8 @@ final class Agent implements SchedulerLink.Party {
   public void attached() {
     amendments = new Amendments();
     for (HostedJob job : jobs.values()) {
-      job.outcomes.forNewSession().forEach(this::report);
-      job.outcomes.takeUnsent();
+      job.outcomes.beginSession();
+      sendAll(job.outcomes.takeEvents());
       job.home.reportAgain();
     }
   }
@@ -82,7 +82,13 @@ final class Agent implements SchedulerLink.Party {
     switch (order.getKindCase()) {
       case SETUP -> setUp(order.getSetup());
       case LAUNCH -> launch(order.getLaunch());
-      case KILL -> supervisor.kill(order.getKill());
+      case KILL -> {
+        supervisor.kill(order.getKill());
+        settle(order.getKill());
+      }
+      case LOGGED -> settle(order.getLogged());
+      case ADMIT_ENDS ->
+          sendAll(known(order.getAdmitEnds()).outcomes.takeAdmitted(order.getAdmitEnds()));
       case MAP_OUTPUTS -> known(order.getMapOutputs().getJob()).home.name(order.getMapOutputs());
       case KEPT -> {
         KeptAnswer.Builder answer = KeptAnswer.newBuilder().setJob(order.getKept().getJob());
@@ -143,8 +149,18 @@ final class Agent implements SchedulerLink.Party {
     job.outcomes.add(
         ended, ended.getAttempt().getPhase() == Phase.MAP && job.setup.getReduces() > 0);
     if (link.isAttached()) {
-      job.outcomes.takeUnsent().forEach(this::report);
+      sendAll(job.outcomes.takeEvents());
     }
+  }
+
+  private void settle(AttemptId attempt) {
+    if (jobs.containsKey(attempt.getJob())) {
+      jobs.get(attempt.getJob()).outcomes.settle(attempt);
+    }
+  }
+
+  private void sendAll(List<WorkerEvent> events) {
+    events.forEach(event -> link.send(event.toBuilder()));
   }
 
   private void report(AttemptEnded ended) {

@@ -101,10 +101,7 @@ final class HostedJob {
 
   void describe(Attach.Builder state) {
     state.addJobs(id());
-    outcomes.forNewSession().forEach(ended -> state.addRunning(ended.getAttempt()));
-    outcomes.mapOutputs().stream()
-        .filter(map -> find(map.getOutput()) != null)
-        .forEach(state::addHeldMaps);
+    outcomes.describe(state, output -> find(output) != null);
     state.addHomes(HomePartitions.newBuilder().setJob(id()).addAllPartitions(home.partitions()));
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import roost.meta.jobs.JobRecords;
 import roost.simulation.store.Frame;
 import roost.simulation.store.Place;
 import roost.simulation.store.Reader;
@@ -13,6 +14,7 @@ import roost.simulation.store.Writer;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
 import roost.wire.Frames;
+import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -23,6 +25,9 @@ import roost.wire.proto.InputSplit;
 import roost.wire.proto.Launch;
 import roost.wire.proto.MapOutputs;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.NotePage;
+import roost.wire.proto.NotesRequest;
+import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.WorkerEvent;
 import roost.worker.runners.Runner;
@@ -167,7 +172,18 @@ final class Run {
   /** The summary tells exactly which parts and totals the finisher was given. */
   private void summarize() {
     List<Long> given = new ArrayList<>();
-    launch.getNotesList().forEach(note -> given.add(Long.parseLong(note.toStringUtf8())));
+    NotesRequest.Builder request =
+        NotesRequest.newBuilder()
+            .setJob(id.getJob())
+            .setPhase(job.setup.getReduces() > 0 ? Phase.REDUCE : Phase.MAP);
+    NotePage page;
+    try {
+      page = new JobRecords(agent.meta.service.view()).notes(request.build());
+    } catch (RoostException e) {
+      fail(Blame.CLUSTER, e.getMessage());
+      return;
+    }
+    page.getNotesList().forEach(note -> given.add(Long.parseLong(note.toStringUtf8())));
     given.add(launch.getCountersList().stream().mapToLong(Counter::getValue).sum());
     write(Sums.SUMMARY, Sums.hash(given), 1);
   }

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.WalkMemory;
 import roost.scheduler.core.Action;
+import roost.scheduler.core.Condensed;
 import roost.scheduler.core.Event;
 import roost.scheduler.core.SchedulerCore;
 import roost.scheduler.plan.Planner;
@@ -45,7 +46,7 @@ final class SchedulerShell {
     parts = leader.service.parts;
     core = new SchedulerCore(leader.term, 1, leader.nanoTime(), leader::locate);
     try {
-      records().list().forEach(job -> post(new Event.JobChanged(job)));
+      records().running().forEach(job -> post(new Event.JobChanged(job)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -142,7 +143,9 @@ final class SchedulerShell {
     Planner.Input input = files -> records().walkInput(job, parts.readers(), walks, files);
     try {
       var plan = parts.meter().time(Meter.Work.PLANNING, () -> parts.planner().plan(job, input));
-      post(new Event.Planned(job.getId(), plan, records().results(job.getId())));
+      Condensed recorded = new Condensed();
+      records().readResults(job.getId(), recorded);
+      post(new Event.Planned(job.getId(), plan, recorded.toList()));
     } catch (RoostException refusal) {
       post(new Event.PlanFailed(job.getId(), refusal.failure()));
     } catch (IOException e) {

@@ -7,7 +7,10 @@ import roost.wire.proto.FindInputFile;
 import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.JobReportsRequest;
 import roost.wire.proto.JobStatusRequest;
+import roost.wire.proto.NotePage;
+import roost.wire.proto.NotesRequest;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.rpc.Method;
 
@@ -20,6 +23,7 @@ public final class SchedulerMethods {
   public static final Method<JobStatusRequest, JobRecord> JOB_STATUS =
       new Method<>(41, Role.ANALYST, JobStatusRequest::parser, JobRecord::parser);
 
+  /** Only the figures of each job, so that all fit in one answer. */
   public static final Method<Empty, JobList> LIST_JOBS =
       new Method<>(42, Role.ANALYST, Empty::parser, JobList::parser);
 
@@ -29,6 +33,12 @@ public final class SchedulerMethods {
 
   public static final Method<FindInputFile, FoundInputFile> FIND_INPUT_FILE =
       new Method<>(44, Role.TASK, FindInputFile::parser, FoundInputFile::parser);
+
+  public static final Method<JobReportsRequest, JobList> JOB_REPORTS =
+      new Method<>(45, Role.ANALYST, JobReportsRequest::parser, JobList::parser);
+
+  public static final Method<NotesRequest, NotePage> READ_NOTES =
+      new Method<>(46, Role.TASK, NotesRequest::parser, NotePage::parser);
 
   private SchedulerMethods() {}
 }

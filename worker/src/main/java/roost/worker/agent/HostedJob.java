@@ -157,10 +157,7 @@ final class HostedJob {
 
   void describe(Attach.Builder state) {
     state.addJobs(id);
-    outcomes.forNewSession().forEach(ended -> state.addRunning(ended.getAttempt()));
-    outcomes.mapOutputs().stream()
-        .filter(result -> shuffle.holds(result.getOutput()))
-        .forEach(state::addHeldMaps);
+    outcomes.describe(state, shuffle::holds);
     List<Integer> partitions = shuffle.homePartitions();
     if (!partitions.isEmpty()) {
       state.addHomes(HomePartitions.newBuilder().setJob(id).addAllPartitions(partitions));

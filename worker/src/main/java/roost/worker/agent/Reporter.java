@@ -21,8 +21,8 @@ final class Reporter {
     session = newSession;
     for (HostedJob job : jobs) {
       usage(job);
-      job.outcomes.forNewSession().forEach(this::sendEnd);
-      job.outcomes.takeUnsent();
+      job.outcomes.beginSession();
+      job.outcomes.takeEvents().forEach(this::send);
       job.shuffle.reportAgain();
     }
   }
@@ -41,7 +41,8 @@ final class Reporter {
   /** The job is null if it has been forgotten. */
   void ended(@Nullable HostedJob job, AttemptEnded ended) {
     if (job == null) {
-      sendEnd(ended);
+      // Only its usage could still matter.
+      send(WorkerEvent.newBuilder().setEnded(ended.toBuilder().clearResult()).build());
       return;
     }
     job.outcomes.add(
@@ -49,7 +50,7 @@ final class Reporter {
     if (session != null) {
       // First, since this end may be the job's last.
       usage(job);
-      job.outcomes.takeUnsent().forEach(this::sendEnd);
+      job.outcomes.takeEvents().forEach(this::send);
     }
   }
 
@@ -70,9 +71,5 @@ final class Reporter {
         job.outcomes.age();
       }
     }
-  }
-
-  private void sendEnd(AttemptEnded ended) {
-    send(WorkerEvent.newBuilder().setEnded(ended).build());
   }
 }

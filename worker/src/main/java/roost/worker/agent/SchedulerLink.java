@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import roost.wire.Amendments;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
 import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
@@ -77,7 +79,8 @@ public final class SchedulerLink implements AutoCloseable {
         try {
           attach(member, sessionsBefore);
         } catch (RoostException e) {
-          LOG.debug("No scheduler at {}: {}", member, e.getMessage());
+          LOG.atLevel(e.code() == ErrorCode.INVALID ? Level.WARN : Level.DEBUG)
+              .log("Cannot attach to a scheduler at {}: {}", member, e.getMessage());
           // A member that has been replaced leads from an address that this worker was not given.
           if (!e.failure().getLeader().isEmpty()) {
             startTrying(e.failure().getLeader());

@@ -41,6 +41,7 @@ import roost.worker.staging.StagingRefusal;
  */
 public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskAgent.class);
+  private static final int MOST_LISTED_MAPS = 400_000;
 
   private final Attach identity;
   private final List<Path> tasksFolders;
@@ -75,6 +76,10 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   public synchronized Attach.Builder state() {
     Attach.Builder state = identity.toBuilder().addAllRunning(supervisor.attempts());
     jobs.values().forEach(job -> job.describe(state));
+    // A map that is left out runs again, whereas an attach that can't be sent would stop all jobs.
+    while (state.getHeldMapsCount() > MOST_LISTED_MAPS) {
+      state.removeHeldMaps(state.getHeldMapsCount() - 1);
+    }
     return state;
   }
 
@@ -96,13 +101,32 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     switch (order.getKindCase()) {
       case SETUP -> setUp(order.getSetup());
       case LAUNCH -> launch(order.getLaunch());
-      case KILL -> supervisor.kill(order.getKill());
+      case KILL -> {
+        supervisor.kill(order.getKill());
+        settle(order.getKill());
+      }
+      case LOGGED -> settle(order.getLogged());
+      case ADMIT_ENDS -> admitEnds(order.getAdmitEnds());
       case MAP_OUTPUTS ->
           job(order.getMapOutputs().getJob()).shuffle.sources(order.getMapOutputs());
       case KEEP -> job(order.getKeep().getJob()).shuffle.keep(order.getKeep().getOutputsList());
       case FORGET_JOB -> forget(order.getForgetJob());
       case KEPT -> Thread.startVirtualThread(() -> answer(order.getKept()));
       case HOMES_CHANGED, SOURCES_CHANGED, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void settle(AttemptId attempt) {
+    HostedJob job = jobs.get(attempt.getJob());
+    if (job != null) {
+      job.outcomes.settle(attempt);
+    }
+  }
+
+  private void admitEnds(long id) {
+    HostedJob job = jobs.get(id);
+    if (job != null) {
+      job.outcomes.takeAdmitted(id).forEach(reporter::send);
     }
   }
 

@@ -1,0 +1,32 @@
+package roost.scheduler.core;
+
+import java.util.stream.Stream;
+import roost.scheduler.plan.Plan;
+
+/** About what jobs take of the leader's heap, and how much of it they may have together. */
+final class Footprint {
+  /** Holds one job at the limits of maps and reduces. Jobs that don't fit wait for their turn. */
+  static final long MOST_FOR_TASKS = 640L << 20;
+
+  /** Past this, the job that has most fails. */
+  static final long MOST_FOR_RESULTS = 256L << 20;
+
+  private static final long BYTES_FOR_A_TASK = 500;
+
+  /** A name is in its stage's totals, and in the last report and the next. */
+  private static final long COPIES_OF_A_COUNTER = 8;
+
+  private Footprint() {}
+
+  static long ofTasks(Plan plan) {
+    return plan.reduces() * BYTES_FOR_A_TASK
+        + Stream.concat(plan.maps().stream(), plan.sample().tasks().stream())
+            .mapToLong(task -> BYTES_FOR_A_TASK + task.heldBytes())
+            .sum();
+  }
+
+  static long ofResults(Job job) {
+    return COPIES_OF_A_COUNTER * job.counterNames.reportBytes()
+        + job.tasks.stages.stream().mapToLong(Stage::resultBytes).sum();
+  }
+}

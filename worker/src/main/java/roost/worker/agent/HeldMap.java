@@ -1,0 +1,51 @@
+package roost.worker.agent;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.TaskResult;
+
+/**
+ * A finished map whose output is on this worker. An abridged one keeps its counters and keys
+ * compressed, since thousands of maps may each have a thousand.
+ */
+record HeldMap(TaskResult listed, ByteString compressed) {
+  static HeldMap whole(TaskResult result) {
+    return new HeldMap(result, ByteString.EMPTY);
+  }
+
+  static HeldMap abridged(TaskResult result) {
+    ByteString.Output bytes = ByteString.newOutput();
+    try (OutputStream out = new DeflaterOutputStream(bytes)) {
+      result.toBuilder().clearUsage().build().writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    TaskResult listed =
+        TaskResult.newBuilder()
+            .setAttempt(result.getAttempt())
+            .setDigest(result.getDigest())
+            .setOutput(result.getOutput())
+            .setUsage(result.getUsage())
+            .setAbridged(true)
+            .build();
+    return new HeldMap(listed, bytes.toByteString());
+  }
+
+  /** What follows an attach that lists it abridged. */
+  AttemptEnded end() {
+    try (InputStream in = new InflaterInputStream(compressed.newInput())) {
+      return AttemptEnded.newBuilder()
+          .setAttempt(listed.getAttempt())
+          .setResult(TaskResult.parseFrom(in))
+          .build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
