@@ -13,4 +13,7 @@ name had left, as with a nightly `/staging`.
 
 `restore` had the same gap between its listing and its entry. The entry now looks for a later removal itself.
 
+**What the fix broke.** Another model tester (`meta2`) showed that a purge which was refused another's removal still took the moved folder, and with it the only
+way from the new name to the trash. Such a purge now changes nothing.
+
 **Test.** `PurgeTest`. **Cost.** The search runs on all five nodes, up to 50,000 look-ups an entry. Removals from before the upgrade go by their paths alone.

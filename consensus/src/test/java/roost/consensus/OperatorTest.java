@@ -75,8 +75,10 @@ class OperatorTest {
     }
   }
 
-  @Test
-  void aMemberThatIsContradictedWithoutARecoveryStopsAndKeepsItsHistory() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberThatIsContradictedWithoutARecoveryStopsAndKeepsItsHistory(boolean inALaterTerm)
+      throws IOException {
     try (TestGroup group = new TestGroup(root, 3).startAll()) {
       List<String> ahead = List.of("c");
       group.write(10);
@@ -89,7 +91,7 @@ class OperatorTest {
       group.stopAll();
       Path newer = Files.move(group.folder("c"), root.resolve("newer"));
       group.restore(group.names);
-      while (lastTerm(group.startAll()) <= lostTerm) {
+      while (lastTerm(group.startAll()) <= lostTerm && inALaterTerm) {
         group.stopAll();
       }
       group.write(100);

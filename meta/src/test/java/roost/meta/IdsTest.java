@@ -158,21 +158,11 @@ class IdsTest {
   @KnownBug("workers learn of a commit only with their next report")
   void theLossOfACommitSinceTheWorkersLastReportShows() throws RoostException {
     Leader lost = new Leader(TestLog.withBlock());
-    Leader next = new Leader(TestLog.withBlock());
-    lost.open("a");
-    Heartbeat.Builder known = lost.knowledge();
-    // The same history up to here.
-    next.log.run(
-        Command.newBuilder()
-            .setFloor(lost.ids.floor())
-            .setOpenBlock(
-                OpenBlock.newBuilder()
-                    .setHead("a")
-                    .setIncarnation(next.log.incarnation("a"))
-                    .addAllMembers(WORKERS)));
+    long known = lost.log.state.lastIndex();
     lost.log.put("/lost");
+    Leader next = new Leader(TestLog.withBlock());
 
-    next.hear("a", known);
+    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(known));
 
     assertThat(next.ids.hasLossToLog()).isTrue();
   }

@@ -129,6 +129,18 @@ class PurgeTest {
   }
 
   @Test
+  void aFolderStaysWhileARefusedRemovalCanBeFoundOnlyThroughIt() throws IOException {
+    log.run(by("ann", createFiles(log.file("/in/ann", 1))));
+    log.run(by("bob", createFiles(log.file("/in/bob", 1))));
+    discard("/in/bob");
+    log.run(move("/in", "/cohort"));
+
+    assertRefused(DENIED, "belongs to bob", () -> log.run(by("ann", purge("/cohort"))));
+    log.run(by("admin", purge("/cohort")));
+    assertThat(inTrash()).isEmpty();
+  }
+
+  @Test
   void onlyAnAdminPurgesWhatHasNoOwner() throws IOException {
     log.put("/cohort/a", "/b");
     log.run(by("ann", move("/b", "/mine/b")));

@@ -39,6 +39,7 @@ final class AdmissionDriver {
   private volatile Set<String> excused = Set.of();
   private volatile String waitingFor = "the other members to answer";
   private @Nullable TermIndex admission;
+  private boolean skippedTerms;
   private CompletableFuture<?> loggingMove = CompletableFuture.completedFuture(true);
 
   AdmissionDriver(
@@ -118,6 +119,7 @@ final class AdmissionDriver {
     Role role = engine.role();
     settleAddresses(role);
     String leader = role.leader();
+    skippedTerms &= leader.isEmpty();
     Admission.Step step = leader.isEmpty() ? decide(excused) : new Admission.Follow(leader);
     boolean candidate =
         step instanceof Admission.Restart restart && restart.candidate().equals(peers.self());
@@ -134,11 +136,20 @@ final class AdmissionDriver {
                 + restart.candidate()
                 + ", whose log is the most up to date");
         if (candidate) {
+          skipTermsOnce();
           standing.standBefore(restart.electorate());
           engine.with(Ratis::standNow);
         }
       }
     }
+  }
+
+  /** A new group has no history to differ from. */
+  private void skipTermsOnce() throws IOException {
+    if (!skippedTerms && status().getLastEntry().getTerm() > 0) {
+      engine.with(ratis -> ratis.skipTerms(Divergence.termsForRestart()));
+    }
+    skippedTerms = true;
   }
 
   /** Under a leader only the log says where members are, so the leader logs where it found them. */

@@ -34,6 +34,14 @@ public final class Divergence extends IOException {
     return Math.max(least, ChronoUnit.MICROS.between(Instant.EPOCH, now) - term);
   }
 
+  /**
+   * How many terms a start without a quorum of voters skips. Its folders may all be old, and Raft
+   * can't tell two histories apart that share a term. Dozens of these add up to no recovery.
+   */
+  static long termsForRestart() {
+    return 1 + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS / 100);
+  }
+
   /** Half will do, since the absent members may have been some terms ahead of the recovery. */
   static boolean recoveredSince(TermIndex applied, long leaderTerm) {
     return leaderTerm - applied.getTerm() >= SKIPPED_TERMS / 2;

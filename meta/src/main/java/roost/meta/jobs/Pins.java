@@ -108,10 +108,11 @@ public final class Pins {
       }
       purged.setNextId(found.nextId());
     } catch (RoostException refusal) {
-      if (!exists) {
+      // An admin's repeat finds what went under another name only while the folder is there.
+      if (!exists || found.nextId() != 0 || !allHadThePath(found.parts(), path)) {
         throw refusal;
       }
-      purged.setRefusal(refusal.failure().getMessage());
+      purged.setRefusal(refusal.failure().getMessage().replace(" Nothing was changed.", ""));
     }
     if (purged.getRefusal().isEmpty()) {
       for (RemovedPart part : found.parts()) {
@@ -122,6 +123,10 @@ public final class Pins {
       names.purge(path, readers(jobs, path, Long.MAX_VALUE));
     }
     return purged.setAny(!found.parts().isEmpty() || (exists && purged.getNextId() == 0)).build();
+  }
+
+  private static boolean allHadThePath(List<RemovedPart> parts, FilePath path) {
+    return parts.stream().allMatch(part -> (part.getPath() + "/").startsWith(withSlash(path)));
   }
 
   public void restore(Restore request) throws RoostException {
