@@ -34,6 +34,18 @@ class CutsTest {
   }
 
   @Test
+  void jobsDoWithoutAHungWorkerUnlessMostAreHung() throws RoostException {
+    TestCluster cluster = new TestCluster(3, 3, 1);
+    cluster.workers.get("r2w2").hung = true;
+    cluster.run(2);
+    assertThat(cluster.leader.unfitForJobs()).containsExactly("r2w2");
+
+    cluster.workers.values().forEach(worker -> worker.hung = true);
+    cluster.run(2);
+    assertThat(cluster.leader.unfitForJobs()).isEmpty();
+  }
+
+  @Test
   void aWorkerThatAccusesManyIsTheOneThatIsCutOff() throws RoostException {
     TestCluster cluster = new TestCluster(3, 3, 1);
     cluster.cut = (from, _) -> from.equals("r2w2");

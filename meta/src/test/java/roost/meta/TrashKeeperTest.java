@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -138,6 +139,18 @@ class TrashKeeperTest {
     assertThat(cluster.leader.shortage().bytes()).isZero();
 
     cluster.workers.values().forEach(worker -> worker.freeBytes = 0);
+    cluster.run(2);
+    assertThat(cluster.leader.shortage().bytes()).isPositive();
+  }
+
+  @Test
+  @KnownBug("A shuffle stops at a sixteenth of a small disk, before the trash gives way")
+  void spaceIsShortWhereAShuffleFindsNoRoom() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    for (TestCluster.Worker worker : cluster.workers.values()) {
+      worker.capacityBytes = 16L << 30;
+      worker.freeBytes = worker.capacityBytes / 16;
+    }
     cluster.run(2);
     assertThat(cluster.leader.shortage().bytes()).isPositive();
   }

@@ -134,6 +134,11 @@ public final class Controller {
     return roster.cutOff();
   }
 
+  /** Those, and the ones whose disks hang. Any thread may ask. */
+  public Set<String> unfitForJobs() {
+    return roster.unfitForJobs();
+  }
+
   public KeptBlocks keep(KeepBlocks kept) {
     readClock();
     leases.renew(kept.getBlocksList(), roster.nowMillis());

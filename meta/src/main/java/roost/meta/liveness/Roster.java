@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.AwakeClock;
@@ -95,6 +96,7 @@ public final class Roster {
   private final Map<String, Contact> contacts = new HashMap<>();
   private final AwakeClock clock;
   private volatile Set<String> cutOff = Set.of();
+  private volatile Set<String> unfitForJobs = Set.of();
   private long nowMillis;
   private long returns;
 
@@ -197,6 +199,22 @@ public final class Roster {
           addresses.stream().filter(liveByAddress::containsKey).map(liveByAddress::get).toList());
     }
     cutOff = Cuts.cutOff(lost);
+    unfitForJobs = withTheHung(cutOff);
+  }
+
+  /** If most disks hang, they are more likely busy than broken, and no others would do better. */
+  private Set<String> withTheHung(Set<String> others) {
+    List<String> live =
+        topology.workers().stream().map(WorkerInfo::getName).filter(this::isLive).toList();
+    List<String> hung = live.stream().filter(this::isHung).toList();
+    return 2 * hung.size() > live.size()
+        ? others
+        : Stream.concat(others.stream(), hung.stream()).collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Those that are {@link #cutOff}, and those whose disks hang. Any thread may ask. */
+  public Set<String> unfitForJobs() {
+    return unfitForJobs;
   }
 
   /** The live workers that the others should do without. Any thread may ask. */

@@ -56,10 +56,12 @@ final class Leadership {
     return current == null ? location : current.call(leader -> leader.withHints(location));
   }
 
-  /** The live workers that have lost their links to others. It takes no lock. */
+  /**
+   * The live workers that have lost their links to others, or whose disks hang. It takes no lock.
+   */
   Set<String> cutOff() {
     Term current = term;
-    return current == null ? Set.of() : current.cutOff();
+    return current == null ? Set.of() : current.unfitForJobs();
   }
 
   Term term() throws RoostException {

@@ -79,8 +79,12 @@ final class Term implements AutoCloseable {
     Thread.ofPlatform().daemon().name("meta-pings").start(() -> repeat(this::ping));
   }
 
-  Set<String> cutOff() {
+  private Set<String> cutOff() {
     return controller.cutOff();
+  }
+
+  Set<String> unfitForJobs() {
+    return controller.unfitForJobs();
   }
 
   WalkMemory walks() {

@@ -1,7 +1,13 @@
 package roost.runner.attempt;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.wire.RoostException;
@@ -13,6 +19,8 @@ import roost.wire.proto.ErrorCode;
 final class Verdict {
   private static final int MOST_MESSAGE_CHARS = 8000;
   private static final int MOST_CAUSES = 20;
+  private static final Set<String> FULL_DISK =
+      Set.of("No space left on device", "Disk quota exceeded");
 
   private Verdict() {}
 
@@ -22,6 +30,13 @@ final class Verdict {
    * @param place what the task was reading, or empty
    */
   static AttemptFailure of(Throwable error, @Nullable IOException clusterFault, String place) {
+    if (clusterFault != null && isInterrupt(clusterFault)) {
+      // An attempt that was killed gets no verdict.
+      return failure(
+          Blame.TASK,
+          "The job's code left its thread interrupted, which stopped its reading or writing: "
+              + describe(clusterFault));
+    }
     if (clusterFault != null) {
       Blame blame =
           switch (clusterFault instanceof RoostException e ? e.code() : ErrorCode.INTERNAL) {
@@ -36,14 +51,28 @@ final class Verdict {
       return failure(Blame.INPUT, String.valueOf(badInput.getMessage()));
     }
     return failure(
-        Blame.TASK, describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
+        metFullDisk(error) ? Blame.SPACE : Blame.TASK,
+        describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
+  }
+
+  /** A socket's time-out is an InterruptedIOException too, but of a subclass. */
+  private static boolean isInterrupt(IOException fault) {
+    return fault.getClass() == InterruptedIOException.class
+        || fault instanceof ClosedByInterruptException;
+  }
+
+  /** The JDK tells a full disk of this machine only by the system's words. */
+  private static boolean metFullDisk(Throwable error) {
+    return causes(error)
+        .filter(IOException.class::isInstance)
+        .map(cause -> cause instanceof FileSystemException e ? e.getReason() : cause.getMessage())
+        .anyMatch(reason -> reason != null && FULL_DISK.contains(reason));
   }
 
   private static boolean lacksSpace(Throwable fault) {
-    RoostException known = find(fault, RoostException.class);
-    return known != null
-        && (known.code() == ErrorCode.NO_SPACE
-            || (known.getCause() != null && lacksSpace(known.getCause())));
+    return metFullDisk(fault)
+        || causes(fault)
+            .anyMatch(cause -> cause instanceof RoostException e && e.code() == ErrorCode.NO_SPACE);
   }
 
   static AttemptFailure failure(Blame blame, String message) {
@@ -54,14 +83,12 @@ final class Verdict {
   }
 
   static <T extends Throwable> @Nullable T find(Throwable error, Class<T> type) {
-    Throwable cause = error;
-    for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
-      if (type.isInstance(cause)) {
-        return type.cast(cause);
-      }
-      cause = cause.getCause();
-    }
-    return null;
+    return causes(error).filter(type::isInstance).map(type::cast).findFirst().orElse(null);
+  }
+
+  /** Begins with the error itself. */
+  private static Stream<Throwable> causes(Throwable error) {
+    return Stream.iterate(error, Objects::nonNull, Throwable::getCause).limit(MOST_CAUSES);
   }
 
   /** Whether the message is all that there is to say: a plain IOException's is meant for people. */

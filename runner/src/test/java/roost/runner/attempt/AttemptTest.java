@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +66,41 @@ class AttemptTest {
     RoostException refusal = new RoostException(ErrorCode.INVALID, "too large");
     AttemptEnded ended = attempt().run((attempt, _) -> attempt.faults().record(refusal));
     assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.TASK);
+  }
+
+  @Test
+  void anInterruptThatTheJobLeftUsesUpATry() {
+    AttemptEnded ended =
+        attempt()
+            .run(
+                (attempt, _) -> {
+                  try (FileChannel file =
+                      FileChannel.open(Files.createFile(scratch.resolve("f")))) {
+                    Thread.currentThread().interrupt();
+                    attempt.faults().run(file::size);
+                  }
+                });
+    assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.TASK);
+    assertThat(ended.getFailure().getMessage()).contains("interrupted");
+  }
+
+  @Test
+  void aFullLocalDiskIsALackOfSpace() {
+    Attempt.Work fill =
+        (a, _) -> a.faults().run(() -> Files.writeString(Path.of("/dev/full"), "x"));
+    assertThat(attempt().run(fill).getFailure().getBlame()).isEqualTo(Blame.SPACE);
+  }
+
+  @Test
+  void aFullDiskIsALackOfSpaceWhoeverMeetsIt() {
+    Attempt.Work fill =
+        (a, _) -> {
+          Files.write(a.context().workFolder().resolve("copy"), new byte[1000]);
+          Files.writeString(Path.of("/dev/full"), "x");
+        };
+    AttemptEnded ended = attempt().run(fill);
+    assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.SPACE);
+    assertThat(ended.getFailure().getWrittenBytes()).isEqualTo(1000);
   }
 
   @Test

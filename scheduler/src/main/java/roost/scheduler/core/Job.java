@@ -29,6 +29,7 @@ import roost.wire.proto.WorkerInfo;
  */
 final class Job {
   private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long STANDSTILL_NANOS = Duration.ofSeconds(15).toNanos();
 
   final long id;
   final Plan plan;
@@ -48,6 +49,9 @@ final class Job {
   private JobRecord record;
   private boolean started;
 
+  /** When the job last did not wait for its shuffle beside a worker that is cut off. */
+  private long unhinderedAt;
+
   /** The counters of the maps that reducers read, which outlast the loss of those maps' output. */
   private @Nullable List<Counter> mapTotals;
 
@@ -61,6 +65,7 @@ final class Job {
     this.plan = plan;
     this.tally = tally;
     id = record.getId();
+    unhinderedAt = context.now();
     crew = new Crew(context, roster);
     Chronicle timeline = new Chronicle(context, id, record.getProgress().getMarks());
     chronicle = timeline;
@@ -241,15 +246,20 @@ final class Job {
     }
   }
 
+  void homeIsFull(Worker home, long heldBytes) {
+    shuffle.fullWorkers.homeIsFull(home, heldBytes);
+    space.homeIsFull(home, heldBytes);
+  }
+
   /** Does what can wait for a tick, or is better done for many changes at once. */
   void tick() {
-    if (roster.cutOff().stream().anyMatch(worker -> worker.runsAny(this::isStalledWriter))) {
+    if (isHeldUpByCutOff()) {
       crew.noteHeldUp();
     }
     List<Worker> cutOff = crew.excludeCutOff();
     if (!cutOff.isEmpty()) {
       context.note(
-          "Job %d goes on without workers that are cut off from others: %s"
+          "Job %d goes on without workers that are cut off from others or from a disk: %s"
               .formatted(id, cutOff.stream().map(Worker::name).toList()));
       doWithout(cutOff);
     }
@@ -260,6 +270,26 @@ final class Job {
     space.tick();
     forecast.follow(mainStage(), context.now());
     chronicle.logIfDue(() -> tally.progress(figures()));
+  }
+
+  /** Whoever needs a worker with a hung disk just waits, and reports nothing. */
+  private boolean isHeldUpByCutOff() {
+    List<Worker> suspects = roster.cutOff().stream().filter(crew::has).toList();
+    long now = context.now();
+    if (suspects.isEmpty() || !shuffle.isAwaited()) {
+      unhinderedAt = now;
+    }
+    if (suspects.isEmpty()) {
+      return false;
+    }
+    List<Attempt> running =
+        tasks.stages.stream().flatMap(stage -> stage.running().stream()).toList();
+    List<Attempt> still =
+        running.stream().filter(attempt -> attempt.stalled(now) >= STANDSTILL_NANOS).toList();
+    return now - unhinderedAt >= STANDSTILL_NANOS
+        || suspects.stream().anyMatch(worker -> worker.runsAny(this::isStalledWriter))
+        || still.stream().anyMatch(attempt -> suspects.contains(attempt.worker))
+        || (!still.isEmpty() && still.size() == running.size());
   }
 
   private boolean isStalledWriter(Attempt attempt) {

@@ -185,7 +185,7 @@ final class Jobs {
     }
     Job largest =
         Collections.max(planned.values(), Comparator.comparingLong(job -> job.space.heldBytes()));
-    if (largest.space.isOverdue()) {
+    if (largest.space.isOverdue() && !largest.shuffle.fullWorkers.findsRoom(largest.tasks)) {
       planned.values().forEach(job -> job.space.spare());
       update(largest.id, job -> job.fail(ErrorCode.NO_SPACE, Reports.outOfSpace(job.space)));
     }

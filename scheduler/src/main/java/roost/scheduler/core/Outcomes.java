@@ -25,6 +25,7 @@ final class Outcomes {
       job.tally.log(ended, worker);
       if (ended.hasResult()) {
         job.failedStarts.clear();
+        job.shuffle.fullWorkers.attemptSucceeded(worker);
         TaskResult.Builder result = ended.getResult().toBuilder().setAttempt(attempt.id);
         boolean noteIsRead =
             attempt.stage.equals(job.tasks.parts()) && !job.tasks.finisher.tasks.isEmpty();
@@ -84,13 +85,14 @@ final class Outcomes {
         attempt.stage.backOff(attempt, Reports.messageOf(ended));
       }
       case RUNNER -> {
-        if (job.failedStarts.addIsHopeless(now)) {
+        if (job.failedStarts.addIsHopeless(job, attempt, now)) {
           job.fail(ErrorCode.INTERNAL, Reports.noRunner(attempt, ended));
         } else {
           attempt.stage.backOff(attempt, Reports.messageOf(ended));
         }
       }
       case SPACE -> {
+        job.shuffle.fullWorkers.attemptRefused(attempt.worker);
         job.space.attemptFailed(
             attempt, Reports.messageOf(ended), ended.getFailure().getWrittenBytes());
         attempt.stage.backOff(attempt, Reports.messageOf(ended));

@@ -74,7 +74,9 @@ final class Reports {
     }
     if (!job.crew.excluded().isEmpty()) {
       reasons.add(
-          line("Cut off from other workers, and not used: " + names(job.crew.excluded().stream())));
+          line(
+              "Cut off from other workers or from a disk, and not used: "
+                  + names(job.crew.excluded().stream())));
     }
     return reasons;
   }

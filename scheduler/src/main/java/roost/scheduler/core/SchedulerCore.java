@@ -129,7 +129,7 @@ public final class SchedulerCore {
       case OUT_OF_SPACE ->
           jobs.update(
               event.getOutOfSpace().getJob(),
-              job -> job.space.homeIsFull(worker, event.getOutOfSpace().getHeldBytes()));
+              job -> job.homeIsFull(worker, event.getOutOfSpace().getHeldBytes()));
       case KEPT ->
           jobs.update(
               event.getKept().getJob(), job -> job.shuffle.keptAnswered(worker, event.getKept()));

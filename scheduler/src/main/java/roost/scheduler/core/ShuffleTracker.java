@@ -37,6 +37,7 @@ final class ShuffleTracker {
   final MapSources sources;
   final Briefings briefings;
   final KeptSurvey kept;
+  final FullWorkers fullWorkers;
   private final Context context;
   private final Roster roster;
   private final Crew crew;
@@ -46,7 +47,6 @@ final class ShuffleTracker {
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
   private final Set<Long> damaged = new HashSet<>();
 
-  private final Set<Integer> movedForSpace = new HashSet<>();
   private JobRecord record;
   private Overlaps overlaps = Overlaps.NONE;
   private Homes homes;
@@ -65,6 +65,7 @@ final class ShuffleTracker {
     sources = new MapSources(record.getId(), tasks.maps.tasks.size());
     briefings = new Briefings(context, record.getId());
     kept = new KeptSurvey(context, roster, crew, record, plan);
+    fullWorkers = new FullWorkers(context);
     homes = new Homes(record.getId(), crew, 0, 0);
     setRecord(record);
   }
@@ -191,6 +192,11 @@ final class ShuffleTracker {
         .toList();
   }
 
+  /** Whether all maps are done, and some task still waits for their output. */
+  boolean isAwaited() {
+    return sources.digest().isPresent() && !awaitedHomes().isEmpty();
+  }
+
   List<Worker> awaitedHomes() {
     return homes.workers().stream().filter(home -> !awaitedOn(home).isEmpty()).toList();
   }
@@ -274,19 +280,16 @@ final class ShuffleTracker {
     evict(worker);
   }
 
-  /**
-   * Moves a full home's partitions to workers that have room. Returns false if there are none, or
-   * if a partition has filled another home before, and so is probably too large for any.
-   */
+  /** Moves a full home's partitions to workers that may have room. False if there are none. */
   boolean moveOffFull(Worker home, Set<Worker> full) {
     List<Integer> partitions = homes.partitionsOn(home).stream().filter(this::isNeeded).toList();
     List<Worker> others = crew.inService().stream().filter(each -> !full.contains(each)).toList();
-    if (others.isEmpty() || partitions.stream().anyMatch(movedForSpace::contains)) {
+    List<Worker> takers = fullWorkers.leave(home, partitions, others);
+    if (takers.isEmpty()) {
       return false;
     }
-    movedForSpace.addAll(partitions);
     evict(home);
-    homes.house(partitions, others);
+    homes.house(partitions, takers);
     return true;
   }
 

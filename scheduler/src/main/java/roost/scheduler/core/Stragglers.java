@@ -15,6 +15,13 @@ final class Stragglers {
   private static final long YOUNGEST_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long SMALLEST_GAIN_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Where no pace tells how long a fresh attempt would take. */
+  private static final long UNPACED_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** A map that decodes its input may take far longer than those that adopt. */
+  private static final int PATIENCE_WHILE_ADOPTING = 3;
+
   private static final double SLOWNESS = 1.5;
   private static final int TASKS_PER_BACKUP = 8;
   private static final int FEWEST_BACKUPS = 4;
@@ -36,6 +43,8 @@ final class Stragglers {
     }
     long now = context.now();
     double pace = paceOf(job, stage, now);
+    // A pace of running attempts may be the slow one's own.
+    boolean unpaced = pace == 0 || stage.nanosPerCost() == 0;
     List<Attempt> slow = new ArrayList<>();
     int doubled = 0;
     for (Attempt attempt : List.copyOf(stage.running())) {
@@ -45,7 +54,7 @@ final class Stragglers {
         if (freeWorker(job, attempt.task, idle, 0) != null) {
           stage.kill(attempt);
         }
-      } else if (pace > 0 && isSlow(attempt, pace)) {
+      } else if ((pace > 0 && isSlow(attempt, pace)) || (unpaced && lingers(job, attempt))) {
         slow.add(attempt);
       }
     }
@@ -94,6 +103,16 @@ final class Stragglers {
         && attempt.remaining(now) > SLOWNESS * pace * attempt.task.cost + SMALLEST_GAIN_NANOS;
   }
 
+  /** Until some attempt of its stage has ended, any that advances may be as fast as can be. */
+  private boolean lingers(Job job, Attempt attempt) {
+    long now = context.now();
+    long patience = UNPACED_NANOS * (job.adopts(attempt.stage) ? PATIENCE_WHILE_ADOPTING : 1);
+    return attempt.stalled(now) > patience
+        || (attempt.stage.nanosPerCost() > 0
+            && attempt.elapsed(now) > patience
+            && attempt.remaining(now) > patience);
+  }
+
   /**
    * Tasks that write output share the uplinks and other workers' disks. If some worker is quiet, or
    * they are slow on many workers, their backups would wait as they do.
@@ -102,7 +121,8 @@ final class Stragglers {
     long now = context.now();
     long workers = slow.stream().map(attempt -> attempt.worker).distinct().count();
     if (workers > Math.max(1, roster.live().size() / WORKERS_PER_STRAGGLER)) {
-      stage.backUpsPausedUntil = now + (long) (pace * slow.getFirst().task.cost);
+      stage.backUpsPausedUntil =
+          now + (pace > 0 ? (long) (pace * slow.getFirst().task.cost) : UNPACED_NANOS);
     }
     if (now < stage.backUpsPausedUntil || roster.live().stream().anyMatch(roster::isQuiet)) {
       // A reduce's backup reads from the same home, so it can't help if that is the quiet one.

@@ -107,6 +107,18 @@ class KeptShuffleTest {
   }
 
   @Test
+  void aMapGetsABackupOnANightWhenNoneHasReadItsInput() {
+    source("a1", layout(1, "b", "d", "f"), GIB);
+    begin(4);
+    script.pass(Duration.ofSeconds(1));
+    script.running(MAP).subList(0, 2).forEach(script::finish);
+
+    script.pass(Duration.ofSeconds(91));
+
+    assertThat(script.running(MAP)).hasSize(2);
+  }
+
+  @Test
   void aLargerShuffleOfOtherFilesInTheSameGroupsIsNotChosen() {
     holding("a1", layout(1, "b", "d", "f")).putInputBytesByGroup(1, 2 * GIB);
     source("a1", layout(2, "b", "d", "f"), GIB / 2);

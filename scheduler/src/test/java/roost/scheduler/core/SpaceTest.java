@@ -8,7 +8,9 @@ import static roost.wire.proto.Phase.MAP;
 import static roost.wire.proto.Phase.REDUCE;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script.Run;
@@ -143,14 +145,62 @@ class SpaceTest {
   void aPartitionThatFillsASecondHomeIsNotPassedOnAgain() {
     script.submit(spec().setMaps(3).setReduces(1));
 
-    eachSecond(20, () -> isFull(script.setupOf("a1").getHomes(0).getWorker().getName()));
+    eachSecond(20, () -> isFull(home()));
 
     assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
   }
 
+  @Test
+  void aPartitionPassesAnyNumberOfHomesThatOthersHaveFilled() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    Set<String> full = new HashSet<>();
+
+    eachSecond(
+        40,
+        () -> {
+          if (full.size() < 2) {
+            full.add(home());
+          }
+          if (full.contains(home())) {
+            isFull(home(), 0);
+          }
+        });
+
+    assertThat(full).hasSize(2).doesNotContain(home());
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aJobWhoseTasksStillFindRoomSomewhereGoesOn() {
+    script.submit(spec().setMaps(200).setReduces(0));
+
+    eachSecond(
+        25,
+        () -> {
+          for (Run run : script.running(MAP)) {
+            if (run.worker().equals("b1")) {
+              script.finish(run);
+            } else {
+              script.failForSpace(run, DISK_BYTES / 50);
+            }
+          }
+          script.commitResults();
+        });
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  private String home() {
+    return script.setupOf("a1").getHomes(0).getWorker().getName();
+  }
+
   private void isFull(String home) {
+    isFull(home, DISK_BYTES / 2);
+  }
+
+  private void isFull(String home, long heldBytes) {
     ShuffleOutOfSpace.Builder full = ShuffleOutOfSpace.newBuilder().setJob(JOB);
-    script.say(home, WorkerEvent.newBuilder().setOutOfSpace(full.setHeldBytes(DISK_BYTES / 2)));
+    script.say(home, WorkerEvent.newBuilder().setOutOfSpace(full.setHeldBytes(heldBytes)));
   }
 
   private void eachSecond(int seconds, Runnable step) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -227,6 +228,29 @@ class SupervisorTest {
     tick(2);
     assertThat(runner(1).killed).isTrue();
     assertThat(runner(0).tasksRun()).containsExactly(0, 1);
+  }
+
+  @Test
+  @KnownBug("A runner that fills --memory keeps another jar's tasks out for its job's whole phase")
+  void anotherJarGetsItsTurnBetweenTheTasksOfARunnerThatFillsTheMemory() {
+    admit(1, "jar1");
+    admit(2, "jar2");
+    launch(map(0));
+    runner(0).memoryShare = 1;
+    for (int round = 1; round <= 20; round++) {
+      AttemptId other = map(round).toBuilder().setJob(2).build();
+      launch(other);
+      FakeRunner second = runner(1);
+      second.memoryShare = 0.2;
+      tick(2);
+      succeed(second, other);
+      second.memoryShare = 0;
+      launch(map(round));
+      tick(1);
+      succeed(runner(0), map(round - 1));
+    }
+
+    assertThat(ends).anyMatch(end -> end.hasResult() && end.getAttempt().getJob() == 2);
   }
 
   @Test
