@@ -89,11 +89,15 @@ final class Joining {
     }
   }
 
-  /** PLINK calls the only allele that it has seen REF, though it may be a variant's ALT. */
+  /**
+   * PLINK calls the only allele that it has seen REF, though it may be a variant's ALT. But a
+   * deletion's ALT is also the reference base, as any SNP without carriers has it.
+   */
   private void turnRoundIfHomozygous(Alleles noAlt, List<Listing> records, Set<Long> traces) {
     List<Alleles> opposites =
         variants.keySet().stream()
             .filter(alleles -> alleles.alt().equals(noAlt.ref()))
+            .filter(alleles -> !alleles.ref().startsWith(noAlt.ref()))
             .filter(alleles -> !vouchingFor(alleles).isEmpty())
             .toList();
     if (opposites.size() != 1
@@ -119,10 +123,10 @@ final class Joining {
     return taken;
   }
 
-  /** A record without ALT vouches for its base, which doesn't say which way round an indel is. */
+  /** A record without ALT vouches for its REF, but one base fits an indel either way round. */
   private Set<Long> vouchingFor(Alleles alleles) {
     Set<Long> batches = vouchingAmong(variants.getOrDefault(alleles, List.of()));
-    if (alleles.ref().charAt(0) != alleles.alt().charAt(0)) {
+    if (!alleles.alt().startsWith(alleles.ref())) {
       batches.addAll(
           vouchingAmong(noAlts.getOrDefault(Alleles.withNoAlt(alleles.ref()), List.of())));
     }
@@ -149,12 +153,18 @@ final class Joining {
     boolean found = false;
     for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
       if (hasRefOf(noAlt, variant.getKey())
-          || (certain && noAlt.ref().startsWith(variant.getKey().ref()))) {
+          || (certain && isPaddedRefOf(noAlt, variant.getKey()))) {
         found = true;
         addUnlisted(records, variant.getValue(), false);
       }
     }
     return found;
+  }
+
+  /** Not if it starts with both alleles, and no batch says which of them is REF. */
+  private boolean isPaddedRefOf(Alleles noAlt, Alleles variant) {
+    return noAlt.ref().startsWith(variant.ref())
+        && !(noAlt.ref().startsWith(variant.alt()) && vouchingFor(variant).isEmpty());
   }
 
   /** Whether a variant has this REF, in shortest form or as one of its records was written. */

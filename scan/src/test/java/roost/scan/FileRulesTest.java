@@ -278,6 +278,17 @@ class FileRulesTest extends ScanFixture {
     assertThat(run().table("")).isEqualTo(plain);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void aTabThatEndsEveryLineIsNoCall(int tabs, boolean crlf) throws IOException {
+    String end = "\t".repeat(tabs) + (crlf ? "\r\n" : "\n");
+    String text = vcf("A B C D E F", record(1, CALLS), record(2, "GT 0/0 0/1 0/1 0/0 LAST"));
+    file("a.vcf", text.replace("LAST", "1/1\t").replace("\n", end));
+    assertThat(rows().getLast().get(Scans.OBS_CT)).isEqualTo("5");
+    file("a.vcf", text.replace("LAST", "1/1").replace("\n", end));
+    assertFails("a.vcf, line 4", "lacks a column");
+  }
+
   @Test
   void refusesAContigInFullWidthDigits() {
     records("chr\uFF11 1 . A C . . . " + CALLS);

@@ -200,13 +200,37 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"A G, G", "A AT, AT", "AT A, A"})
+  @CsvSource({"A G, G", "A AT, AT"})
   void aProvisionalRecordWithNoAltMayBeHomozygousForAlt(String alleles, String only)
       throws IOException {
     batchA("1 1 . " + alleles + " . . ." + A_CALLS);
     batchB("1 1 . " + only + " . . . PR GT 0/0 ./. 0/0");
     assertThat(counted("Records with PR that were turned round")).isEqualTo(1);
     assertThat(results()).isEqualTo(resultsOf("0/0 0/1 0/1 1/1 ./. 1/1"));
+  }
+
+  @Test
+  void aProvisionalBaseWithNoAltIsNoDeletion() throws IOException {
+    batchA("1 1 del AT A . . ." + A_CALLS);
+    batchB("1 1 snp A . . . PR" + REFERENCE);
+    assertThat(firstColumns(7)).containsExactly("1 1 snp A . . 3", "1 1 del AT A A 3");
+    batchA("1 1 del AT A . . ." + A_CALLS, "1 1 snp A G . . PR" + A_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 snp A G G 6", "1 1 del AT A A 3");
+  }
+
+  @Test
+  void aRecordWithNoAltVouchesForADeletionOfItsRef() throws IOException {
+    batchA("1 1 . AT . . . ." + REFERENCE);
+    batchB("1 1 . A AT . . PR GT 0/0 0/1 1/1");
+    assertThat(firstColumns(7)).containsExactly("1 1 . AT A A 6");
+    assertThat(results()).isEqualTo(resultsOf("0/0 0/0 0/0 1/1 0/1 0/0"));
+  }
+
+  @Test
+  void aPaddedRefThatFitsBothProvisionalAllelesStaysApart() throws IOException {
+    batchA("1 1 . ATG . . . ." + REFERENCE);
+    batchB("1 1 . A AT . . PR" + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . ATG . . 3");
   }
 
   @Test

@@ -44,15 +44,18 @@ final class ScanInputs {
     String folder = glob.substring(0, Math.max(0, glob.lastIndexOf('/')));
     boolean namesOne = !WILDCARD.matcher(bare.substring(bare.lastIndexOf('/') + 1)).find();
     boolean namesFolder = glob.contains("/") && !folder.matches("[*/]*\\*");
-    if ((!namesOne && !namesFolder)
-        || (!namesOne && bare.equals(glob) && matchesAny(folder, FileStatus::folder))
-        || matchesAny(glob, entry -> !entry.folder())) {
+    if (matchesAny(glob, entry -> !entry.folder())) {
       return;
     }
-    if (matchesAny(bare, FileStatus::folder)) {
+    // A final * takes in all that a matching folder holds.
+    if (!glob.endsWith("*") && matchesAny(bare, FileStatus::folder)) {
       throw new IllegalArgumentException(
           "--exclude matches files, and %s is a folder. Give --exclude '%s/*'"
               .formatted(glob, bare));
+    }
+    if (!namesOne
+        && (!namesFolder || (bare.equals(glob) && matchesAny(folder, FileStatus::folder)))) {
+      return;
     }
     if (!namesOne || namesFolder || !WILDCARD.matcher(glob).find()) {
       throw new IllegalArgumentException(

@@ -77,7 +77,7 @@ final class Choice {
     return file.error("it has no column of covariates. Check its header, or leave out --covar");
   }
 
-  /** Once the rows are read: drops the columns that nobody named, and that only repeat the ids. */
+  /** Once the rows are read: drops the columns that nobody named, and that only identify a row. */
   void dropSecondIds() throws BadInputException {
     if (takesAllCovariates()) {
       TableFile file = covariates.getFirst().file();
@@ -92,11 +92,14 @@ final class Choice {
   }
 
   private void dropSecondIds(List<Column> columns) {
-    for (Column column : columns.stream().filter(Column::repeatsIds).toList()) {
-      columns.remove(column);
-      notes.add(
-          "Column %s of %s repeats the ids, so it is not used"
-              .formatted(column.name(), column.file().name()));
+    for (Column column : List.copyOf(columns)) {
+      if (column.repeatsIds() || column.numbersRows()) {
+        columns.remove(column);
+        String reason = column.repeatsIds() ? "repeats the ids" : "holds row numbers";
+        notes.add(
+            "Column %s of %s %s, so it is not used"
+                .formatted(column.name(), column.file().name(), reason));
+      }
     }
   }
 

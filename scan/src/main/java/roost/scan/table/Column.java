@@ -34,6 +34,7 @@ final class Column {
   private final Values values;
   private final Grouping grouping;
   private final IdEcho idEcho;
+  private final RowNumbers rowNumbers;
   private final Levels levels = new Levels();
   private final Map<String, Double> valuesByText = new HashMap<>();
   private @Nullable Example number;
@@ -52,6 +53,7 @@ final class Column {
       throws BadInputException {
     index = header.column(name);
     idEcho = new IdEcho(index, header.idColumn());
+    rowNumbers = new RowNumbers(index, header);
     values = new Values(store);
     grouping = new Grouping(index);
     this.file = file;
@@ -63,6 +65,7 @@ final class Column {
   /** Adds the block's rows. The slot is this column's place among the chosen ones. */
   void add(Block block, int slot) {
     idEcho.add(block);
+    rowNumbers.add(block);
     try {
       for (int row = 0; row < block.rows() && fault == null; row++) {
         double value = role == Role.CATEGORICAL ? Block.OTHER : block.number(row, slot);
@@ -214,6 +217,10 @@ final class Column {
 
   boolean repeatsIds() {
     return idEcho.isFound();
+  }
+
+  boolean numbersRows() {
+    return rowNumbers.areFound();
   }
 
   TableFile file() {

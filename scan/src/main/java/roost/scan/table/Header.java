@@ -84,6 +84,9 @@ final class Header {
    */
   void refuseIfValues() throws BadInputException {
     boolean startsLikeId = Spelling.hasDigit(name(0)) && !name(0).equalsIgnoreCase("ID_1");
+    if (!startsLikeId && isNumberedFromZero()) {
+      return;
+    }
     for (int column = 1; !namesIds() && column < names.size(); column++) {
       String name = name(column);
       boolean isNumber = !Double.isNaN(Spelling.number(name));
@@ -92,6 +95,12 @@ final class Header {
         throw missing("'%s' is a value".formatted(Spelling.shown(name)));
       }
     }
+  }
+
+  /** As pandas heads the columns of an array. */
+  private boolean isNumberedFromZero() {
+    return IntStream.range(1, names.size())
+        .allMatch(column -> name(column).equals(Integer.toString(column - 1)));
   }
 
   /** Refuses a first row that starts with this id, which is known to be a sample's. */

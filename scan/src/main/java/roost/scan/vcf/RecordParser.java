@@ -76,6 +76,9 @@ final class RecordParser {
     if (!fields.index(text, formatEnd, header.samples(), keys.gt)) {
       throw site.wrongColumnCount(header);
     }
+    if (header.endingTabs() > 0 && fields.endsEarly(header.samples(), header.endingTabs())) {
+      throw new MalformedLine("it lacks a column, since the tabs that end each line hold no call");
+    }
     calls.parseIndexed();
     return fields.nextLine();
   }

@@ -52,6 +52,12 @@ final class SampleFields {
     return true;
   }
 
+  /** Whether the last field is empty, and fewer than this many tabs follow it. */
+  boolean endsEarly(int samples, int endingTabs) {
+    return lastEnd == starts[samples - 1]
+        && Fields.parts(text, lastEnd, nextLine - 1, '\t') <= endingTabs;
+  }
+
   private boolean skipEmptyRest(byte[] text) {
     while (text[nextLine] == '\t') {
       nextLine++;

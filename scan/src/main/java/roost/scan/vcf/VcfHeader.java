@@ -25,15 +25,24 @@ public final class VcfHeader {
   private final byte[] line;
   private final int columns;
   private final long digest;
+  private final int endingTabs;
 
   private VcfHeader(byte[] line, int columns) {
     this.line = line;
     this.columns = columns;
+    endingTabs = 0;
     try {
       digest = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(line)).getLong();
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private VcfHeader(VcfHeader plain, int endingTabs) {
+    line = plain.line;
+    columns = plain.columns;
+    digest = plain.digest;
+    this.endingTabs = endingTabs;
   }
 
   /** Makes a header of a line. */
@@ -60,7 +69,7 @@ public final class VcfHeader {
         for (int at = top.start(); at < top.end(); line++) {
           int newline = ByteSearch.first(text, at, top.end(), '\n');
           if (!VcfReader.isIgnored(text, at)) {
-            return parser.parse(text, at, endOf(text, at, newline));
+            return ofLine(text, at, newline, parser);
           }
           at = newline + 1;
         }
@@ -72,6 +81,13 @@ public final class VcfHeader {
         file.fileSize() == 0
             ? "it has 0 bytes, not even a header, so its copy may have failed"
             : "it ends with no #CHROM line (lines must end with LF or CRLF)");
+  }
+
+  static VcfHeader ofLine(byte[] text, int from, int newline, Parser parser) throws MalformedLine {
+    int end = endOf(text, from, newline);
+    VcfHeader plain = parser.parse(text, from, end);
+    int tabs = Fields.withoutReturn(text, from, newline) - end;
+    return tabs == 0 ? plain : new VcfHeader(plain, tabs);
   }
 
   /** Where a header's text ends: before any tabs and the CR at the end of its line. */
@@ -133,6 +149,11 @@ public final class VcfHeader {
 
   int columns() {
     return columns;
+  }
+
+  /** How many tabs follow the last column. */
+  int endingTabs() {
+    return endingTabs;
   }
 
   int bytes() {

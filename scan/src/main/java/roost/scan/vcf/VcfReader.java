@@ -88,10 +88,10 @@ public final class VcfReader implements AutoCloseable {
       return records.parse(text, start, header(split), chunks.newlineAdded(), sink);
     }
     int newline = ByteSearch.first(text, start, chunks.end(), '\n');
-    int end = VcfHeader.endOf(text, start, newline);
     if (!ignored && headerDue) {
-      header = headers.get(text, start, end);
-    } else if (!ignored && !header(split).hasText(text, start, end)) {
+      header = VcfHeader.ofLine(text, start, newline, headers::get);
+    } else if (!ignored
+        && !header(split).hasText(text, start, VcfHeader.endOf(text, start, newline))) {
       throw new MalformedLine(
           "this second #CHROM line differs from the first, so two files seem to be joined");
     }

@@ -49,6 +49,35 @@ class ChoiceTest extends TableFixture {
     assertThat(covariateNames()).containsExactly("31", "21001-0.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sample", ""})
+  void takesColumnsNumberedFromZeroForNames(String ids) throws IOException {
+    text("IID Y\nA 1.5\nB 4\nC 2\nD 7\n");
+    covariateTable = ids + ",0,1\nA,1,5\nB,0,3\nC,1,1\nD,0,9\n";
+    assertThat(covariateNames()).containsExactly("0", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"X", "index"})
+  void rowNumbersAreTakenOnlyByName(String heading) throws IOException {
+    covariateTable = heading + ",IID,PC\n1,11,5\n2,12,3\n7,15,1\n4,19,9\n";
+    assertThat(covariateNames()).containsExactly("PC");
+    covariates = List.of(heading);
+    assertThat(covariateNames()).containsExactly(heading);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "X,IID\n1,11\n0,12\n1,15\n0,19\n",
+        "X,IID\n1.5,11\n2,12\n3,15\n4,19\n",
+        "IID,X\n11,1\n12,2\n15,3\n19,4\n"
+      })
+  void anyOtherColumnNamedXIsACovariate(String table) throws IOException {
+    covariateTable = table;
+    assertThat(covariateNames()).containsExactly("X");
+  }
+
   @Test
   void aSecondColumnOfIdsIsTakenOnlyByName() throws IOException {
     covariateTable = "Unnamed: 0,IID,eid,PC\n0,11,11.0,5\n1,12,12,3\n2,15,NA,1\n3,19,19,9\n";

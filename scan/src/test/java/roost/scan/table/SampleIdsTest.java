@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import roost.testing.KnownBug;
 
 class SampleIdsTest extends TableFixture {
   @ParameterizedTest
@@ -37,5 +38,12 @@ class SampleIdsTest extends TableFixture {
     text("FID IID Y\na b_c 1\na_b c 5\n");
     Table table = read();
     assertThatThrownBy(() -> table.rowOf("a_b_c")).hasMessageContainingAll("IID b_c", "IID c");
+  }
+
+  @Test
+  @KnownBug("A sample whose id reads like a summary's label is refused")
+  void aSampleMayBeNamedLikeAStatistic() throws IOException {
+    text("IID,Y\nS1,1.5\nSEM,4\nSUM 149,3\nS4,2\nS5,7\n");
+    assertThat(ids(read())).contains("SEM", "SUM 149");
   }
 }
