@@ -162,6 +162,11 @@ public final class Shuffle implements Closeable {
     return services.kept().evictableBytes();
   }
 
+  /** See {@link KeptShuffles#makeRoom}. */
+  public boolean makeRoom(long missingBytes) {
+    return services.kept().makeRoom(missingBytes);
+  }
+
   public long keptBytesInUse() {
     return services.kept().bytesInUse();
   }

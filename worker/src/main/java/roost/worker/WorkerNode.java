@@ -115,7 +115,8 @@ public final class WorkerNode implements AutoCloseable {
         new StagingCache(
             folder.disks().stream().map(disk -> WorkerFolder.scratch(disk)).toList(),
             self.getName().hashCode(),
-            throttle);
+            throttle,
+            shuffle::makeRoom);
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
     RunnerProcesses runners =
         new RunnerProcesses(

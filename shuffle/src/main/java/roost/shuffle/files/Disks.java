@@ -86,6 +86,11 @@ public final class Disks {
     return lacking.getAsBoolean();
   }
 
+  /** Waits until the free space shows what has been removed. */
+  public void settle() {
+    changes.awaitAll();
+  }
+
   /** Waits for the files that are being made or removed, and lets nothing change any more. */
   public void close() {
     changes.close();

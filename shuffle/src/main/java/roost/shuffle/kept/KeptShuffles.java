@@ -171,6 +171,19 @@ public final class KeptShuffles {
     return unused().mapToLong(shuffle -> shuffle.folder().bytes()).sum();
   }
 
+  /**
+   * Evicts the least recently used shuffle, unless all the unused ones would free too little.
+   *
+   * @return whether it did
+   */
+  public boolean makeRoom(long missingBytes) {
+    if (evictableBytes() < missingBytes || !evictOne()) {
+      return false;
+    }
+    disks.settle();
+    return true;
+  }
+
   /** What will give way once the jobs that use it have ended. */
   public long bytesInUse() {
     return all().stream()

@@ -100,6 +100,19 @@ class FullDiskTest {
   }
 
   @Test
+  void theyGiveWayToAJobsFilesOnAnUncrowdedDiskUnlessThatWouldBeInVain() {
+    assertThat(kept.makeRoom(61 * KB)).isFalse();
+    assertThat(ids()).containsExactly(1L, 2L, 3L);
+
+    assertThat(kept.makeRoom(60 * KB)).isTrue();
+    assertThat(ids()).containsExactly(1L, 3L);
+    assertThat(bytesBelow(root.toFile())).isEqualTo(60 * KB);
+    assertThat(kept.makeRoom(30 * KB)).isTrue();
+    assertThat(kept.makeRoom(0)).isFalse();
+    assertThat(ids()).containsExactly(1L);
+  }
+
+  @Test
   void whatAShuffleInUseHadEarlierGivesWayToItsJobLast() throws IOException {
     for (long id = 2; id <= 3; id++) {
       kept.acquire("form", KeptLayout.newBuilder().setId(id).build());

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class StagingCache {
 
   private final List<Path> disks;
   private final ToLongFunction<Path> freeBytes;
+  private final LongPredicate makeRoom;
   private final int rotation;
   private final Throttle throttle;
   private final Semaphore transfers = new Semaphore(CHUNKS_AT_ONCE, true);
@@ -46,12 +48,19 @@ public final class StagingCache {
   /**
    * @param disks a folder on each disk
    * @param rotation any number that differs between machines
+   * @param makeRoom given the bytes that are missing, frees some space and says whether it did
    */
-  public StagingCache(List<Path> disks, int rotation, Throttle throttle) {
-    this(disks, rotation, throttle, Room::freeBytes);
+  public StagingCache(List<Path> disks, int rotation, Throttle throttle, LongPredicate makeRoom) {
+    this(disks, rotation, throttle, makeRoom, Room::freeBytes);
   }
 
-  StagingCache(List<Path> disks, int rotation, Throttle throttle, ToLongFunction<Path> freeBytes) {
+  StagingCache(
+      List<Path> disks,
+      int rotation,
+      Throttle throttle,
+      LongPredicate makeRoom,
+      ToLongFunction<Path> freeBytes) {
+    this.makeRoom = makeRoom;
     this.disks = disks;
     this.freeBytes = freeBytes;
     this.rotation = rotation;
@@ -104,11 +113,14 @@ public final class StagingCache {
     }
   }
 
-  /** Unused copies give way if the files fit nowhere else. */
+  /** Unused copies, and then unused kept output, give way if the files fit nowhere else. */
   private Path diskFor(List<FileData> files) throws IOException {
     Optional<Path> disk = findDisk(files);
     if (disk.isEmpty()) {
       remove(evict(0));
+      disk = findDisk(files);
+    }
+    while (disk.isEmpty() && makeRoom.test(missingBytes(files))) {
       disk = findDisk(files);
     }
     return disk.orElseThrow(
@@ -133,6 +145,14 @@ public final class StagingCache {
         .filter(choice -> choice.free > choice.lacking)
         .min(Comparator.comparingLong(Choice::lacking).thenComparing(choice -> choice.free < least))
         .map(Choice::disk);
+  }
+
+  /** On the disk that comes closest to having room. */
+  private long missingBytes(List<FileData> files) {
+    return disks.stream()
+        .mapToLong(disk -> lackingBytes(disk, files) - freeBytes.applyAsLong(disk))
+        .min()
+        .orElseThrow();
   }
 
   private synchronized long lackingBytes(Path disk, List<FileData> files) {

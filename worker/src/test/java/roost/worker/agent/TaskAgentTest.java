@@ -98,7 +98,7 @@ class TaskAgentTest {
                 2,
                 new MetaClient(rpc, List.of(scheduler.address())),
                 Throttle.NONE),
-            new StagingCache(List.of(folder), 0, Throttle.NONE),
+            new StagingCache(List.of(folder), 0, Throttle.NONE, _ -> false),
             this::readReference,
             _ -> runner);
     link = new SchedulerLink(rpc, List.of(paused.address(), scheduler.address()), agent);

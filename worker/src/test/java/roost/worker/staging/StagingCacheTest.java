@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ class StagingCacheTest {
             List.of(folder, folder.resolve("second")),
             -5,
             Throttle.NONE,
+            _ -> false,
             disk -> free.getOrDefault(disk, 0L));
     free.put(folder, Long.MAX_VALUE);
   }
@@ -152,6 +154,26 @@ class StagingCacheTest {
         .isThrownBy(() -> stage(LARGE))
         .matches(refusal -> refusal.blame() == Blame.SPACE);
     assertThat(folder.resolve("staged")).isEmptyDirectory();
+  }
+
+  @Test
+  void keptOutputGivesWayUntilTheFilesFit() throws Exception {
+    List<Long> missing = new ArrayList<>();
+    AtomicLong room = new AtomicLong(LARGE - 250);
+    cache =
+        new StagingCache(
+            List.of(folder),
+            0,
+            Throttle.NONE,
+            bytes -> {
+              missing.add(bytes);
+              room.addAndGet(100);
+              return true;
+            },
+            _ -> room.get());
+
+    assertThat(reference(stage(LARGE))).hasSize(LARGE);
+    assertThat(missing).containsExactly(250L, 150L, 50L);
   }
 
   @Test
