@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options tried, their numbers, and what failed.
 Programs in `bench/` that older entries name, other than `bench/run`, are in release `0058348`.
 
+[bugs/](bugs/README.md) has one file for each bug.
+
 - [Backup and restore](backup-and-restore.md)
 - [bzip2, xz and zstd](other-compression.md)
 - [The baseline](baseline.md)

@@ -107,3 +107,16 @@ It also showed a weakness that is left: the merge between jobs looks only at the
 
 In 60 tries of the new form, one failed after its assertion had passed: a stopped worker's sweeper was still writing while JUnit removed the folder. That class no longer fails on a leftover folder.
 A model that had not written the change found it stricter: it fails with that merge switched off or on its earlier rule, and the old form passed on the earlier rule.
+
+## Changes that came with the fixes in bugs/
+Each was read, not run, by a model that had not written it, unless noted.
+
+| Test | Verdict |
+|---|---|
+| `LostChangesTest`, `MetaNodeTest`, `AdmissionTest`, `TableTextTest`, `LinearRowsTest` | Stricter |
+| `DiskSetTest`, `OwnersModelTest`, `StalledLogTest`, `GenotypeRulesTest`, `ShortNumbersTest`, `BadFilesTest`, `ChoosingTest`, `IdMemoryTest` | As strict for the new rules |
+| `SameBytesTest`, `CaseControlJudge` | Weaker, and then [made strict again](bugs/weakened-statistics-tests.md) |
+| `PlacementTest.repeatedOutagesDoNotPileUpGroups` | Weaker: rapid flapping is no longer covered |
+| `TrashKeeperTest` | Expiry may be three minutes late. Its cases of wall clocks went with the wall clock |
+| `LogOptionsTest` | Slightly weaker: its old cases bypass the queue before the file |
+| `JobCourseTest` (the case of too many notes went with that limit), `GatherTest`, `PlannerTest`, the simulations' fixtures | Not yet checked |

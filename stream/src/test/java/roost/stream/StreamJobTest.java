@@ -169,7 +169,7 @@ class StreamJobTest {
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
-    Process bash = new ProcessBuilder("bash", "-c", mapper).start();
+    Process bash = new ProcessBuilder("bash", "-c", mapper).directory(scratch.toFile()).start();
     String wanted = new String(bash.getInputStream().readAllBytes(), UTF_8);
 
     assertThat(bash.waitFor()).isZero();

@@ -1,0 +1,133 @@
+# Bugs
+
+Who found each, how it showed, its cause, the fix, its test and its cost. The testers were independent models.
+
+- [A PLINK batch that was all homozygous for ALT was left out](provisional-no-alt.md)
+- [A background process in its own session hung the task](stream-background-process.md)
+- [A batch whose calls were all in LGT was taken as missing](batch-without-gt.md)
+- [A chromosome in shards was skipped like an index](shards-skipped.md)
+- [A client failed once its own worker was forgotten](own-worker-forgotten.md)
+- [A close was acknowledged on holders that had died](close-on-dead-holders.md)
+- [A command that was retried after a long pause ran twice](purge-runs-twice.md)
+- [A commit could start or end inside a frame](commit-inside-a-frame.md)
+- [A copy that couldn't be opened was never replaced](bad-inode-never-repaired.md)
+- [A disk that hung under a reference's copy stopped its whole worker](hung-disk-never-lost.md)
+- [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
+- [A flipped bit in the leader's plan file failed a running job](plan-file-fails-job.md)
+- [A full local disk was blamed on the task, or on nobody](full-local-disk-misjudged.md)
+- [A helper's output was cut while storage stalled](stream-helper-cut.md)
+- [A job succeeded on a failed attempt's kept output, or on a mix of two attempts](failed-attempt-kept.md)
+- [A job whose `Check` throws succeeded if it had nothing to sample](check-skipped.md)
+- [A job whose reference had a long name was retried for ever](long-reference-never-ends.md)
+- [A kept job's notices ended the workers, again after each restart](notices-kill-workers.md)
+- [A later scan chose another cohort's shuffle, or failed for the space that it held](wrong-shuffle.md)
+- [A leader that could send only heartbeats stayed in office](leader-loses-large-packets.md)
+- [A leader whose log file hung never stepped down](leader-with-hung-disk.md)
+- [A line without ALT, written twice, blanked every variant at its position](no-alt-twice.md)
+- [A link defeated `import --exclude`](import-exclude-link.md)
+- [A long heading failed a scan in its reducers](long-column-name.md)
+- [A mapper that kept reading was killed for "no progress"](stream-reader-timed-out.md)
+- [A metadata node with a damaged table stayed ready](damaged-database.md)
+- [A misspelt `scan --exclude` let a withdrawn batch in](misspelt-exclude.md)
+- [A moved metadata node was not found after a full stop](moved-metadata-nodes.md)
+- [A padded record without ALT did not count for shortened variants](no-alt-padded.md)
+- [A plotted scan's output depended on its submitter](points-depend-on-submitter.md)
+- [A power cut left an empty export](export-power-cut.md)
+- [A purged file stayed on the disks while others wrote to its block](purged-bytes-stay.md)
+- [A purged file's notices and keys stayed in `kept/`](purged-text-stays.md)
+- [A repair stayed for ever with a target that got nowhere](repair-without-progress.md)
+- [A repair went round between workers on which the group couldn't fit](repair-circles.md)
+- [A repeated call passed over its earlier failure](close-retried.md)
+- [A restore gave groups to stale copies, and destroyed newer files](restore-prefers-stale-copies.md)
+- [A scan of thousands of phenotypes failed after its maps](many-phenotypes-fail-late.md)
+- [A scan with `--max-p` was killed for making no progress](max-p-times-out.md)
+- [A second column of ids was fitted as a covariate](second-id-column.md)
+- [A shipped program lost to the worker's](stream-shadowed-program.md)
+- [A sound zstd file with a long window was called damaged](zstd-window-called-damage.md)
+- [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
+- [A stray full stop made a level, and full-width digits a contig](near-twin-names.md)
+- [A streamed job succeeded with lines missing](stream-pipelines.md)
+- [A tab that ends each line hid a lost column](ending-tab-taken-for-call.md)
+- [A table's first sample became its header](table-without-header.md)
+- [A task that left its thread interrupted was tried for ever](interrupt-retried-for-ever.md)
+- [A vote during an append lost an acknowledged change](vote-during-append.md)
+- [A wildcard that matched only folders excluded nothing](wildcard-names-folder.md)
+- [A withdrawn analyst was served through a relay](relay-serves-withdrawn.md)
+- [A worker in a restart loop was never replaced](crash-loop-stops-repair.md)
+- [A worker lived on after one of its loops had died](store-loops-die.md)
+- [A worker whose only disk hung counted as a good copy for ever](hung-disk-counts-as-copy.md)
+- [A write was refused while other workers had room](write-gives-up-on-heads.md)
+- [After a failover no worker could attach](attach-too-large.md)
+- [After an upgrade from format 1, the metadata nodes disagreed and saved files vanished](upgrade-splits-members.md)
+- [After an upgrade, any analyst could purge the whole cohort](purge-without-owner.md)
+- [After lost changes, workers freed the only bytes of the lost files](lost-changes-free-bytes.md)
+- [An abandoned recovery wiped out a later one](abandoned-recovery-wins.md)
+- [An import ran for ever on a name that was listed twice](import-never-ends.md)
+- [An unmounted disk went unnoticed, and blocks landed on its mount point](leftover-identity-hides-unmount.md)
+- [An unrelated job kept purged bytes](purge-held-by-other-job.md)
+- [Blocks landed on a bare mount point once their worker was forgotten](bare-mount-point.md)
+- [Case/control rows missed their accuracy](case-control-shortcuts.md)
+- [Commands lost their result on a full disk](results-to-full-disk.md)
+- [Compressed bytes, archives and UTF-16 passed for lines of text](packed-bytes-as-text.md)
+- [Copies that nobody could reach counted as healthy](cut-off-copies-counted.md)
+- [Covariates were dropped that weren't redundant](covariates-dropped.md)
+- [Damage that was met during another repair was not repaired](damage-report-ignored.md)
+- [Empty splits of a gzip file started mappers](stream-gzip-splits.md)
+- [Four small faults of `put`, `import` and `ls`](small-client-faults.md)
+- [GP that adds up to less than one gave too small a dosage](gp-not-normalised.md)
+- [Half a bgzip table was scanned as if whole](table-cut-short.md)
+- [Insertions of different lengths became one row](insertions-pooled.md)
+- [Jobs used a worker's first disk however full it was](added-disks-unused-by-jobs.md)
+- [Kept output used up a worker's file descriptors](kept-descriptors.md)
+- [Kept output was written below an unmounted disk](kept-on-bare-mount-point.md)
+- [Large reports hung a job, its cancel and `job list`](reports-outgrow-messages.md)
+- [Listing a deep tree ended the metadata nodes](deep-tree-kills-nodes.md)
+- [Long records ended every worker](large-pairs-kill-workers.md)
+- [Males' dosages on X counted half where there was no GT](dosage-of-unknown-ploidy.md)
+- [Many files under a long path couldn't be saved](long-paths-in-bulk.md)
+- [Names that were not UTF-8 became other names](latin1-arguments.md)
+- [Null variants with 11 to 20 carriers were not calibrated](eleven-carriers.md)
+- [One bad disk could stop a whole worker](one-bad-disk-stops-worker.md)
+- [One failed write left a hidden hole in a node's Raft log](failed-log-write-forgotten.md)
+- [One flipped bit in a runner's copy of a jar gave wrong output](jar-copy-unchecked.md)
+- [One flipped bit on one worker ended all writes](one-bit-ends-writes.md)
+- [One full disk kept a worker from starting](full-disk-stops-start.md)
+- [One full disk made a later scan go round for ever](full-home-livelock.md)
+- [One hung disk stopped a scan](hung-disk-stops-scan.md)
+- [One job's results exhausted each leader in turn](results-fill-the-leader.md)
+- [One legal commit ended every metadata node, at each start](one-commit-poisons-log.md)
+- [One slow disk kept five metadata nodes from electing a leader](slow-disk-stops-restart.md)
+- [One worker without runners failed a job that ran on the others](one-bad-worker-fails-job.md)
+- [Phenotypes of a sub-cohort failed the scan after its maps](subcohort-phenotypes.md)
+- [Records without ALT were joined to indels the wrong way round](no-alt-joins-indel.md)
+- [Repair stayed on a full disk beside an empty one](replaced-disk-unused.md)
+- [Replacing all five metadata nodes stranded the workers](replace-all-five.md)
+- [Replacing one worker decoded more than a sixteenth](replaced-worker.md)
+- [Row numbers were fitted as a covariate](row-numbers-as-covariate.md)
+- [Rows of means made a case/control phenotype linear](summary-rows-make-linear.md)
+- [S3 answered 304 after a rollback](s3-not-modified.md)
+- [Small kept runs before a large one were never merged](small-runs-unmerged.md)
+- [Testing BMI too took it out of another phenotype's covariates](other-phenotype-drops-covariate.md)
+- [The fault `flip-blocks` reran up to all of a scan's maps](flip-blocks-reruns.md)
+- [The launcher's locale overrode a command's](stream-locale.md)
+- [The summary's skipped files depended on `--maps`](summary-depends-on-maps.md)
+- [The trash was purged with ample space, or when a clock leapt](trash-emptied-early.md)
+- [Two full workers stopped a job that others had room for](two-full-homes.md)
+- [Two histories shared a term, and a node answered from the lost one](same-term-two-histories.md)
+- [Two tests of the scan's statistics had become weaker](weakened-statistics-tests.md)
+- [Unused kept output kept a job's reference out](kept-blocks-reference.md)
+- [VCF lines that end in a tab were refused](vcf-trailing-tab.md)
+- [`--whole-file` showed a file another's index](stream-stale-index.md)
+- [`/health` was 200 with no live worker](health-while-restarting.md)
+- [`cat` and `export` joined two jobs' parts](mixed-results.md)
+- [`drain` and `can-stop` let a machine go that was still needed](drain-under-writer.md)
+- [`export` cut rows at a carriage return](export-carriage-return.md)
+- [`get` could replace a new file](get-overwrites.md)
+- [`get` failed midway, or said that nothing had changed](get-long-name.md)
+- [`import` never stored a file dated after 2262](import-time-after-2262.md)
+- [`import` stored a new mount as an empty folder](import-misses-new-mount.md)
+- [`put -` with a closed stdin saved the JDK's modules](closed-stdin.md)
+- [`put` saved a file that was rewritten meanwhile](torn-in-tree.md)
+- [`rm --purge` exited 0, and the file lived on](purge-misses.md)
+- [`verify` accepted any P where its own was too small for a double](verify-tiny-p.md)
+- [pandas' default column names were refused](columns-numbered-from-zero.md)
