@@ -58,6 +58,18 @@ class OpenWritesTest {
   }
 
   @Test
+  void aRackWhoseDisksAllHangIsNotAskedForACopy() throws IOException {
+    cluster = new TestCluster(2, 3, 1);
+    cluster.workers.forEach((name, worker) -> worker.hung = name.startsWith("r2"));
+    cluster.run(1);
+    holders = open("r1w1");
+    keepFor(1);
+
+    assertThat(keep().getStrandedList()).isEmpty();
+    commit(file());
+  }
+
+  @Test
   void aNewLeaderCommitsNothingUntilItKnowsTheHoldersFate() throws IOException {
     cluster.stop(holders.getLast());
     cluster.failOver();

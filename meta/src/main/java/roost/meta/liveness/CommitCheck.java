@@ -35,7 +35,7 @@ public final class CommitCheck {
   public void look() {
     liveRacks =
         topology.workers().stream()
-            .filter(worker -> roster.isLive(worker.getName()) && !worker.getDraining())
+            .filter(worker -> roster.isWorking(worker.getName()) && !worker.getDraining())
             .map(WorkerInfo::getRack)
             .collect(Collectors.toSet());
   }
