@@ -141,7 +141,7 @@ public final class OutputFiles implements Closeable {
   /** Closes the files, and returns them once they are synced. */
   synchronized List<NamedFile> finish() throws IOException {
     for (PartStream file : files.values()) {
-      file.close();
+      file.finish();
     }
     for (Map.Entry<String, Spool.Held> file : spooled.entrySet()) {
       OutputStream stored = faults.watch(store(file.getKey()), _ -> progress.step());

@@ -3,6 +3,7 @@ package roost.runner.attempt;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers a job's small writes. Unlike the JDK's buffered stream, it takes no lock for each. */
 final class PartStream extends OutputStream {
@@ -11,6 +12,7 @@ final class PartStream extends OutputStream {
   private final byte[] buffer;
   private int used;
   private boolean closed;
+  private @Nullable IOException refusal;
 
   PartStream(OutputStream target, Progress progress, int bufferBytes) {
     this.target = target;
@@ -37,10 +39,16 @@ final class PartStream extends OutputStream {
   }
 
   private void makeRoom(int length) throws IOException {
-    if (closed) {
-      throw new IOException("The output file has been closed");
+    try {
+      if (closed) {
+        throw new IOException(
+            "The job wrote to an output file that it had closed. Flush the stream instead: Roost closes it.");
+      }
+      progress.step();
+    } catch (IOException e) {
+      refusal = e;
+      throw e;
     }
-    progress.step();
     if (length > buffer.length - used) {
       drain();
     }
@@ -51,6 +59,14 @@ final class PartStream extends OutputStream {
       target.write(buffer, 0, used);
       used = 0;
     }
+  }
+
+  /** Closes the file, unless it lacks a write: a PrintWriter swallows the exception. */
+  void finish() throws IOException {
+    if (refusal != null) {
+      throw refusal;
+    }
+    close();
   }
 
   @Override

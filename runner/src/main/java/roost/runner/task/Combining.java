@@ -19,17 +19,19 @@ record Combining<K, V>(
   @Override
   public void accept(int partition, RecordCursor records) throws IOException {
     KeyGroups<V> groups = new KeyGroups<>(records, pipeline.values()::decode);
-    Emitter<K, V> out = new OrderedEmitter(partition);
+    OrderedEmitter out = new OrderedEmitter(partition);
     while (groups.nextKey()) {
       progress.step();
       combiner.combine(pipeline.keys().decode(groups.key()), groups, out);
     }
     combiner.finish(out);
+    out.finish.mark();
   }
 
   private final class OrderedEmitter implements Emitter<K, V> {
     private final int partition;
     private final Bytes last = new Bytes();
+    private final Finish finish = new Finish("combiner");
 
     OrderedEmitter(int partition) {
       this.partition = partition;
@@ -37,6 +39,7 @@ record Combining<K, V>(
 
     @Override
     public void emit(K key, V value) throws IOException {
+      finish.refuseAfter();
       progress.step();
       Bytes keyBytes = pipeline.keys().encode(key);
       Bytes valueBytes = pipeline.values().encode(value);

@@ -18,14 +18,14 @@ final class MapTask {
         ShuffleWriter shuffle = new ShuffleWriter(attempt)) {
       Partitions<K> partitions = Partitions.of(pipeline.partitioner(), attempt.job().layout());
       if (pipeline.combiner() == null) {
-        input.readAll(new ShuffleEmitter<>(attempt, pipeline, partitions, shuffle::add, shuffle));
+        new ShuffleEmitter<>(attempt, pipeline, partitions, shuffle::add, shuffle).takeAll(input);
       } else {
         CombinerBuffer buffer =
             new CombinerBuffer(
                 partitions.count(),
                 new Combining<>(
                     attempt.create(pipeline.combiner()), pipeline, attempt.progress(), shuffle));
-        input.readAll(new ShuffleEmitter<>(attempt, pipeline, partitions, buffer::add, shuffle));
+        new ShuffleEmitter<>(attempt, pipeline, partitions, buffer::add, shuffle).takeAll(input);
         buffer.drain();
       }
       shuffle.finish();

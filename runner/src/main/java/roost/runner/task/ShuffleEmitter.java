@@ -8,16 +8,35 @@ import roost.api.Pipeline;
 import roost.runner.attempt.Attempt;
 
 /** Encodes a mapper's pairs, and chooses their partitions. */
-record ShuffleEmitter<K, V>(
-    Attempt attempt,
-    Pipeline<?, K, V> pipeline,
-    Partitions<K> partitions,
-    Sink records,
-    ShuffleWriter shuffle)
-    implements Emitter<K, V> {
-
+final class ShuffleEmitter<K, V> implements Emitter<K, V> {
   interface Sink {
     void add(int partition, Bytes key, Bytes value) throws IOException;
+  }
+
+  private final Attempt attempt;
+  private final Pipeline<?, K, V> pipeline;
+  private final Partitions<K> partitions;
+  private final Sink records;
+  private final ShuffleWriter shuffle;
+  private final Finish finish = new Finish("mapper");
+
+  ShuffleEmitter(
+      Attempt attempt,
+      Pipeline<?, K, V> pipeline,
+      Partitions<K> partitions,
+      Sink records,
+      ShuffleWriter shuffle) {
+    this.attempt = attempt;
+    this.pipeline = pipeline;
+    this.partitions = partitions;
+    this.records = records;
+    this.shuffle = shuffle;
+  }
+
+  /** Takes all that the mapper makes of the input, and nothing later. */
+  void takeAll(SplitReader<?, K, V> input) throws IOException {
+    input.readAll(this);
+    finish.mark();
   }
 
   @Override
@@ -38,12 +57,14 @@ record ShuffleEmitter<K, V>(
 
   @Override
   public void post(Bytes notice) throws IOException {
+    finish.refuseAfter();
     shuffle.post(
         ByteString.copyFrom(notice.array(), notice.offset(), notice.length()),
         attempt.context().source());
   }
 
   private void add(int partition, Bytes key, V value) throws IOException {
+    finish.refuseAfter();
     attempt.progress().step();
     records.add(partition, key, pipeline.values().encode(value));
   }

@@ -17,7 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.api.Bytes;
 import roost.api.Codec;
 import roost.api.Combiner;
+import roost.api.Emitter;
+import roost.api.Mapper;
 import roost.api.Pipeline;
+import roost.client.RoostClient;
+import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
@@ -28,6 +32,7 @@ import roost.shuffle.records.Slice;
 import roost.shuffle.records.SortedRecords;
 import roost.shuffle.streams.Payloads;
 import roost.shuffle.task.CombinerBuffer;
+import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.AttemptEnded;
@@ -40,6 +45,7 @@ import roost.wire.proto.Phase;
 import roost.wire.proto.PutPart;
 import roost.wire.proto.RunnerJob;
 import roost.wire.proto.SectionPiece;
+import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
@@ -149,6 +155,57 @@ class ShuffleEndsTest {
     assertThat(ended.getFailure().getMessage()).contains("must keep keys in order");
   }
 
+  @Test
+  void aPairAfterTheMappersFinishFailsTheAttempt() {
+    Late late = new Late();
+    assertRefusesLatePair(
+        Pipeline.<Void, String, String>map((_, _) -> {}, Codec.STRING, Codec.STRING, _ -> late));
+  }
+
+  @Test
+  void soDoesOneAfterTheCombinersFinish() {
+    Mapper<Void, String, String> onePair =
+        new Mapper<>() {
+          @Override
+          public void map(Void record, Emitter<String, String> out) {}
+
+          @Override
+          public void finish(Emitter<String, String> out) throws IOException {
+            out.emit("a", "");
+          }
+        };
+    assertRefusesLatePair(
+        Pipeline.<Void, String, String>map((_, _) -> {}, Codec.STRING, Codec.STRING, _ -> onePair)
+            .combine(_ -> new Late()));
+  }
+
+  private void assertRefusesLatePair(Pipeline<Void, String, String> job) {
+    AttemptEnded ended = run(1, (attempt, _) -> MapTask.runToShuffle(attempt, job));
+    assertThat(ended.getFailure().getMessage()).contains("in finish(), not in close()");
+  }
+
+  /** Emits when it is closed. */
+  private static final class Late
+      implements Mapper<Void, String, String>, Combiner<String, String>, AutoCloseable {
+    private Emitter<String, String> out;
+
+    @Override
+    public void map(Void record, Emitter<String, String> out) {}
+
+    @Override
+    public void combine(String key, Iterable<String> values, Emitter<String, String> out) {}
+
+    @Override
+    public void finish(Emitter<String, String> out) {
+      this.out = out;
+    }
+
+    @Override
+    public void close() throws IOException {
+      out.emit("late", "");
+    }
+  }
+
   private void assertClusterFault(String message) {
     AttemptFailure failure = reduce().getFailure();
     assertThat(failure.getBlame()).isEqualTo(Blame.CLUSTER);
@@ -184,9 +241,12 @@ class ShuffleEndsTest {
             .addScratchFolders("" + scratch)
             .build();
     AttemptId id = AttemptId.newBuilder().setPhase(Phase.MAP).build();
+    MetaClient meta = new MetaClient(rpc, List.of(worker.address()));
+    RoostClient client =
+        RoostClient.onWorker(
+            meta, WorkerInfo.getDefaultInstance(), new WorkerFolder(scratch), Throttle.NONE);
     return new Attempt(
-            new Machine(
-                null, new MetaClient(rpc, List.of(worker.address())), worker.address(), null),
+            new Machine(client, meta, worker.address(), null),
             new RunningJob(setup, _ -> _ -> pipeline),
             Launch.newBuilder().setAttempt(id).build())
         .run(work);
