@@ -85,6 +85,11 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public long lastRecovery() {
+    return member.lastRecovery();
+  }
+
+  @Override
   public RoostException notLeader() {
     return member.notLeader();
   }

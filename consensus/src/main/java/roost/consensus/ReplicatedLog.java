@@ -23,6 +23,9 @@ public interface ReplicatedLog {
   /** A snapshot of what this member has applied, which may be behind. */
   View.Snapshot readLocal();
 
+  /** The random mark of the last recovery that this history went through, or 0. */
+  long lastRecovery();
+
   /** The NOT_LEADER error that sends a caller on to the leader, as far as it is known. */
   RoostException notLeader();
 

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.consensus.raft.Divergence;
 import roost.wire.Census;
@@ -75,66 +76,102 @@ class OperatorTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aMemberThatIsContradictedWithoutARecoveryStopsAndKeepsItsHistory(boolean inALaterTerm)
+  @ParameterizedTest(name = "{0} lost starts, {1} new ones")
+  @CsvSource({"1, 1", "1, 3", "4, 1"})
+  void aMemberOfAnotherHistoryStopsAndKeepsItWhileTheOthersGoOn(int lostStarts, int newStarts)
       throws IOException {
     try (TestGroup group = new TestGroup(root, 3).startAll()) {
-      List<String> ahead = List.of("c");
-      group.write(10);
-      group.assertAllHoldAcknowledged();
-      group.stopAll();
-      group.backUp(group.names);
-      group.startAll().write(50);
-      group.assertAllHoldAcknowledged();
-      long lostTerm = lastTerm(group);
-      group.stopAll();
-      Path newer = Files.move(group.folder("c"), root.resolve("newer"));
-      group.restore(group.names);
-      while (lastTerm(group.startAll()) <= lostTerm && inALaterTerm) {
-        group.stopAll();
-      }
-      group.write(100);
-      group.stop(ahead);
-      group.wipe(ahead);
-      Files.move(newer, group.folder("c"));
-
-      group.start(ahead);
+      List<String> lost = forkWithCOnTheLostSide(group, lostStarts, newStarts);
+      group.start(List.of("c"));
 
       assertThat(group.node("c").failure)
           .succeedsWithin(Duration.ofSeconds(60), THROWABLE)
           .isInstanceOf(Divergence.class)
           .hasMessageContaining("its folder keeps them");
-      try (View.Snapshot kept = group.node("c").member.readLocal()) {
-        assertThat(TestNode.commands(kept)).isEqualTo(group.acknowledged.subList(0, 60));
-      }
+      assertThat(group.node("c").status().getVoter()).isFalse();
+      group.stop(List.of("c"));
+      group.write(1);
+      group.assertAllHoldAcknowledged();
+
+      group.stopAll();
+      group.wipe(List.of("a", "b"));
+      assertThat(group.startAll().read(group.node("a"))).isEqualTo(lost);
     }
   }
 
   @Test
-  void ofRecoveriesThatShareNoFolderTheLastGoesOn() throws IOException {
-    try (TestGroup group = new TestGroup(root, 5).startAll()) {
-      group.write(10);
-      group.assertAllHoldAcknowledged();
+  void aFullStartPicksNeitherOfTwoHistories() throws Exception {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      forkWithCOnTheLostSide(group, 1, 1);
       group.stopAll();
-      long lastTerm = 0;
-      for (String survivor : List.of("a", "b", "c")) {
-        group.stopAll();
-        group.wipe(List.of("d", "e"));
-        group.start(List.of(survivor, "d", "e"));
-        recover(group, survivor);
-        assertThat(lastTerm(group)).isGreaterThan(lastTerm);
-        lastTerm = lastTerm(group);
-      }
-      group.write(10);
-      group.stopAll();
-
-      group.startAll().assertAllHoldAcknowledged();
+      assertTheOperatorMustGiveUp(group, "c");
     }
   }
 
-  private static long lastTerm(TestGroup group) {
-    return group.leader().status().getLastEntry().getTerm();
+  @ParameterizedTest(name = "the operator gives up that of {0}")
+  @ValueSource(strings = {"a", "b"})
+  void aFullStartPicksNeitherOfTwoRecoveriesThatShareNoFolder(String givenUp) throws Exception {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      group.write(10);
+      group.assertAllHoldAcknowledged();
+      for (String survivor : List.of("a", "b")) {
+        group.stopAll();
+        group.wipe(List.of("c"));
+        group.start(List.of(survivor, "c"));
+        recover(group, survivor);
+        group.leader().propose("after " + survivor).join();
+      }
+      group.stopAll();
+      group.wipe(List.of("c"));
+      group.acknowledged.add(givenUp.equals("a") ? "after b" : "after a");
+      assertTheOperatorMustGiveUp(group, givenUp);
+    }
+  }
+
+  private static void assertTheOperatorMustGiveUp(TestGroup group, String name) throws IOException {
+    group.start(group.names);
+    for (String each : group.names) {
+      group.awaitTrue(
+          "a hint", () -> group.node(each).status().getWaitingFor().contains("choose a history"));
+    }
+    TestGroup.assertRefused(() -> recover(group, "a"), ErrorCode.INVALID);
+    group.stop(List.of(name));
+    group.wipe(List.of(name));
+    group.startAll().assertAllHoldAcknowledged();
+  }
+
+  /** Leaves c stopped, and the others running. Returns the writes of c's history. */
+  private List<String> forkWithCOnTheLostSide(TestGroup group, int lostStarts, int newStarts)
+      throws IOException {
+    group.write(10);
+    group.assertAllHoldAcknowledged();
+    group.stopAll();
+    group.backUp(group.names);
+    start(group, lostStarts);
+    group.write(50);
+    group.assertAllHoldAcknowledged();
+    List<String> lost = List.copyOf(group.acknowledged);
+    group.stopAll();
+    Path newer = Files.move(group.folder("c"), root.resolve("newer"));
+
+    group.restore(group.names);
+    group.acknowledged.subList(10, 60).clear();
+    start(group, newStarts);
+    group.leader().propose("new history").join();
+    group.acknowledged.add("new history");
+    group.write(100);
+    group.stop(List.of("c"));
+    group.leader();
+    group.wipe(List.of("c"));
+    Files.move(newer, group.folder("c"));
+    return lost;
+  }
+
+  private static void start(TestGroup group, int times) throws IOException {
+    for (int i = 0; i < times; i++) {
+      group.stopAll();
+      group.startAll();
+    }
   }
 
   @Test

@@ -43,6 +43,16 @@ public final class Admission {
   /** The candidate stands, and needs the vote of each of these incarnations, by name. */
   public record Restart(String candidate, Map<String, Long> electorate) implements Step {}
 
+  /** The best log's history and that of the rivals each have entries that the other lacks. */
+  public record AwaitChoice(String best, List<String> rivals) implements Step {
+    public String reason() {
+      return ("an operator to choose a history. The folders of %s and of %s went on separately, and"
+              + " each may hold saved files that the other lacks. Stop the nodes of the one that"
+              + " you give up, move their folders aside, and start them on empty ones")
+          .formatted(best, String.join(", ", rivals));
+    }
+  }
+
   /**
    * Too few voters, and some members are away.
    *
@@ -105,7 +115,22 @@ public final class Admission {
     if (present.size() < quorum || !excused.containsAll(absent) || !leader.isEmpty()) {
       return new AwaitMembers(absent, foreign, leader, present.size() >= quorum);
     }
-    return new Restart(Collections.max(present, BEST_LOG_LAST).getName(), electorate);
+    MemberStatus best = Collections.max(present, BEST_LOG_LAST);
+    List<String> rivals =
+        present.stream()
+            .filter(member -> !mayFollow(member, best))
+            .map(MemberStatus::getName)
+            .sorted()
+            .toList();
+    return rivals.isEmpty()
+        ? new Restart(best.getName(), electorate)
+        : new AwaitChoice(best.getName(), rivals);
+  }
+
+  private static boolean mayFollow(MemberStatus member, MemberStatus best) {
+    History logged = History.of(best.getLineage()).upTo(best.getLastEntry());
+    History.Fate fate = History.of(member.getLineage()).fateUnder(logged, member.getLastEntry());
+    return fate == History.Fate.CONTINUED || fate == History.Fate.GIVEN_UP;
   }
 
   public static int quorum(int members) {

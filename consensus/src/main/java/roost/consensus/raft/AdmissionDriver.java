@@ -39,7 +39,6 @@ final class AdmissionDriver {
   private volatile Set<String> excused = Set.of();
   private volatile String waitingFor = "the other members to answer";
   private @Nullable TermIndex admission;
-  private boolean skippedTerms;
   private CompletableFuture<?> loggingMove = CompletableFuture.completedFuture(true);
 
   AdmissionDriver(
@@ -84,6 +83,7 @@ final class AdmissionDriver {
         .setGroup(peers.group())
         .putAllMoved(peers.moved())
         .putAllMoves(moves)
+        .setLineage(ratis.history().toWire())
         .build();
   }
 
@@ -119,7 +119,6 @@ final class AdmissionDriver {
     Role role = engine.role();
     settleAddresses(role);
     String leader = role.leader();
-    skippedTerms &= leader.isEmpty();
     Admission.Step step = leader.isEmpty() ? decide(excused) : new Admission.Follow(leader);
     boolean candidate =
         step instanceof Admission.Restart restart && restart.candidate().equals(peers.self());
@@ -130,26 +129,18 @@ final class AdmissionDriver {
       case Admission.Follow follow -> join(follow.leader());
       case Admission.AwaitElection _ -> await("the voters to elect a leader");
       case Admission.AwaitMembers members -> await(members.reason());
+      case Admission.AwaitChoice choice -> await(choice.reason());
       case Admission.Restart restart -> {
         await(
             "every member to vote for "
                 + restart.candidate()
                 + ", whose log is the most up to date");
         if (candidate) {
-          skipTermsOnce();
           standing.standBefore(restart.electorate());
           engine.with(Ratis::standNow);
         }
       }
     }
-  }
-
-  /** A new group has no history to differ from. */
-  private void skipTermsOnce() throws IOException {
-    if (!skippedTerms && status().getLastEntry().getTerm() > 0) {
-      engine.with(ratis -> ratis.skipTerms(Divergence.termsForRestart()));
-    }
-    skippedTerms = true;
   }
 
   /** Under a leader only the log says where members are, so the leader logs where it found them. */
@@ -179,6 +170,7 @@ final class AdmissionDriver {
               .setRoute(peers.routeTo(leader))
               .setName(peers.self())
               .setIncarnation(standing.incarnation())
+              .setMark(engine.history().mark())
               .build();
       try {
         admission =

@@ -1,8 +1,6 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -25,24 +23,28 @@ public final class Divergence extends IOException {
             .formatted(applied, leaderTerm));
   }
 
-  /**
-   * How many terms a recovery skips. Two that share no folder know nothing of each other, so only
-   * the time can give the later one the higher term, and with it the last word.
-   */
-  static long termsForRecovery(long term, Instant now) {
-    long least = SKIPPED_TERMS + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS);
-    return Math.max(least, ChronoUnit.MICROS.between(Instant.EPOCH, now) - term);
+  private Divergence(String message) {
+    super(message);
+  }
+
+  static Divergence ofRival(String leader) {
+    return new Divergence(
+        ("Its history and that of %s, which leads, went on separately, and no `roost meta recover`"
+                + " gave its changes up. They may have been acknowledged, and its folder keeps them."
+                + " To go on with the leader's history, move the folder aside and start on an empty"
+                + " one. To go back to this one, do that on all the other nodes.")
+            .formatted(leader));
+  }
+
+  /** How many terms a recovery skips, so that its log is better than any that it gave up. */
+  static long termsForRecovery() {
+    return SKIPPED_TERMS + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS);
   }
 
   /**
-   * How many terms a start without a quorum of voters skips. Its folders may all be old, and Raft
-   * can't tell two histories apart that share a term. Dozens of these add up to no recovery.
+   * For histories that parted before there were marks. Half will do, since the absent members may
+   * have been some terms ahead of the recovery.
    */
-  static long termsForRestart() {
-    return 1 + ThreadLocalRandom.current().nextLong(SKIPPED_TERMS / 100);
-  }
-
-  /** Half will do, since the absent members may have been some terms ahead of the recovery. */
   static boolean recoveredSince(TermIndex applied, long leaderTerm) {
     return leaderTerm - applied.getTerm() >= SKIPPED_TERMS / 2;
   }

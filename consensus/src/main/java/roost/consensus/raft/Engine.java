@@ -8,6 +8,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.consensus.admission.History;
 import roost.consensus.admission.Standing;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
@@ -29,6 +30,7 @@ final class Engine implements AutoCloseable {
   private final Listener listener;
   private final ReadWriteLock restarting = new ReentrantReadWriteLock();
   private volatile @Nullable Ratis running;
+  private volatile History historyAtClose = History.UNMARKED;
 
   /** Neither method may block. */
   interface Listener {
@@ -90,6 +92,24 @@ final class Engine implements AutoCloseable {
     return ratis == null ? Role.STOPPED : ratis.role();
   }
 
+  /** Takes no lock either. */
+  History history() {
+    Ratis ratis = running;
+    return ratis == null ? historyAtClose : ratis.history();
+  }
+
+  /** Goes on from the snapshot of another history. */
+  void giveUpHistory(MemberFolder.ReplicaFolder staged) throws IOException {
+    restarting.writeLock().lock();
+    try {
+      Ratis old = running();
+      LOG.warn("{} gives up its history up to {}", peers.self(), old.lastEntry());
+      restartFrom(old, staged);
+    } finally {
+      restarting.writeLock().unlock();
+    }
+  }
+
   /**
    * Goes on from a snapshot, with an empty log, unless that would be a step back. A log that lacks
    * a committed position holds nothing after it that could commit, so it is safe to drop.
@@ -104,12 +124,7 @@ final class Engine implements AutoCloseable {
       if (Divergence.contradicts(position, replica.applied())) {
         requireRecovery(position.getTerm());
       }
-      try {
-        restartFrom(old, staged);
-      } catch (IOException | RuntimeException e) {
-        listener.failed(e);
-        throw e;
-      }
+      restartFrom(old, staged);
       LOG.info("{} installed a snapshot at {}", peers.self(), position);
     } finally {
       restarting.writeLock().unlock();
@@ -125,22 +140,31 @@ final class Engine implements AutoCloseable {
       LOG.warn("{} gives up its history up to {}, after a recovery", peers.self(), applied);
       return;
     }
+    throw stop(new Divergence(applied, leaderTerm));
+  }
+
+  /** Returns the reason, for the caller to throw. */
+  Divergence stop(Divergence divergence) {
     // Or the next start would take these entries for uncommitted ones, and let them be replaced.
     replica.store().flush();
-    Divergence divergence = new Divergence(applied, leaderTerm);
     listener.failed(divergence);
-    throw divergence;
+    return divergence;
   }
 
   private void restartFrom(Ratis old, MemberFolder.ReplicaFolder staged) throws IOException {
-    close();
-    Path obsolete = folder.current().path();
-    old.files().copyTermTo(new LogFolder(staged));
-    folder.promote(staged);
-    replica
-        .swap(new RocksStore(folder.current().state(), listener::failed))
-        .closeAndDelete(obsolete);
-    start();
+    try {
+      close();
+      Path obsolete = folder.current().path();
+      old.files().copyTermTo(new LogFolder(staged));
+      folder.promote(staged);
+      replica
+          .swap(new RocksStore(folder.current().state(), listener::failed))
+          .closeAndDelete(obsolete);
+      start();
+    } catch (IOException | RuntimeException e) {
+      listener.failed(e);
+      throw e;
+    }
   }
 
   @Override
@@ -148,6 +172,7 @@ final class Engine implements AutoCloseable {
     restarting.writeLock().lock();
     try {
       Ratis old = running;
+      historyAtClose = history();
       running = null;
       if (old != null) {
         old.close();

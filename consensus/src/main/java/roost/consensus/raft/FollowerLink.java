@@ -13,8 +13,11 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
+import roost.consensus.admission.History;
 import roost.consensus.admission.Standing;
 import roost.wire.methods.MemberMethods;
+import roost.wire.proto.LeaderHistory;
+import roost.wire.proto.MemberRoute;
 import roost.wire.proto.RaftAnswer;
 import roost.wire.proto.RaftCall;
 
@@ -28,8 +31,10 @@ final class FollowerLink {
   private final LeaderProof proof;
   private final Peers peers;
   private final Standing standing;
+  private final HistoryFile history;
   private final Headway headway;
   private boolean delivered = true;
+  private volatile boolean knowsHistory;
   private volatile long sentNanos = System.nanoTime();
 
   /**
@@ -45,7 +50,9 @@ final class FollowerLink {
       LeaderProof proof,
       Peers peers,
       Standing standing,
+      HistoryFile history,
       Headway headway) {
+    this.history = history;
     this.headway = headway;
     this.state = state;
     this.follower = follower;
@@ -93,7 +100,25 @@ final class FollowerLink {
   }
 
   private RaftAnswer send(RaftCall call) throws IOException {
-    return peers.call(member, MemberMethods.APPEND, call, TIMEOUT);
+    try {
+      RaftAnswer answer = peers.call(member, MemberMethods.APPEND, call, TIMEOUT);
+      knowsHistory = !answer.getDiverged();
+      return answer;
+    } catch (IOException e) {
+      knowsHistory = false;
+      throw e;
+    }
+  }
+
+  /** Says which history this leader has, and if {@code inFull}, how that came about. */
+  MemberRoute route(boolean inFull) {
+    History own = history.get();
+    LeaderHistory.Builder leader =
+        LeaderHistory.newBuilder().setName(peers.self()).setTerm(proof.term()).setMark(own.mark());
+    if (inFull) {
+      leader.setLineage(own.toWire());
+    }
+    return peers.routeTo(member).toBuilder().setLeader(leader).build();
   }
 
   private RaftCall call(
@@ -109,7 +134,7 @@ final class FollowerLink {
             .clearCommitInfos()
             .build();
     return RaftCall.newBuilder()
-        .setRoute(peers.routeTo(member))
+        .setRoute(route(!knowsHistory))
         .setBody(Transport.wrap(request))
         .setLeaderCommit(commitIndex)
         .build();

@@ -5,9 +5,13 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import roost.consensus.admission.History;
 import roost.consensus.admission.Standing;
+import roost.consensus.storage.MemberFolder;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.LeaderHistory;
 import roost.wire.proto.RaftAnswer;
 import roost.wire.proto.RaftCall;
 
@@ -18,6 +22,7 @@ final class Gate {
   private final Standing standing;
   private final Replica replica;
   private final Engine engine;
+  private final HistoryCheck histories;
   private final Object appending = new Object();
   private volatile long leaderCommit;
 
@@ -26,6 +31,7 @@ final class Gate {
     this.standing = standing;
     this.replica = replica;
     this.engine = engine;
+    histories = new HistoryCheck(peers, standing, engine);
   }
 
   /** How far the leader had committed when it last wrote. */
@@ -50,11 +56,15 @@ final class Gate {
     RaftAnswer.Builder answer = begin(call);
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.parseFrom(call.getBody().asReadOnlyByteBuffer());
-    if (!Ratis.namesEntries(request)) {
+    LeaderHistory leader = call.getRoute().getLeader();
+    if (!Ratis.namesEntries(request) && histories.isShared(leader)) {
       // It names no entry, so it need not wait for an append that is being synced.
       return answer.setBody(Transport.wrap(engine.with(ratis -> ratis.append(request)))).build();
     }
     synchronized (appending) {
+      if (!histories.continues(leader)) {
+        return answer.setDiverged(true).build();
+      }
       if (request.getLeaderTerm() >= engine.role().term()
           && Divergence.contradicts(request, replica.applied())) {
         engine.requireRecovery(request.getLeaderTerm());
@@ -65,6 +75,19 @@ final class Gate {
         leaderCommit = call.getLeaderCommit();
       }
       return answer.setBody(Transport.wrap(reply)).build();
+    }
+  }
+
+  /** Goes on from a leader's snapshot, which ends at {@code position}, if this log can't. */
+  void install(LeaderHistory leader, MemberFolder.ReplicaFolder staged, TermIndex position)
+      throws IOException {
+    HistoryFile.write(staged, History.of(leader.getLineage()));
+    synchronized (appending) {
+      if (!histories.continues(leader)) {
+        engine.giveUpHistory(staged);
+      } else if (histories.isShared(leader)) {
+        engine.install(staged, position);
+      }
     }
   }
 

@@ -107,7 +107,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.APPEND, gate::append);
     server.handle(MemberMethods.READ_INDEX, readIndex::serve);
     server.stream(
-        MemberMethods.SNAPSHOT, new SnapshotReceiver(peers, engine, folder.scratch())::receive);
+        MemberMethods.SNAPSHOT, new SnapshotReceiver(peers, gate, folder.scratch())::receive);
     server.stream(MemberMethods.BACKUP, (_, exchange) -> StatePages.send(this, exchange));
     repeat("admission", this::tend);
     repeat("leadership", this::announce);
@@ -208,6 +208,11 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   @Override
   public View.Snapshot readLocal() {
     return replica.snapshot();
+  }
+
+  @Override
+  public long lastRecovery() {
+    return engine.history().lastRecovery();
   }
 
   @Override

@@ -2,7 +2,6 @@ package roost.consensus.raft;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
@@ -45,6 +44,10 @@ final class Membership {
     peers.check(request.getRoute());
     String name = known(request.getName());
     requireLoggedAddresses();
+    // Its positions would otherwise pass for those of this history.
+    if (request.getMark() != engine.history().mark()) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, "it has not taken up the leader's history");
+    }
     // Otherwise the admission could reach another node of that name, which it must shut out.
     if (peers
         .status(name)
@@ -122,6 +125,8 @@ final class Membership {
                       + " changed. Start more of them, on empty folders if theirs are lost.")
                   .formatted(
                       peers.quorum(), peers.names().size(), String.join(", ", members.absent())));
+      case Admission.AwaitChoice choice ->
+          throw invalid("Nothing was changed. The nodes wait for " + choice.reason());
       case Admission.Restart restart ->
           restart.candidate().equals(peers.self())
               ? standBefore(restart.electorate().keySet())
@@ -143,9 +148,7 @@ final class Membership {
     try {
       if (!absent.isEmpty()) {
         LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
-        engine.with(
-            ratis ->
-                ratis.skipTerms(Divergence.termsForRecovery(ratis.role().term(), Instant.now())));
+        engine.with(ratis -> ratis.skipTerms(Divergence.termsForRecovery()));
         driver.excuse(absent);
       }
       return RecoverReply.newBuilder().setLeader(awaitLeader()).addAllAbsent(absent).build();

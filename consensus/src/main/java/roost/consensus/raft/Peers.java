@@ -162,8 +162,8 @@ final class Peers {
     return rpc.call(address(name), method, request, timeout);
   }
 
-  Exchange openSnapshot(String name, Duration timeout) throws RoostException {
-    return rpc.open(address(name), MemberMethods.SNAPSHOT, routeTo(name), timeout);
+  Exchange openSnapshot(MemberRoute route, Duration timeout) throws RoostException {
+    return rpc.open(address(route.getTo()), MemberMethods.SNAPSHOT, route, timeout);
   }
 
   /** Empty if the member doesn't answer. */

@@ -40,6 +40,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.TimeDuration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import roost.consensus.admission.History;
 import roost.consensus.admission.Standing;
 import roost.consensus.storage.MemberFolder;
 import roost.wire.RoostException;
@@ -59,6 +60,7 @@ final class Ratis implements AutoCloseable {
   private final Peers peers;
   private final Engine.Listener listener;
   private final LogFolder files;
+  private final HistoryFile history;
   private final Trimmer trimmer;
   private final Transport transport;
   private final RaftServer server;
@@ -79,22 +81,24 @@ final class Ratis implements AutoCloseable {
     MemberFolder.ReplicaFolder current = folder.current();
     files = new LogFolder(current);
     trimmer = new Trimmer(replica, limits.trimBytes());
+    try {
+      files.prepare(trimmer.floor().getIndex());
+      history = new HistoryFile(current, listener);
+    } catch (IOException | RuntimeException e) {
+      throw cannotOpen(current, e);
+    }
     transport =
         new Transport(
             peers,
             standing,
             files,
+            history,
             () -> appending,
             candidacy,
             new SnapshotSender(peers, replica, trimmer, headway, folder.scratch()),
             listener);
     List<RaftPeer> members =
         peers.names().stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
-    try {
-      files.prepare(trimmer.floor().getIndex());
-    } catch (IOException | RuntimeException e) {
-      throw cannotOpen(current, e);
-    }
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(peers.self()))
@@ -226,6 +230,16 @@ final class Ratis implements AutoCloseable {
 
   RaftLog log() {
     return division.getRaftLog();
+  }
+
+  History history() {
+    return history.get();
+  }
+
+  /** Returns the history that it has then. */
+  History adopt(History leaders, long term) throws IOException {
+    history.adopt(leaders, term);
+    return history.get();
   }
 
   LogFolder files() {

@@ -177,7 +177,7 @@ final class Replicator extends LogAppenderBase {
 
   private void sendSnapshot() throws IOException {
     probeFromTheEnd();
-    snapshots.send(member);
+    snapshots.send(link.route(true));
   }
 
   /** The follower's answer to a probe says where it stands, and shows that it is there. */

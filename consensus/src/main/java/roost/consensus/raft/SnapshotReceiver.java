@@ -19,14 +19,14 @@ import roost.wire.proto.SnapshotChunk;
 import roost.wire.rpc.Exchange;
 
 /** Takes a leader's checkpoint into the scratch space, checks it, and installs it. */
-record SnapshotReceiver(Peers peers, Engine engine, Path scratch) {
+record SnapshotReceiver(Peers peers, Gate gate, Path scratch) {
   void receive(MemberRoute route, Exchange exchange) throws IOException {
     peers.check(route);
     MemberFolder.ReplicaFolder staged =
         new MemberFolder.ReplicaFolder(Files.createTempDirectory(scratch, "incoming"));
     try {
       receiveFiles(exchange, Files.createDirectory(staged.state()));
-      engine.install(staged, verify(staged.state()));
+      gate.install(route.getLeader(), staged, verify(staged.state()));
     } finally {
       Trees.delete(staged.path());
     }

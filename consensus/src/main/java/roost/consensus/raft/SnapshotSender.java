@@ -9,6 +9,7 @@ import roost.folders.Trees;
 import roost.wire.RoostException;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.MemberRoute;
 import roost.wire.proto.SnapshotChunk;
 import roost.wire.rpc.Exchange;
 
@@ -19,10 +20,11 @@ record SnapshotSender(
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration INSTALL_TIMEOUT = Duration.ofMinutes(2);
 
-  void send(String member) throws IOException {
+  void send(MemberRoute route) throws IOException {
+    String member = route.getTo();
     Path outgoing = Files.createTempDirectory(scratch, "outgoing");
     trimmer.hold();
-    try (Exchange exchange = peers.openSnapshot(member, STALL_TIMEOUT)) {
+    try (Exchange exchange = peers.openSnapshot(route, STALL_TIMEOUT)) {
       Path checkpoint = outgoing.resolve("state");
       replica.store().checkpoint(checkpoint);
       for (Path file : Trees.list(checkpoint)) {

@@ -22,12 +22,14 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.admission.Ballot;
@@ -45,6 +47,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Peers peers;
   private final Standing standing;
   private final LogFolder files;
+  private final HistoryFile history;
   private final BooleanSupplier appending;
   private final Candidacy candidacy;
   private final SnapshotSender snapshots;
@@ -71,6 +74,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
       Peers peers,
       Standing standing,
       LogFolder files,
+      HistoryFile history,
       BooleanSupplier appending,
       Candidacy candidacy,
       SnapshotSender snapshots,
@@ -78,6 +82,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
     this.peers = peers;
     this.standing = standing;
     this.files = files;
+    this.history = history;
     this.appending = appending;
     this.candidacy = candidacy;
     this.snapshots = snapshots;
@@ -104,7 +109,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
       RaftServer.Division division, LeaderState state, FollowerInfo follower) {
     LeaderProof ofTerm = proof(division.getInfo().getCurrentTerm());
     FollowerLink link =
-        new FollowerLink(state, follower, ofTerm, peers, standing, snapshots.headway());
+        new FollowerLink(state, follower, ofTerm, peers, standing, history, snapshots.headway());
     return new Replicator(division, state, follower, ofTerm, link, snapshots);
   }
 
@@ -161,10 +166,22 @@ final class Transport implements ServerFactory, RaftServerRpc {
       throw new IOException("The vote of " + member + " is void: another member gave none");
     }
     if (!request.getPreVote()) {
+      beginHistory(request, ballot);
       standing.elected(request.getCandidateTerm(), ballot);
     }
     // Ratis would discount a voter with an empty log, but every log has now been compared.
     return reply.toBuilder().clearLastEntry().build();
+  }
+
+  private void beginHistory(RequestVoteRequestProto request, Ballot ballot) throws IOException {
+    DivisionInfo info = Objects.requireNonNull(server).getDivision(LogFolder.GROUP).getInfo();
+    if (info.getCurrentTerm() != request.getCandidateTerm()) {
+      throw new IOException("The votes for " + peers.self() + " came too late");
+    }
+    history.begin(
+        request.getCandidateTerm(),
+        Positions.toWire(TermIndex.valueOf(request.getCandidateLastEntry())),
+        ballot.electorate().size() < peers.names().size());
   }
 
   /**

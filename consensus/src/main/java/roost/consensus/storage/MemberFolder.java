@@ -21,7 +21,7 @@ import roost.wire.proto.ErrorCode;
  *
  * <pre>
  * format         the format version and the members' names
- * replica-N/     state/ (RocksDB) and raft/ (Ratis); only the highest N counts
+ * replica-N/     state/ (RocksDB), raft/ (Ratis) and history; only the highest N counts
  * scratch/       snapshots on their way in or out; emptied at every start
  * </pre>
  *
@@ -46,6 +46,10 @@ public final class MemberFolder implements AutoCloseable {
 
     public Path raft() {
       return path.resolve("raft");
+    }
+
+    public Path history() {
+      return path.resolve("history");
     }
   }
 

@@ -1,0 +1,99 @@
+package roost.consensus.admission;
+
+import java.util.Comparator;
+import java.util.List;
+import roost.wire.proto.Lineage;
+import roost.wire.proto.LogPosition;
+import roost.wire.proto.Start;
+
+/**
+ * The starts that a log has gone through, oldest first. Immutable.
+ *
+ * <p>A ballot may be held on old folders, and then uses terms and indexes that a lost history has
+ * used too. So its winner draws a mark, which stands for all entries after its last one, up to the
+ * next start. Under one mark Raft's own rules hold. See journal/untrusted-folders.md.
+ */
+public record History(List<Start> starts) {
+  /** That of a new folder, and of one from before there were marks. */
+  public static final History UNMARKED = new History(List.of());
+
+  private static final Comparator<LogPosition> ORDER =
+      Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
+
+  /** What may become of a member's log under a leader. */
+  public enum Fate {
+    /** The leader's history has all of it that can have been acknowledged. */
+    CONTINUED,
+    /** A recovery went on without its end. */
+    GIVEN_UP,
+    /** The same, but only if the leader has a quorum now, which shows that it came later. */
+    OUTLIVED,
+    /** It may hold acknowledged changes that the leader lacks, and that nobody gave up. */
+    RIVAL
+  }
+
+  public static History of(Lineage lineage) {
+    return new History(lineage.getStartsList());
+  }
+
+  public Lineage toWire() {
+    return Lineage.newBuilder().addAllStarts(starts).build();
+  }
+
+  /** Two histories with the same mark are the same. */
+  public long mark() {
+    return starts.isEmpty() ? 0 : starts.getLast().getMark();
+  }
+
+  /** The mark of the last recovery, or 0. */
+  public long lastRecovery() {
+    return new History(starts.stream().filter(Start::getRecovery).toList()).mark();
+  }
+
+  /** This history, begun anew after a log's last entry. */
+  public History then(long mark, LogPosition last, boolean recovery) {
+    Start start = Start.newBuilder().setMark(mark).setAfter(last).setRecovery(recovery).build();
+    return of(upTo(last).toWire().toBuilder().addStarts(start).build());
+  }
+
+  /** Whether the other history is this one as it once was. */
+  public boolean cameFrom(History earlier) {
+    return shared(earlier) == earlier.starts.size();
+  }
+
+  /** The fate of a log of this history, which ends at {@code last}. */
+  public Fate fateUnder(History leader, LogPosition last) {
+    History logged = upTo(last);
+    if (logged.mark() == leader.upTo(last).mark()) {
+      return Fate.CONTINUED;
+    }
+    int shared = logged.shared(leader);
+    List<Start> own = logged.starts.subList(shared, logged.starts.size());
+    List<Start> theirs = leader.starts.subList(shared, leader.starts.size());
+    if (theirs.isEmpty()) {
+      // The voters went on as before, so nothing was committed after this log's own start.
+      return Fate.OUTLIVED;
+    }
+    if (own.isEmpty() && theirs.getFirst().getRecovery()) {
+      return Fate.GIVEN_UP;
+    }
+    return theirs.getLast().getRecovery() && own.stream().noneMatch(Start::getRecovery)
+        ? Fate.OUTLIVED
+        : Fate.RIVAL;
+  }
+
+  /** Without the starts that a log which ends here has no entry of. */
+  History upTo(LogPosition last) {
+    return new History(
+        starts.stream().takeWhile(start -> ORDER.compare(start.getAfter(), last) < 0).toList());
+  }
+
+  private int shared(History other) {
+    int count = 0;
+    while (count < Math.min(starts.size(), other.starts.size())
+        && starts.get(count).equals(other.starts.get(count))) {
+      count++;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,81 @@
+package roost.consensus.raft;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import roost.consensus.admission.History;
+import roost.consensus.storage.MemberFolder;
+import roost.folders.Syncs;
+import roost.wire.proto.Lineage;
+import roost.wire.proto.LogPosition;
+import roost.wire.rpc.Nonces;
+
+/** A replica's {@link History}. A start is on disk before any of its entries. Thread-safe. */
+final class HistoryFile {
+  private final MemberFolder.ReplicaFolder folder;
+  private final Engine.Listener listener;
+  private volatile History history;
+  private long begunTerm = -1;
+
+  HistoryFile(MemberFolder.ReplicaFolder folder, Engine.Listener listener) throws IOException {
+    this.folder = folder;
+    this.listener = listener;
+    history = Files.exists(folder.history()) ? read(folder.history()) : History.UNMARKED;
+  }
+
+  History get() {
+    return history;
+  }
+
+  /** This member has won a term's ballot, with a log that ends at {@code last}. */
+  synchronized void begin(long term, LogPosition last, boolean recovery) throws IOException {
+    if (term > begunTerm) {
+      save(history.then(ByteBuffer.wrap(Nonces.next()).getLong() | 1, last, recovery));
+      begunTerm = term;
+    }
+  }
+
+  /** Takes up the history of a leader that continues this log, unless its term is over. */
+  synchronized void adopt(History leaders, long term) throws IOException {
+    if (term > begunTerm) {
+      save(leaders);
+    }
+  }
+
+  private void save(History next) throws IOException {
+    try {
+      write(folder, next);
+    } catch (IOException e) {
+      listener.failed(e);
+      throw e;
+    }
+    history = next;
+  }
+
+  static void write(MemberFolder.ReplicaFolder folder, History history) throws IOException {
+    byte[] body = history.toWire().toByteArray();
+    Syncs.replace(
+        folder.history(),
+        ByteBuffer.allocate(Integer.BYTES + body.length).putInt(checksum(body)).put(body).array());
+  }
+
+  private static History read(Path file) throws IOException {
+    byte[] stored = Files.readAllBytes(file);
+    if (stored.length >= Integer.BYTES) {
+      byte[] body = Arrays.copyOfRange(stored, Integer.BYTES, stored.length);
+      if (ByteBuffer.wrap(stored).getInt() == checksum(body)) {
+        return History.of(Lineage.parseFrom(body));
+      }
+    }
+    throw new IOException(file + " is damaged");
+  }
+
+  private static int checksum(byte[] body) {
+    CRC32C sum = new CRC32C();
+    sum.update(body);
+    return (int) sum.getValue();
+  }
+}
