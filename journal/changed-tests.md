@@ -120,3 +120,4 @@ Each was read, not run, by a model that had not written it, unless noted.
 | `TrashKeeperTest` | Expiry may be three minutes late. Its cases of wall clocks went with the wall clock |
 | `LogOptionsTest` | Slightly weaker: its old cases bypass the queue before the file |
 | `JobCourseTest` (the case of too many notes went with that limit), `GatherTest`, `PlannerTest`, the simulations' fixtures | Not yet checked |
+| `OperatorTest`: a contradicted member must now also leave the others serving, and two recoveries wait for a choice where the later one won. `DivergenceTest` went with the wall clock | Not yet checked |

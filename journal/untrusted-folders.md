@@ -39,6 +39,11 @@ the ballot, and the winner counts their acknowledgements for that term, so that 
 `roost meta recover` is the same ballot among those present. It first skips one to two million terms. Absent members can then share no
 term with the new history, so one that has applied abandoned entries sees the conflict and takes a snapshot.
 
+A ballot may be held on old folders, and then reuses terms and indexes. So its winner first saves a *start*: a random mark, and the position
+after which it counts. Each append names the leader's last mark. A member with another compares the two lists of starts before Ratis hears
+anything, and takes up the leader's only if both give its last entry the same mark. The list is a file, not an entry: Ratis logs a term's
+first entry itself, and a restarted member has not applied the end of its log. `History.fateUnder` has the rules for a member that differs.
+
 The price: a current folder is distrusted too. With one member down, restarting two more stops the service until an operator acts.
 
 ## Evidence

@@ -7,10 +7,11 @@ If the first had been given up within seconds, no node served.
 
 **Cause.** Each recovery skipped a random number of terms. Two that shared no folder started from the same term, so the earlier had the higher one half of the time.
 
-**Fix.** A recovery's term is at least the time, in microseconds. Nothing else can order two recoveries that share no folder.
+**A fix that failed.** A recovery's term was at least the time, in microseconds. The first still won if its node's clock was ahead.
 
-**What is left.** If the first recovery's leader has a clock that is ahead of the second's by more than the time between them, the first still wins. Logging each recovery, and stopping a node whose own the leader lacks, would make that loud. It was not built.
+**Fix.** Nothing can order two recoveries that share no folder, so Roost doesn't try. Each has a [mark](same-term-two-histories.md). Where both turn up, a full start waits for an operator's choice,
+and a node that meets the other's leader stops with its data.
 
-**Test.** `OperatorTest.ofRecoveriesThatShareNoFolderTheLastGoesOn`. Without the fix it passes by chance one time in six.
+**Tests.** `OperatorTest.aFullStartPicksNeitherOfTwoRecoveriesThatShareNoFolder`, and `HistoryTest`.
 
-**Cost.** Terms have 16 digits after a recovery.
+**Cost.** The folders of a recovery that was given up must be emptied by hand.

@@ -44,10 +44,6 @@ final class Membership {
     peers.check(request.getRoute());
     String name = known(request.getName());
     requireLoggedAddresses();
-    // Its positions would otherwise pass for those of this history.
-    if (request.getMark() != engine.history().mark()) {
-      throw new RoostException(ErrorCode.UNAVAILABLE, "it has not taken up the leader's history");
-    }
     // Otherwise the admission could reach another node of that name, which it must shut out.
     if (peers
         .status(name)
@@ -56,6 +52,10 @@ final class Membership {
       throw invalid(
           "the leader does not reach this node at %s. If %s has moved, run `roost meta replace`"
               .formatted(peers.address(name), name));
+    }
+    // Its positions would otherwise pass for those of this history.
+    if (request.getMark() != engine.history().mark()) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, "it has not taken up the leader's history");
     }
     return proposer.commit(MemberChange.newBuilder().setAdmit(request).build());
   }
