@@ -68,10 +68,15 @@ final class ProcessFamily {
       String[] fields = stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1);
       return (fields.length > SESSION_FIELD && fields[SESSION_FIELD].equals("" + leader.pid()))
           || inheritedTheMarker(pid)
-          || Files.isSameFile(Path.of("/proc", pid, "fd", "200"), marker);
+          || holdsTheMarker(pid);
     } catch (IOException e) {
       return false; // It has ended, is another user's, or has no such descriptor.
     }
+  }
+
+  /** By the link's text, since a stranger's file may be on a disk that hangs. */
+  private boolean holdsTheMarker(String pid) throws IOException {
+    return Files.readSymbolicLink(Path.of("/proc", pid, "fd", "200")).equals(marker);
   }
 
   private boolean inheritedTheMarker(String pid) throws IOException {

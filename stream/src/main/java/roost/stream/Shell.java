@@ -34,7 +34,7 @@ final class Shell {
     this.context = context;
     this.role = role;
     folder = context.workFolder().toAbsolutePath();
-    marker = Files.createFile(folder.resolve(".roost-" + role));
+    marker = Files.createFile(folder.resolve(".roost-" + role)).toRealPath();
     for (String name : context.referenceNames()) {
       if (!Files.exists(folder.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
         Files.createSymbolicLink(folder.resolve(name), context.reference(name).toAbsolutePath());

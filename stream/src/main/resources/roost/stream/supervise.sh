@@ -8,35 +8,36 @@ export ROOST_COMMAND_MARKER=$2
 shift 3
 
 # The kernel sends TERM when the runner dies.
-trap 'kill -KILL -- "-$!"; exit 143' TERM
+trap 'kill -KILL -- "-${roost_group:-$!}"; exit 143' TERM
 
 set -m # The command gets a process group of its own.
 # Shipped programs come first, but only for the command.
-PATH=$PWD:$PATH "$BASH" -c "eval \"\$1\"; shift; $roost_command" "$0" "$roost_watch" "$@" &
+PATH=$PWD:$PATH "$BASH" -c $'eval "$1"; shift\n'"$roost_command" "$0" "$roost_watch" "$@" &
+roost_group=$!
 set +m
-roost_input=$(readlink "/proc/$$/fd/0")
+roost_input=$(readlink "/proc/$$/fd/0") roost_output=$(readlink "/proc/$$/fd/1")
 exec <&-
-wait "$!" 2>/dev/null
+wait "$roost_group" 2>/dev/null
 status=$?
 
 # Looks at the processes that the command left. Sets `left` to all that shows their work, `writer` if
 # one can still write output, and `busy` if one is at work or is fed by a pipe of the command's.
 survey() {
-  local process descriptor stat io
+  local link target process stat io
   left='' writer='' busy=''
-  for process in /proc/[0-9]*; do
-    [[ $process != "/proc/$$" ]] || continue
-    [[ $process/fd/200 -ef $ROOST_COMMAND_MARKER || $process/fd/1 -ef /proc/$$/fd/1 ]] || continue
+  while read -r link _ target; do
+    process=${link%/fd/*}
+    [[ $process != "/proc/$$" && ($target == "$ROOST_COMMAND_MARKER" || $target == "$roost_output") ]] || continue
     read -r stat <"$process/stat"
     read -r -d '' io <"$process/io"
     left+="$stat $io"
     [[ ${stat##*) } == S* ]] || busy=1
-    for descriptor in "$process"/fd/*; do
-      [[ $descriptor -ef /proc/$$/fd/1 ]] || continue
-      writer=1
-      [[ ! -p $process/fd/0 || $(readlink "$process/fd/0") == "$roost_input" ]] || busy=1
-    done
-  done
+    [[ $(readlink "$process"/fd/*) == *"$roost_output"* ]] || continue
+    writer=1
+    target=$(readlink "$process/fd/0")
+    [[ $target == "$roost_input" || ! -p $process/fd/0 ]] || busy=1
+    # Only the links' text is read, since a stranger's file may be on a disk that hangs.
+  done < <(exec 200<&-; QUOTING_STYLE=literal exec stat --format=%N /proc/[0-9]*/fd/{1,200})
 } 2>/dev/null
 
 # Helpers such as `tee >(gzip)` may still be writing. Time counts only while Roost keeps up with them.
@@ -44,7 +45,7 @@ tenths=0 idle=0
 while ((status == 0)); do
   before=${left-}
   survey
-  [[ $left ]] || kill -0 -- "-$!" 2>/dev/null || break
+  [[ $left ]] || kill -0 -- "-$roost_group" 2>/dev/null || break
   if [[ $writer ]] && { read -r -t 0 <"/proc/$$/fd/1" || read -r -t 0 <"/proc/$$/fd/2"; }; then
     idle=0
   else
@@ -58,7 +59,7 @@ while ((status == 0)); do
   fi
   sleep 0.1
 done
-if kill -KILL -- "-$!" 2>/dev/null && ((status == 0)); then
+if kill -KILL -- "-$roost_group" 2>/dev/null && ((status == 0)); then
   echo "roost: killed the processes that the command left running" >&2
 fi
 read -r failed_stage <"$ROOST_COMMAND_MARKER"

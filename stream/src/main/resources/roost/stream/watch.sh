@@ -12,15 +12,19 @@ roost_fail() {
 roost_check_early_stages() {
   # An exit trap puts a command, and so this check, after a shell's last pipeline.
   if [[ $roost_shell == unsure$BASHPID ]]; then
-    [[ `trap -p EXIT` ]] || trap : EXIT
+    case `trap -p EXIT` in '' | "trap -- '' EXIT" | 'trap -- - EXIT') trap : EXIT ;; esac
   elif [[ $roost_shell != "$BASHPID" ]]; then
     trap : EXIT
-    # This one comes straight after a pipeline, also where no command follows it.
-    [[ $roost_substitutes ]] || trap 'roost_check_early_stages "${PIPESTATUS[@]}" "$_"' CHLD
   fi
-  if [[ ! $roost_substitutes && $BASH_COMMAND == *[\$\<\>]\(* ]]; then
-    roost_substitutes=1
+  # Only CHLD comes after the last pipeline of an eval or a piped case. It disturbs wait, and bash 5.2
+  # misreads a $(...) while it is due.
+  [[ $BASH_COMMAND != *[\$\<\>]\(* ]] || roost_substitutes=1
+  if [[ $roost_watches_children && ($roost_substitutes || $BASH_COMMAND == wait*) ]]; then
     trap - CHLD
+    roost_watches_children=
+  elif [[ ! $roost_substitutes && ($BASH_COMMAND == eval\ * || $BASH_COMMAND == case\ *) ]]; then
+    trap 'roost_check_early_stages "${PIPESTATUS[@]}" "$_"' CHLD
+    roost_watches_children=1
   fi
   # functrace would hand the command's own RETURN trap down to the functions that it calls.
   if [[ $BASH_COMMAND == trap\ *RETURN* ]]; then
@@ -42,14 +46,15 @@ roost_check_last_stage() {
   (($1 == 0 || $1 == 141)) || roost_fail "$1"
 }
 
-roost_shell=
-# Bash 5.2 misreads a $(...) while a CHLD trap is due.
-roost_substitutes=
+roost_shell='' roost_substitutes='' roost_watches_children=''
 [[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
+# A piped loop or if runs no exit trap, unless it stands in braces.
+shopt -s expand_aliases
+alias for='{ for' while='{ while' until='{ until' select='{ select' done='done; }' if='{ if' fi='fi; }'
 set -o errtrace -o functrace
 trap 'roost_check_last_stage "${PIPESTATUS[@]}" "$_"' ERR
 # A function's status replaces those of its last pipeline.
 trap 'roost_check_early_stages "${PIPESTATUS[@]}" "$_"' RETURN
 # The check is skipped where it has nothing to do, since a loop may run millions of commands.
-trap 'case ${PIPESTATUS[1]-}$BASHPID:${BASH_COMMAND/*\(*/t} in "$roost_shell":[!t]*) ;;
+trap 'case ${PIPESTATUS[1]-}$BASHPID:${BASH_COMMAND/*\(*/t} in "$roost_shell":[!tcew]* | "$roost_shell":echo*) ;;
   *) roost_check_early_stages "${PIPESTATUS[@]}" "$_" ;; esac' DEBUG

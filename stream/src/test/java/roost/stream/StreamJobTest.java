@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -166,6 +167,9 @@ class StreamJobTest {
         "for i in 1 2 3; do sleep 0.0$i & done; read n < <(sleep 0.1; echo 7); wait; echo $? $n",
         "echo 'echo $(seq 2) $(seq 3)' >script; seq 2 | cat; . ./script",
         "for i in 1 2 3; do sleep 0.0$i & done; seq 3 | cat; wait; echo $?",
+        "a=(if done); case done in if) ;; done) for done in ${a[@]}; do { echo $done; } done; esac",
+        "f() if true; then (echo in) fi; export -f f; bash -c f; set -e; for i in 1; do ! :; done; f",
+        "set -o posix; eval :; sleep 0.1 & sleep 0.5 & wait $!; echo $?",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
@@ -190,6 +194,10 @@ class StreamJobTest {
         "f() { false | cat; }; f",
         "f() { false | cat; }; x=$(f)",
         "for i in 1; do false | cat; done | sort",
+        "for i in $(seq 1); do false | cat; done | sort",
+        "if [ $((1 + 1)) = 2 ]; then false | cat; fi | sort",
+        "for i in $(seq 1); do false | cat; done & wait",
+        "case a in a) false | cat ;; esac | sort",
         "eval 'false | cat'",
         "f() { false | cat; }; f $(echo x)",
         "echo 'false | cat' >script; . ./script",
@@ -212,15 +220,16 @@ class StreamJobTest {
   }
 
   @Test
-  @KnownBug("a background process that sleeps for a second is taken for an idle daemon, and killed")
-  void theOutputOfASleepingBackgroundProcessIsHeard() throws IOException {
-    assertThat(task.map(mapOnly("{ sleep 5; echo late; } &"))).isEqualTo("late\n");
+  @KnownBug("no trap can follow an eval's last pipeline in a command that has a $(...)")
+  void aFailedStageAtTheEndOfAnEvalFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("eval $(echo false) '| cat'")))
+        .hasMessageContaining("status");
   }
 
   @Test
-  @KnownBug("no trap can follow a piped loop's last pipeline in a command that has a $(...)")
-  void aFailedStageAtTheEndOfAPipedLoopFailsTheAttempt() {
-    assertThatThrownBy(() -> task.map(mapOnly("for i in $(seq 1); do false | cat; done | sort")))
+  @KnownBug("bash calls no ERR trap inside a function, loop or group whose status is tested")
+  void aFailedLastStageInATestedFunctionFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("f() { seq 3 | false; true; }; f || exit 1")))
         .hasMessageContaining("status");
   }
 
@@ -328,6 +337,27 @@ class StreamJobTest {
     assertThatThrownBy(run::get).hasCauseInstanceOf(InterruptedIOException.class);
     awaitGone(task.status);
     assertThat(task.log).anyMatch(line -> line.contains(mapper) && line.contains("/in/a"));
+  }
+
+  @Test
+  void aStrangersFileOnAHungDiskHoldsNothingUp(@TempDir Path disk) throws Exception {
+    String hang =
+        """
+        mkdir real hung; bindfs -f -o attr_timeout=0 real hung & daemon=$!
+        until mountpoint -q hung; do kill -0 $daemon || exit; sleep 0.1; done
+        exec 200>hung/file; kill -STOP $daemon; echo hangs; read -r; kill -KILL $daemon
+        """;
+    Process stranger =
+        new ProcessBuilder("unshare", "--mount", "bash", "-c", hang)
+            .directory(disk.toFile())
+            .start();
+    try {
+      assumeTrue("hangs".equals(stranger.inputReader().readLine()), "It takes root and FUSE");
+      assertThat(task.map(mapOnly("wc -l"))).isEqualTo("500000\n");
+    } finally {
+      stranger.getOutputStream().close();
+      stranger.waitFor();
+    }
   }
 
   /** A killed orphan may stay a zombie, which has no command. */
