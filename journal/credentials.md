@@ -22,6 +22,8 @@ authenticates both ends. So client files stay two lines, and an operator can giv
 `MUTATE` carries every kind of log command, from `rm` to registering a worker, so a role for each method was not enough. Ending a job is
 both: an analyst may cancel, but `SUCCEEDED` would publish half an output. Both checks are made in `RpcServer`, before any handler.
 
+A task's credential was at first one for each run of a worker. It is now [bound to its job](bugs/task-credential-outlived-its-job.md).
+
 ## Confinement
 
 | Option | Outcome |

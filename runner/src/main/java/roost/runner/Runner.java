@@ -30,6 +30,7 @@ import roost.wire.proto.RunnerJob;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
+import roost.wire.rpc.Rpc;
 
 /**
  * A runner's session with its worker. One thread takes orders, each attempt has a thread, and one
@@ -41,30 +42,31 @@ final class Runner {
   private static final Duration FOREVER = Duration.ofDays(365);
 
   private final long id;
-  private final Machine machine;
+  private final Host host;
   private final Runnable halt;
   private final JobClasses classes;
   private final Map<Long, RunningJob> jobs = new HashMap<>();
+  private final Map<Long, Machine> machinesByJob = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
   private final Map<Long, Attempt> preparing = new ConcurrentHashMap<>();
   private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
 
   private record Ending(AttemptEnded event, boolean outOfMemory) {}
 
-  Runner(long id, Machine machine, Runnable halt) {
+  Runner(long id, Host host, Runnable halt) {
     this.id = id;
-    this.machine = machine;
+    this.host = host;
     this.halt = halt;
     List<Path> places =
-        machine.folder().disks().stream().map(disk -> WorkerFolder.runnerJar(disk, id)).toList();
+        host.folder().disks().stream().map(disk -> WorkerFolder.runnerJar(disk, id)).toList();
     classes = new JobClasses(Room.inTurn(places, id));
   }
 
   /** Takes orders until the session breaks. */
   void serve(Runnable warmUp) throws IOException {
     RunnerAttach attach = RunnerAttach.newBuilder().setRunner(id).build();
-    try (Exchange session =
-        machine.rpc().open(machine.workerAddress(), RunnerMethods.ATTACH, attach, FOREVER)) {
+    try (Rpc rpc = host.rpcOfSession();
+        Exchange session = rpc.open(host.address(), RunnerMethods.ATTACH, attach, FOREVER)) {
       Thread.ofPlatform().daemon().name("reporter").start(() -> report(session));
       Thread warming = Thread.ofPlatform().daemon().name("warm-up").start(warmUp);
       while (true) {
@@ -99,6 +101,7 @@ final class Runner {
         attempts.values().stream()
             .filter(attempt -> attempt.id().getJob() == order.getForgetJob())
             .forEach(Attempt::kill);
+        Optional.ofNullable(machinesByJob.remove(order.getForgetJob())).ifPresent(Machine::close);
       }
       case KIND_NOT_SET -> {}
     }
@@ -107,12 +110,19 @@ final class Runner {
   private void setUp(RunnerJob setup) {
     jobs.computeIfAbsent(setup.getJob().getId(), _ -> new RunningJob(setup, classes::load))
         .update(setup);
+    machinesByJob.computeIfAbsent(setup.getJob().getId(), _ -> host.machineFor(setup));
+  }
+
+  private Attempt newAttempt(Launch launch) {
+    long job = launch.getAttempt().getJob();
+    return new Attempt(
+        Objects.requireNonNull(machinesByJob.get(job), "An order came before its job"),
+        Objects.requireNonNull(jobs.get(job)),
+        launch);
   }
 
   private void start(Launch launch) {
-    RunningJob job = jobs.get(launch.getAttempt().getJob());
-    Attempt attempt =
-        new Attempt(machine, Objects.requireNonNull(job, "A run came before its job"), launch);
+    Attempt attempt = newAttempt(launch);
     attempts.put(attempt.id(), attempt);
     Thread.ofPlatform()
         .daemon()
@@ -128,9 +138,8 @@ final class Runner {
 
   /** Nobody hears how it ends: a task that needs the same values would fail in the same way. */
   private void prepare(long id) {
-    RunningJob job = Objects.requireNonNull(jobs.get(id), "An order came before its job");
     AttemptId.Builder check = AttemptId.newBuilder().setJob(id).setPhase(Phase.SAMPLE);
-    Attempt attempt = new Attempt(machine, job, Launch.newBuilder().setAttempt(check).build());
+    Attempt attempt = newAttempt(Launch.newBuilder().setAttempt(check).build());
     preparing.put(id, attempt);
     Thread.ofPlatform()
         .daemon()

@@ -3,21 +3,12 @@ package roost.runner;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import roost.client.RoostClient;
-import roost.folders.WorkerFolder;
 import roost.runner.attempt.LogTail;
-import roost.runner.attempt.Machine;
-import roost.throttle.Throttle;
-import roost.wire.MetaClient;
-import roost.wire.access.Credential;
-import roost.wire.access.Tls;
 import roost.wire.proto.RunnerConfig;
-import roost.wire.rpc.Rpc;
 
 /** The process that a worker starts to run attempts. It lives until its standard input closes. */
 public final class RunnerMain {
@@ -47,7 +38,7 @@ public final class RunnerMain {
     Thread.ofPlatform().daemon().name("lifeline").start(() -> haltAfter(lifeline));
 
     var stderr = System.err;
-    Runner runner = new Runner(config.getRunner(), machine(config), () -> halt(3));
+    Runner runner = new Runner(config.getRunner(), Host.of(config), () -> halt(3));
     LogTail.captureStandardStreams();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -58,20 +49,6 @@ public final class RunnerMain {
                   killDescendants();
                 }));
     runner.serve(warmUp);
-  }
-
-  private static Machine machine(RunnerConfig config) throws IOException {
-    WorkerFolder folder = new WorkerFolder(config.getDisksList().stream().map(Path::of).toList());
-    String uplink = config.getUplinkFile();
-    Throttle throttle =
-        Throttle.open(
-            Path.of(config.getBudgetFile()),
-            folder.disks(),
-            uplink.isEmpty() ? null : Path.of(uplink));
-    Rpc rpc = new Rpc(Credential.parse(config.getSecret()), Tls.of(config.getTls()));
-    MetaClient meta = new MetaClient(rpc, config.getMetaAddressesList());
-    RoostClient client = RoostClient.onWorker(meta, config.getWorker(), folder, throttle);
-    return new Machine(client, meta, config.getWorker().getAddress(), folder);
   }
 
   private static void haltAfter(InputStream lifeline) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,7 @@ import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.JobHome;
 import roost.shuffle.home.Lots;
+import roost.shuffle.kept.KeptSearch;
 import roost.shuffle.kept.KeptShuffle;
 import roost.shuffle.kept.NotesRelay;
 import roost.shuffle.source.JobLog;
@@ -21,10 +23,13 @@ import roost.shuffle.source.JobSource;
 import roost.shuffle.source.Shelf;
 import roost.shuffle.streams.Pulse;
 import roost.shuffle.streams.Uplink;
+import roost.wire.JobTrust;
 import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FindKept;
+import roost.wire.proto.FoundKept;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.MapOutputs;
@@ -100,7 +105,7 @@ public final class JobShuffle implements AutoCloseable {
     Lots notices = new Lots(scratch, services.memory());
     KeptShuffle kept =
         layout.isKept()
-            ? services.kept().acquire(job.getSpec().getKeptForm(), job.getBoundaries().getKept())
+            ? services.kept().acquire(JobTrust.keptForm(job), job.getBoundaries().getKept())
             : null;
     JobSource source =
         kept == null
@@ -199,6 +204,21 @@ public final class JobShuffle implements AutoCloseable {
               .formatted(services.self().getName(), services.mostMaps(), setup.getMaps()));
     }
     parts().source.put(output, runner);
+  }
+
+  /** A task chooses neither the shuffle, nor the addresses that this worker calls. */
+  FoundKept findKept(FindKept request) {
+    JobSetup known = setup;
+    Set<String> wanted =
+        request.getSourcesList().stream().map(WorkerInfo::getName).collect(Collectors.toSet());
+    FindKept.Builder own =
+        request.toBuilder()
+            .setShuffle(known.getJob().getBoundaries().getKept().getId())
+            .clearSources();
+    known.getMappersList().stream()
+        .filter(mapper -> wanted.contains(mapper.getName()))
+        .forEach(own::addSources);
+    return KeptSearch.ask(services.rpc(), own.build());
   }
 
   void readNotes(ReadNotes request, Exchange runner) throws RoostException {

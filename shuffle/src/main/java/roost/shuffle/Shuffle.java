@@ -15,7 +15,6 @@ import roost.shuffle.files.PlatformThreads;
 import roost.shuffle.files.ShuffleFolder;
 import roost.shuffle.home.HomeMemory;
 import roost.shuffle.home.Puller;
-import roost.shuffle.kept.KeptSearch;
 import roost.shuffle.kept.KeptShuffles;
 import roost.shuffle.kept.Mirrors;
 import roost.shuffle.kept.Sweeper;
@@ -119,7 +118,7 @@ public final class Shuffle implements Closeable {
   public void serveOn(RpcServer server) {
     server.stream(RunnerMethods.PUT_MAP_OUTPUT, this::put);
     server.stream(RunnerMethods.READ_PARTITION, (request, runner) -> read(request, runner, true));
-    server.handle(RunnerMethods.FIND_KEPT, request -> KeptSearch.ask(services.rpc(), request));
+    server.handle(RunnerMethods.FIND_KEPT, request -> job(request.getJob()).findKept(request));
     server.stream(RunnerMethods.READ_NOTES, this::readNotes);
     server.stream(ShuffleMethods.PULL, this::answerPull);
     server.stream(ShuffleMethods.READ_SECTION, (request, peer) -> read(request, peer, false));

@@ -251,6 +251,7 @@ class KeptShuffleTest {
       job.kill(cluster.worker(2));
       cluster.worker(1).start();
       cluster.worker(2).start();
+      job.setUp();
       assertThat(job.mapKept(0, source, files, KeptShuffleTest::pairs)).containsExactly(40);
       job.kill(source);
       source.start();

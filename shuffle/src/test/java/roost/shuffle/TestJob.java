@@ -117,7 +117,9 @@ final class TestJob implements AutoCloseable {
           .filter(p -> homes[p].equals(worker))
           .forEach(home::addPartitions);
     }
-    live.forEach(worker -> shuffles.get(worker).setUp(setup.build()));
+    live.stream()
+        .filter(shuffles::containsKey)
+        .forEach(worker -> shuffles.get(worker).setUp(setup.build()));
   }
 
   void kill(Worker worker) throws IOException {
@@ -157,7 +159,7 @@ final class TestJob implements AutoCloseable {
   /** Adopts the files that live workers have kept, and returns the others, which it has mapped. */
   List<Integer> mapKept(int map, Worker worker, List<Integer> files, IntFunction<List<Pair>> mapper)
       throws IOException {
-    FindKept.Builder find = FindKept.newBuilder().setShuffle(7);
+    FindKept.Builder find = FindKept.newBuilder().setJob(record.getId());
     BlockRanges ranges = new BlockRanges();
     files.forEach(file -> ranges.add(TestCluster.BLOCK, (long) file * TestCluster.FILE_BYTES));
     find.addAllRanges(ranges.toList());

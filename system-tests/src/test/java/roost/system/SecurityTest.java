@@ -32,18 +32,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.ClientConfig;
+import roost.runner.imports.ImportJob;
+import roost.scan.ScanJob;
 import roost.system.TestCluster.Outcome;
 import roost.testing.KnownBug;
+import roost.wire.Frames;
+import roost.wire.JobTrust;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.access.Role;
 import roost.wire.access.Security;
 import roost.wire.methods.MetaMethods;
+import roost.wire.methods.SchedulerMethods;
+import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.EndJob;
+import roost.wire.proto.Entry;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FindInputFile;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
+import roost.wire.proto.NotesRequest;
+import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.StatRequest;
 import roost.wire.rpc.Addresses;
@@ -98,7 +110,12 @@ class SecurityTest {
     String key = ann.secret().substring("analyst:ann:".length());
     String gone = cluster.config("gone.conf").secret();
     for (String secret :
-        List.of(gone, gone.replace("gone", "back"), key, "admin:" + key, "task:x:" + key)) {
+        List.of(
+            gone,
+            gone.replace("gone", "back"),
+            key,
+            "admin:" + key,
+            "task:1:0123456789abcdef:ann:" + key)) {
       try (Rpc rpc = new Rpc(secret)) {
         for (String node : List.of(cluster.metas.getFirst(), cluster.workers.getFirst())) {
           assertThatThrownBy(
@@ -113,7 +130,7 @@ class SecurityTest {
   void everyMethodAboveACallersRoleIsRefused() throws Exception {
     Map<Role, ClientConfig> callers =
         Map.of(
-            Role.TASK, asATask(),
+            Role.TASK, asATask(1, "ann"),
             Role.ANALYST, cluster.config("ann.conf"),
             Role.ADMIN, cluster.config("admin.conf"));
     for (Map.Entry<Role, ClientConfig> caller : callers.entrySet()) {
@@ -216,31 +233,74 @@ class SecurityTest {
   }
 
   @Test
-  @KnownBug("a task's credential is tied to no job, and never expires")
-  void aTasksCredentialReadsNothingWhileNoJobOfItsRuns() throws IOException {
-    try (Rpc rpc = asATask().rpc()) {
+  void aTasksCredentialReadsNothingOnceItsJobHasEnded() throws IOException {
+    long job = startSlowJob("ann");
+    try (Rpc rpc = asATask(job, "ann").rpc()) {
       var stat = StatRequest.newBuilder().setPath("/kept/text").build();
+      Entry file = new MetaClient(rpc, cluster.metas).call(MetaMethods.STAT, stat).getEntry();
+      Extent extent = file.getData().getExtents(0);
+      ReadRequest read =
+          ReadRequest.newBuilder()
+              .setBlock(extent.getBlock())
+              .setOffset(extent.getOffset())
+              .setStoredLength(Frames.HEADER_BYTES + TEXT.length())
+              .build();
+      for (String worker : cluster.workers) {
+        assertThat(read(rpc, worker, read)).endsWith(TEXT);
+      }
 
-      assertThatThrownBy(() -> new MetaClient(rpc, cluster.metas).call(MetaMethods.STAT, stat))
-          .isInstanceOf(RoostException.class);
+      assertThat(as("ann", "job", "cancel", job).exitCode()).isZero();
+
+      for (String meta : cluster.metas) {
+        assertThatThrownBy(() -> new MetaClient(rpc, List.of(meta)).call(MetaMethods.STAT, stat))
+            .hasMessageContaining("has ended");
+      }
+      for (String worker : cluster.workers) {
+        assertThatThrownBy(() -> read(rpc, worker, read)).hasMessageContaining("has ended");
+      }
     }
   }
 
   @Test
-  @KnownBug("a task's credential acts for every running job")
-  void aTaskMakesNothingInTheNameOfAnotherJobsOwner() throws IOException {
-    String job =
-        as("ann", "stream", "--input=/kept", "--output=/slow", "--mapper=sleep 200", "--detach")
-            .out()
-            .strip();
-    try (Rpc rpc = asATask().rpc()) {
-      Command.Builder forged = Command.newBuilder();
-      forged.getCreateFilesBuilder().setJob(Long.parseLong(job)).addFolders("/forged");
+  void aTaskActsForNoOtherJob() throws IOException {
+    long anns = startSlowJob("ann");
+    long own = startSlowJob("analyst");
+    try (Rpc rpc = asATask(own, "first").rpc()) {
+      MetaClient meta = new MetaClient(rpc, cluster.metas);
+      Command.Builder create = Command.newBuilder();
+      create.getCreateFilesBuilder().setJob(anns).addFolders("/forged");
+      var notes = NotesRequest.newBuilder().setJob(anns).build();
+      var input = FindInputFile.newBuilder().setJob(anns).build();
 
-      assertThatThrownBy(() -> new MetaClient(rpc, cluster.metas).mutate(forged))
-          .isInstanceOf(RoostException.class);
+      assertThatThrownBy(() -> meta.mutate(create)).hasMessageContaining("acts for no other");
+      assertThatThrownBy(() -> meta.call(SchedulerMethods.READ_NOTES, notes))
+          .hasMessageContaining("acts for no other");
+      assertThatThrownBy(() -> meta.call(SchedulerMethods.FIND_INPUT_FILE, input))
+          .hasMessageContaining("acts for no other");
+
+      create.getCreateFilesBuilder().setJob(own);
+      meta.mutate(create);
+      var stat = StatRequest.newBuilder().setPath("/forged").build();
+      assertThat(meta.call(MetaMethods.STAT, stat).getEntry().getOwner()).isEqualTo("first");
     } finally {
-      as("ann", "job", "cancel", job);
+      as("admin", "job", "cancel", anns);
+      as("admin", "job", "cancel", own);
+    }
+  }
+
+  @Test
+  void twoAnalystsCodeNeverRunsInOneRunner() {
+    assertThat(runnersOfAJob("ann"))
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(runnersOfAJob("analyst"));
+  }
+
+  @Test
+  void theScanAndTheImportAreKnownAsRoostsOwn() {
+    for (Class<?> type : List.of(ScanJob.class, ImportJob.class)) {
+      JobRecord.Builder job = JobRecord.newBuilder();
+      job.getSpecBuilder().setJobClass(type.getName());
+      assertThat(JobTrust.runsOnlyRoostsCode(job.build())).isTrue();
     }
   }
 
@@ -306,7 +366,7 @@ class SecurityTest {
         seen.append(Files.readString(log, ISO_8859_1));
       }
     }
-    assertThat(seen).contains("TMPDIR").doesNotContainPattern("task:[-0-9a-f]+:");
+    assertThat(seen).contains("TMPDIR").doesNotContainPattern("task:\\d+:|runner:[-0-9a-f]+:");
     for (String file : List.of("node/node.conf", "admin.conf", "analyst.conf", "ann.conf")) {
       assertThat(seen).doesNotContain(cluster.config(file).secret().replaceAll(".*:", ""));
       assertThat(Files.getPosixFilePermissions(cluster.keys.resolve(file)))
@@ -316,10 +376,47 @@ class SecurityTest {
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
+  /** Each worker gets a reduce, and each runner has a namespace of processes. */
+  private static List<String> runnersOfAJob(String user) {
+    String output = "/out" + ++jobs;
+    String reducer = "--reducer=cat >/dev/null; readlink /proc/self/ns/pid";
+    Outcome job =
+        as(
+            user,
+            "stream",
+            "--input=/kept",
+            "--output",
+            output,
+            "--reduces=3",
+            "--mapper=cat; seq 100",
+            reducer);
+    assertThat(job.exitCode()).as(job.err()).isZero();
+    return as(user, "cat", output).out().lines().toList();
+  }
+
+  private static long startSlowJob(String user) {
+    String output = "--output=/out" + ++jobs;
+    return Long.parseLong(
+        as(user, "stream", "--input=/kept", output, "--mapper=sleep 200", "--detach")
+            .out()
+            .strip());
+  }
+
+  private static String read(Rpc rpc, String worker, ReadRequest request) throws IOException {
+    try (Exchange call = rpc.open(worker, StoreMethods.READ, request, TIMEOUT)) {
+      byte[] bytes = {};
+      while (bytes.length == 0) {
+        call.receive(ReadChunk.parser());
+        bytes = call.readPayload();
+      }
+      return new String(bytes, ISO_8859_1);
+    }
+  }
+
   /** As a worker gives it to its runners. */
-  private static ClientConfig asATask() throws IOException {
+  private static ClientConfig asATask(long job, String owner) throws IOException {
     ClientConfig node = cluster.config("node/node.conf");
-    return node.with(Security.of(node.secret()).taskCredential());
+    return node.with(Security.of(node.secret()).taskCredential(job, owner));
   }
 
   private static Outcome as(String user, Object... args) {

@@ -37,7 +37,8 @@ class TokensTest {
 
   @Test
   void aTaskCannotMakeOne() {
-    assertThat(Tokens.check(Tokens.issue(NODE.taskCredential(), Scope.PAGE, NOW), NODE, NOW))
+    assertThat(
+            Tokens.check(Tokens.issue(NODE.taskCredential(1, "ann"), Scope.PAGE, NOW), NODE, NOW))
         .isEmpty();
   }
 

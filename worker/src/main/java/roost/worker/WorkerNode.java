@@ -34,6 +34,7 @@ import roost.wire.proto.RunnerConfig;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
+import roost.worker.agent.JobAccess;
 import roost.worker.agent.SchedulerLink;
 import roost.worker.agent.TaskAgent;
 import roost.worker.runners.RunnerProcesses;
@@ -122,10 +123,7 @@ public final class WorkerNode implements AutoCloseable {
         new RunnerProcesses(
             config.confinement().around(config.runnerCommand(), folder),
             config.memory().runnersBytes(),
-            () ->
-                runnerConfig(config, self, folder, budgets).toBuilder()
-                    .addAllMetaAddresses(meta.members())
-                    .build(),
+            () -> runnerConfig(config, self, folder, budgets),
             server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
@@ -139,8 +137,10 @@ public final class WorkerNode implements AutoCloseable {
             cache,
             (file, locations, position, into) ->
                 readShared(client, file, locations, position, into),
+            new JobAccess(config.security(), meta),
             runners::start);
     parts.push(agent::close);
+    server.admitTasksBy(agent::runs);
 
     server.start();
     store.startReporting();
@@ -187,7 +187,7 @@ public final class WorkerNode implements AutoCloseable {
       WorkerConfig config, WorkerInfo self, WorkerFolder folder, SharedMemory budgets) {
     Path uplink = config.uplinkFile();
     return RunnerConfig.newBuilder()
-        .setSecret(config.security().taskCredential().secretText())
+        .setSecret(config.security().newRunnerCredential().secretText())
         .setTls(config.security().tls().on())
         .setWorker(self)
         .addAllDisks(folder.disks().stream().map(Path::toString).toList())

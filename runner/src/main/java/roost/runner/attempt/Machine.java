@@ -10,7 +10,7 @@ import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Method;
 import roost.wire.rpc.Rpc;
 
-/** How a runner's attempts reach their worker, its disk and the cluster. */
+/** How one job's attempts reach their worker, its disk and the cluster. */
 public record Machine(
     RoostClient client, MetaClient meta, String workerAddress, WorkerFolder folder) {
   /** The worker may hold a runner back for as long as its disk and its links need. */
@@ -23,5 +23,11 @@ public record Machine(
   public <Q extends Message> Exchange openShuffle(Method<Q, ?> method, Q request)
       throws RoostException {
     return rpc().open(workerAddress, method, request, SHUFFLE_PATIENCE);
+  }
+
+  /** For a job that has ended. */
+  public void close() {
+    client.close();
+    rpc().close();
   }
 }

@@ -120,7 +120,7 @@ public final class Adoption {
     cells.forEach(cell -> ranges.add(cell.block(), cell.offset()));
     FindKept request =
         FindKept.newBuilder()
-            .setShuffle(attempt.job().setup().getJob().getBoundaries().getKept().getId())
+            .setJob(attempt.id().getJob())
             .addAllRanges(ranges.toList())
             .addAllSources(attempt.launch().getKeptSourcesList())
             .build();

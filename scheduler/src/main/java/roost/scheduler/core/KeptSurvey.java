@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.PlannedTask;
+import roost.wire.JobTrust;
 import roost.wire.proto.FileStart;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.KeptAnswer;
@@ -70,7 +71,7 @@ final class KeptSurvey {
       KeptQuestion.Builder question =
           KeptQuestion.newBuilder()
               .setJob(job.getId())
-              .setForm(job.getSpec().getKeptForm())
+              .setForm(JobTrust.keptForm(job))
               .addAllProbes(probes);
       context.send(worker, SchedulerOrder.newBuilder().setKept(question));
     }

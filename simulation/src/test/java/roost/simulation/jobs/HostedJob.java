@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import roost.shuffle.home.PullPlan;
 import roost.simulation.world.RarePath;
+import roost.wire.JobTrust;
 import roost.wire.Layout;
 import roost.wire.proto.Attach;
 import roost.wire.proto.Empty;
@@ -48,7 +49,7 @@ final class HostedJob {
     return layout.getId() == 0
         ? null
         : agent.kept.computeIfAbsent(
-            layout.getId(), _ -> new Kept(setup.getJob().getSpec().getKeptForm(), layout));
+            layout.getId(), _ -> new Kept(JobTrust.keptForm(setup.getJob()), layout));
   }
 
   boolean has(String argument) {

@@ -14,20 +14,21 @@ import javax.crypto.spec.SecretKeySpec;
  *
  * <pre>
  * the cluster's secret ─┬─ admin ── analyst:NAME
- *                       └─ task:NAME
+ *                       ├─ task:JOB:ISSUER:OWNER
+ *                       └─ runner:NAME
  * </pre>
  *
  * As text, a credential is {@code IDENTITY:KEY}. Any other text is a cluster's secret.
  */
 public final class Credential {
-  public static final int MOST_IDENTITY_BYTES = 64;
+  public static final int MOST_IDENTITY_BYTES = 96;
   public static final int PROOF_BYTES = 32;
   private static final int MOST_NAME_BYTES = 48;
   private static final String ALGORITHM = "HmacSHA256";
   private static final String NODE = "node";
   private static final String ADMIN = "admin";
   private static final String ANALYST = "analyst:";
-  private static final String TASK = "task:";
+  private static final String RUNNER = "runner:";
 
   private final Role role;
   private final String identity;
@@ -52,7 +53,10 @@ public final class Credential {
     if (identity.startsWith(ANALYST) && isName(identity.substring(ANALYST.length()))) {
       return Role.ANALYST;
     }
-    if (identity.startsWith(TASK) && isName(identity.substring(TASK.length()))) {
+    if (identity.startsWith(RUNNER) && isName(identity.substring(RUNNER.length()))) {
+      return Role.STANDBY;
+    }
+    if (TaskIdentity.parse(identity).isPresent()) {
       return Role.TASK;
     }
     return identity.equals(ADMIN) ? Role.ADMIN : Role.NODE;
@@ -84,8 +88,8 @@ public final class Credential {
     return isName(name) || name.equals(ANALYST + ADMIN);
   }
 
-  static String task(String name) {
-    return TASK + name;
+  static String runner(String name) {
+    return RUNNER + name;
   }
 
   /** The credential of an identity, if it is this one or can be derived from it. */

@@ -1,6 +1,8 @@
 package roost.wire.access;
 
+import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -11,7 +13,7 @@ public final class Security {
   private final Credential secret;
   private final Tls tls;
   private final Set<String> withdrawn;
-  private final String ownTasks = Credential.task(UUID.randomUUID().toString());
+  private final String issuer = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
   /** {@code withdrawn} names the analysts whose credentials no longer count. */
   public Security(String secret, Tls tls, Collection<String> withdrawn) {
@@ -38,13 +40,24 @@ public final class Security {
     return tls;
   }
 
-  /** What this node's runners get. Only here, and until it restarts, does it count as RUNNER. */
-  public Credential taskCredential() {
-    return secret.issue(ownTasks).orElseThrow();
+  /** For a job's tasks on this node. Only here, and until it restarts, does it count as RUNNER. */
+  public Credential taskCredential(long job, String owner) {
+    return secret.issue(new TaskIdentity(job, issuer, owner).text()).orElseThrow();
   }
 
+  /** A new one each time, so that no runner can open another's session. */
+  public Credential newRunnerCredential() {
+    return secret.issue(Credential.runner(UUID.randomUUID().toString())).orElseThrow();
+  }
+
+  public boolean hasWithdrawnOwner(String owner) {
+    return withdrawn.stream().map(Credential::ownerName).anyMatch(owner::equals);
+  }
+
+  /** An analyst's tasks are withdrawn with her. */
   public boolean hasWithdrawn(String identity) {
-    return withdrawn.contains(identity);
+    return withdrawn.contains(identity)
+        || TaskIdentity.parse(identity).filter(task -> hasWithdrawnOwner(task.owner())).isPresent();
   }
 
   /** The credential that a caller must hold to pass for {@code identity}, if anyone may. */
@@ -55,6 +68,8 @@ public final class Security {
   /** A caller that has proved to hold {@code credential}. */
   public Caller callerWith(Credential credential) {
     String identity = credential.identity();
-    return new Caller(identity.equals(ownTasks) ? Role.RUNNER : credential.role(), identity);
+    boolean ownTask =
+        TaskIdentity.parse(identity).filter(task -> task.issuer().equals(issuer)).isPresent();
+    return new Caller(ownTask ? Role.RUNNER : credential.role(), identity);
   }
 }

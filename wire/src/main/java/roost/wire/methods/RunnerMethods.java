@@ -17,7 +17,7 @@ import roost.wire.rpc.Method;
 public final class RunnerMethods {
   /** A stream. */
   public static final Method<RunnerAttach, RunnerOrder> ATTACH =
-      new Method<>(70, Role.RUNNER, RunnerAttach::parser, RunnerOrder::parser);
+      new Method<>(70, Role.STANDBY, RunnerAttach::parser, RunnerOrder::parser);
 
   /** A stream. */
   public static final Method<PutMapOutput, Empty> PUT_MAP_OUTPUT =
@@ -27,7 +27,7 @@ public final class RunnerMethods {
   public static final Method<ReadPartition, SectionPiece> READ_PARTITION =
       new Method<>(72, Role.RUNNER, ReadPartition::parser, SectionPiece::parser);
 
-  /** The worker asks the request's sources. */
+  /** The worker asks the request's sources about the job's kept shuffle. */
   public static final Method<FindKept, FoundKept> FIND_KEPT =
       new Method<>(73, Role.RUNNER, FindKept::parser, FoundKept::parser);
 

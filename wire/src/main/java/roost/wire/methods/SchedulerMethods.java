@@ -8,9 +8,11 @@ import roost.wire.proto.FoundInputFile;
 import roost.wire.proto.JobList;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReportsRequest;
+import roost.wire.proto.JobStanding;
 import roost.wire.proto.JobStatusRequest;
 import roost.wire.proto.NotePage;
 import roost.wire.proto.NotesRequest;
+import roost.wire.proto.OwnedJob;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.rpc.Method;
 
@@ -39,6 +41,10 @@ public final class SchedulerMethods {
 
   public static final Method<NotesRequest, NotePage> READ_NOTES =
       new Method<>(46, Role.TASK, NotesRequest::parser, NotePage::parser);
+
+  /** Any member answers, with all that has been committed. No, if the owner was withdrawn. */
+  public static final Method<OwnedJob, JobStanding> JOB_STANDING =
+      new Method<>(49, Role.NODE, OwnedJob::parser, JobStanding::parser);
 
   private SchedulerMethods() {}
 }

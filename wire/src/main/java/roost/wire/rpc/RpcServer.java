@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Role;
 import roost.wire.access.Security;
+import roost.wire.access.TaskIdentity;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
@@ -46,6 +48,11 @@ public final class RpcServer implements AutoCloseable {
     void handle(Q request, Exchange exchange) throws IOException, InterruptedException;
   }
 
+  /** Says whether a task's job runs for that owner. It throws if that can't be known now. */
+  public interface JobCheck {
+    boolean runs(TaskIdentity task, Role role) throws IOException;
+  }
+
   private interface Service {
     void serve(Exchange exchange, Caller caller, Allowance.Share memory)
         throws IOException, InterruptedException;
@@ -56,6 +63,7 @@ public final class RpcServer implements AutoCloseable {
   private final Security security;
   private final Lobby lobby = new Lobby();
   private final Allowance allowance = new Allowance();
+  private final TaskGate tasks = new TaskGate();
   private final Port port;
   private final String address;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
@@ -88,6 +96,11 @@ public final class RpcServer implements AutoCloseable {
     return address;
   }
 
+  /** Each request of a task is put to this check. Without one, tasks are refused. */
+  public void admitTasksBy(JobCheck jobs) {
+    tasks.checkBy(jobs);
+  }
+
   public <Q extends Message, R extends Message> void handle(
       Method<Q, R> method, Handler<Q, R> handler) {
     handleWithCaller(method, (request, _) -> handler.handle(request));
@@ -101,11 +114,21 @@ public final class RpcServer implements AutoCloseable {
   }
 
   public <Q extends Message> void stream(Method<Q, ?> method, StreamHandler<Q> handler) {
+    streamWithCaller(method, _ -> handler);
+  }
+
+  public <Q extends Message> void streamWithCaller(
+      Method<Q, ?> method, Function<Caller, StreamHandler<Q>> handlers) {
     Service service =
         (call, caller, memory) -> {
           Q request = request(method, call, caller);
           memory.giveBack();
-          handler.handle(request, call);
+          tasks.streamBegan(call.link(), caller);
+          try {
+            handlers.apply(caller).handle(request, call);
+          } finally {
+            tasks.streamEnded(call.link());
+          }
         };
     add(new Route(method, service, true));
   }
@@ -147,8 +170,8 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** The one way to a handler, so no method goes unchecked. */
-  private static <Q extends Message> Q request(Method<Q, ?> method, Exchange call, Caller caller)
-      throws RoostException {
+  private <Q extends Message> Q request(Method<Q, ?> method, Exchange call, Caller caller)
+      throws IOException {
     if (!caller.role().covers(method.least())) {
       call.skipMessage();
       throw denied(caller.role(), method.least());
@@ -158,6 +181,7 @@ public final class RpcServer implements AutoCloseable {
     if (!caller.role().covers(needed)) {
       throw denied(caller.role(), needed);
     }
+    tasks.admit(caller, request);
     return request;
   }
 
@@ -171,6 +195,7 @@ public final class RpcServer implements AutoCloseable {
   public void start() {
     Thread.ofPlatform().daemon().name("rpc-accept").start(this::accept);
     Thread.ofPlatform().daemon().name("rpc-pings").start(() -> port.answerPings(security));
+    Thread.startVirtualThread(() -> tasks.watchStreams(port.calls()::isOpen));
   }
 
   private void accept() {

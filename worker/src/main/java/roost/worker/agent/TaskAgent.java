@@ -17,11 +17,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.folders.Trees;
 import roost.shuffle.Shuffle;
+import roost.wire.access.Role;
+import roost.wire.access.TaskIdentity;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.KeptQuestion;
 import roost.wire.proto.Launch;
@@ -29,6 +32,7 @@ import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerEvent;
 import roost.worker.agent.HostedJob.Staged;
 import roost.worker.runners.Outbox;
+import roost.worker.runners.RunnableJob;
 import roost.worker.runners.Runner;
 import roost.worker.runners.Supervisor;
 import roost.worker.staging.FileThreads;
@@ -48,6 +52,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private final Shuffle shuffle;
   private final StagingCache cache;
   private final SharedReader reader;
+  private final JobAccess access;
   private final Supervisor supervisor;
   private final Map<Long, HostedJob> jobs = new ConcurrentSkipListMap<>();
   private final List<HostedJob> toRemove = new ArrayList<>();
@@ -63,12 +68,14 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
+      JobAccess access,
       Function<Runner.Listener, Runner> runners) {
     this.identity = identity;
     this.tasksFolders = tasksFolders;
     this.shuffle = shuffle;
     this.cache = cache;
     this.reader = reader;
+    this.access = access;
     supervisor = new Supervisor(identity.getSlots(), () -> runners.apply(this), this::onEnded);
   }
 
@@ -174,16 +181,23 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   /** Admits the job if its files are here, and otherwise sees that they are on their way. */
   private void prepare(HostedJob job) {
+    JobRecord record = job.setup.getJob();
+    if (access.isWithdrawn(record)) {
+      supervisor.failUnstaged(
+          job.id, Blame.INPUT, "The job's owner, " + record.getOwner() + ", was withdrawn");
+      return;
+    }
     Staged staged = job.staged;
     if (staged != null) {
-      supervisor.admit(job.runnable(staged));
+      RunnableJob runnable = access.grant(job.runnable(staged));
+      supervisor.admit(runnable);
       if (job.reducesOn(identity.getWorker().getName())) {
-        supervisor.expect(job.runnable(staged));
+        supervisor.expect(runnable);
       }
       return;
     }
     if (job.stagedCode != null) {
-      supervisor.admitWithoutReferences(job.runnable(job.stagedCode));
+      supervisor.admitWithoutReferences(access.grant(job.runnable(job.stagedCode)));
     }
     if (!job.staging) {
       job.staging = true;
@@ -297,6 +311,11 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     }
     supervisor.tick();
     reporter.tick(jobs.values());
+  }
+
+  /** This worker's own tasks need no metadata node, so they work on through a failover. */
+  public boolean runs(TaskIdentity task, Role role) throws IOException {
+    return (role == Role.RUNNER && jobs.containsKey(task.job())) || access.runs(task);
   }
 
   public boolean hasJobs() {

@@ -6,7 +6,7 @@ import roost.wire.proto.RunnerJob;
  * A job whose files are staged.
  *
  * @param description each runner gets a folder of its own inside each scratch folder
- * @param code a hash of the job's jar, or {@link #BUILT_IN}
+ * @param code what it runs, and for whom unless that is {@link #BUILT_IN}. Equal ones share runners
  */
 public record RunnableJob(RunnerJob description, String code) {
   public static final String BUILT_IN = "";

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
+import roost.wire.access.Credential;
 import roost.wire.proto.RunnerConfig;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.WorkerEvent;
@@ -179,6 +181,10 @@ final class RunnerProcess implements Runner {
     } catch (IOException e) {
       LOG.debug("Runner {}'s output broke off: {}", id(), e.toString());
     }
+  }
+
+  boolean is(Caller caller) {
+    return caller.identity().equals(Credential.parse(config.getSecret()).identity());
   }
 
   /** Holds the runner's session. The runner does not outlive it. */

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
+import roost.wire.access.Caller;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RunnerAttach;
@@ -36,7 +37,8 @@ public final class RunnerProcesses implements AutoCloseable {
     this.command = command;
     this.memoryBytes = memoryBytes;
     this.templates = templates;
-    server.stream(RunnerMethods.ATTACH, this::attach);
+    server.streamWithCaller(
+        RunnerMethods.ATTACH, caller -> (request, session) -> attach(request, caller, session));
   }
 
   public Runner start(Runner.Listener listener) {
@@ -56,9 +58,9 @@ public final class RunnerProcesses implements AutoCloseable {
     return runner;
   }
 
-  private void attach(RunnerAttach request, Exchange session) throws RoostException {
+  private void attach(RunnerAttach request, Caller caller, Exchange session) throws RoostException {
     RunnerProcess runner = live.get(request.getRunner());
-    if (runner == null || runner.attached()) {
+    if (runner == null || runner.attached() || !runner.is(caller)) {
       throw new RoostException(
           ErrorCode.FENCED, "This worker is not waiting for runner " + request.getRunner());
     }

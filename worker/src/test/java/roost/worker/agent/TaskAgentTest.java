@@ -23,6 +23,11 @@ import roost.shuffle.Shuffle;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.access.Credential;
+import roost.wire.access.Role;
+import roost.wire.access.Security;
+import roost.wire.access.TaskIdentity;
+import roost.wire.access.Tls;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
@@ -34,6 +39,7 @@ import roost.wire.proto.FileData;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobSetup;
 import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobStanding;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
@@ -67,6 +73,7 @@ class TaskAgentTest {
   private final JobSpec.Builder spec = JobSpec.newBuilder();
   private volatile boolean referenceReadable = true;
   private String referenceName = "reference";
+  private String owner = "ann";
   private RpcServer paused;
   private RpcServer scheduler;
   private TaskAgent agent;
@@ -100,6 +107,9 @@ class TaskAgentTest {
                 Throttle.NONE),
             new StagingCache(List.of(folder), 0, Throttle.NONE, _ -> false),
             this::readReference,
+            new JobAccess(
+                new Security("secret", Tls.ON, List.of("gone")),
+                new MetaClient(rpc, List.of(scheduler.address()))),
             _ -> runner);
     link = new SchedulerLink(rpc, List.of(paused.address(), scheduler.address()), agent);
     accept(3);
@@ -255,6 +265,31 @@ class TaskAgentTest {
   }
 
   @Test
+  void aWithdrawnAnalystsJobFailsAndRunsNothing() throws Exception {
+    owner = "gone";
+    setUpAndLaunch(0);
+
+    assertThat(ended().getFailure())
+        .matches(f -> f.getBlame() == Blame.INPUT && f.getMessage().contains("withdrawn"));
+    assertThat(runnerOrders).isEmpty();
+  }
+
+  @Test
+  void itsOwnTasksAreServedWithoutAMetadataNodeAndOnlyWhileTheJobIsHere() throws Exception {
+    setUpAndLaunch(0);
+    String secret = runnerOrder(RunnerOrder::hasJob).getJob().getSecret();
+    TaskIdentity task = TaskIdentity.parse(Credential.parse(secret).identity()).orElseThrow();
+    assertThat(task).matches(each -> each.job() == JOB && each.owner().equals("ann"));
+    assertThat(agent.runs(task, Role.RUNNER)).isTrue();
+
+    order(SchedulerOrder.newBuilder().setForgetJob(JOB));
+    runnerOrder(RunnerOrder::hasForgetJob);
+    scheduler.handle(SchedulerMethods.JOB_STANDING, _ -> JobStanding.getDefaultInstance());
+
+    assertThat(agent.runs(task, Role.RUNNER)).isFalse();
+  }
+
+  @Test
   void aKeptPipelinesMapRunsWhileItsReferenceCannotBeRead() throws Exception {
     referenceReadable = false;
     spec.setKeptForm("form").addReferences("/reference");
@@ -304,7 +339,7 @@ class TaskAgentTest {
 
   private void setUpAndLaunch(int... tasks) {
     JobSetup.Builder setup = JobSetup.newBuilder();
-    setup.getJobBuilder().setSpec(spec);
+    setup.getJobBuilder().setSpec(spec).setOwner(owner);
     var reference = setup.getJobBuilder().setId(JOB).addStagedBuilder().setPath(referenceName);
     reference.getDataBuilder().setSize(REFERENCE_BYTES);
     order(SchedulerOrder.newBuilder().setSetup(setup));
