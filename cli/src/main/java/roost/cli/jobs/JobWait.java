@@ -1,6 +1,8 @@
 package roost.cli.jobs;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import roost.cli.Main;
 import roost.cli.ProgressLine;
@@ -14,24 +16,13 @@ import roost.wire.proto.JobState;
 
 /** Follows a job to its end, and tells the user how it went. */
 final class JobWait {
+  private static final Duration PAUSE_IN_AN_OUTAGE = Duration.ofSeconds(1);
+
   private JobWait() {}
 
   /** Returns the exit code. */
   static int follow(JobClient jobs, long id, boolean json) throws IOException {
-    JobRecord job;
-    AtomicReference<String> progress = new AtomicReference<>("Job " + id);
-    try (var _ = ProgressLine.start(progress::get)) {
-      job = jobs.await(id, running -> progress.set(JobText.progress(running)));
-    } catch (RoostException e) {
-      if (e.code() != ErrorCode.UNAVAILABLE) {
-        throw e;
-      }
-      throw new RoostException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "Lost sight of job %d, which goes on when it can: see 'roost job wait %d'. %s"
-              .formatted(id, id, e.getMessage()),
-          e);
-    }
+    JobRecord job = awaitEnd(jobs, id);
     if (json) {
       System.out.println(JobJson.of(job));
     }
@@ -41,6 +32,30 @@ final class JobWait {
     }
     boolean lostRace = job.getReport().getErrorCode() == ErrorCode.ALREADY_EXISTS;
     return lostRace ? Main.exitCode(ErrorCode.ALREADY_EXISTS) : 1;
+  }
+
+  /** A job outlives any outage of the metadata nodes, so the wait does too. */
+  private static JobRecord awaitEnd(JobClient jobs, long id) throws IOException {
+    String outage = "Still waiting for job %d, which goes on when it can".formatted(id);
+    AtomicReference<String> progress = new AtomicReference<>("Job " + id);
+    try (ProgressLine line = ProgressLine.start(progress::get)) {
+      while (true) {
+        try {
+          return jobs.await(id, running -> progress.set(JobText.progress(running)));
+        } catch (RoostException e) {
+          if (e.code() != ErrorCode.UNAVAILABLE) {
+            throw e;
+          }
+          if (!progress.getAndSet(outage).equals(outage)) {
+            line.println(Terminal.printable(outage + ". " + e.getMessage()));
+          }
+          Thread.sleep(PAUSE_IN_AN_OUTAGE);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for job " + id);
+    }
   }
 
   private static boolean isFlawedImport(JobRecord job) {
