@@ -1,5 +1,6 @@
 package roost.worker.runners;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,6 +42,10 @@ public final class Supervisor {
 
   private static final class Attempt {
     final Launch launch;
+
+    /** Lower is older. */
+    final long turn;
+
     @Nullable Runner runner;
     boolean alone;
     int starts;
@@ -50,8 +55,9 @@ public final class Supervisor {
     /** Set once it has been told to stop. */
     @Nullable AttemptFailure verdict;
 
-    Attempt(Launch launch) {
+    Attempt(Launch launch, long turn) {
       this.launch = launch;
+      this.turn = turn;
     }
 
     AttemptId id() {
@@ -69,6 +75,11 @@ public final class Supervisor {
   private final Map<Long, RunnableJob> runnable = new HashMap<>();
   private final Set<Long> lackingReferences = new HashSet<>();
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+
+  /** By job, the earliest turn that it lost to another runner. Its next attempt takes that. */
+  private final Map<Long, Long> lostTurns = new HashMap<>();
+
+  private long turns;
   private boolean overMemory;
 
   public Supervisor(int slots, Supplier<Runner> starter, Consumer<AttemptEnded> ends) {
@@ -102,7 +113,11 @@ public final class Supervisor {
   }
 
   public void launch(Launch launch) {
-    attempts.putIfAbsent(launch.getAttempt(), new Attempt(launch));
+    attempts.computeIfAbsent(
+        launch.getAttempt(),
+        id ->
+            new Attempt(
+                launch, Objects.requireNonNullElse(lostTurns.remove(id.getJob()), turns++)));
     startWhatFits();
   }
 
@@ -122,6 +137,7 @@ public final class Supervisor {
   public void forget(long job) {
     runnable.remove(job);
     lackingReferences.remove(job);
+    lostTurns.remove(job);
     select(attempt -> attempt.job() == job)
         .forEach(attempt -> stop(attempt, Blame.CLUSTER, "The job has ended"));
     pool.forget(job);
@@ -196,10 +212,14 @@ public final class Supervisor {
 
   /**
    * Stops the youngest attempt while they all take too much, first outside the oldest one's runner.
-   * The oldest goes on, so every job ends. See journal/memory.md.
+   * The oldest goes on, and a job that gives way keeps its turn, so each gets on. See
+   * journal/memory.md.
    */
   private void keepWithinMemory() {
-    List<Attempt> running = select(attempt -> attempt.runner != null);
+    List<Attempt> running =
+        select(attempt -> attempt.runner != null).stream()
+            .sorted(Comparator.comparingLong(attempt -> attempt.turn))
+            .toList();
     boolean wasOver = overMemory;
     overMemory =
         running.stream()
@@ -215,8 +235,12 @@ public final class Supervisor {
           running.stream()
               .filter(each -> !Objects.equals(each.runner, running.getFirst().runner))
               .toList();
+      Attempt youngest = (elsewhere.isEmpty() ? running : elsewhere).getLast();
+      if (!elsewhere.isEmpty()) {
+        lostTurns.merge(youngest.job(), youngest.turn, Math::min);
+      }
       stop(
-          (elsewhere.isEmpty() ? running : elsewhere).getLast(),
+          youngest,
           Blame.CLUSTER,
           "The worker's tasks together took more than its --memory allows, so this one gave way");
     } else if (wasOver && !overMemory) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
@@ -231,7 +230,6 @@ class SupervisorTest {
   }
 
   @Test
-  @KnownBug("A runner that fills --memory keeps another jar's tasks out for its job's whole phase")
   void anotherJarGetsItsTurnBetweenTheTasksOfARunnerThatFillsTheMemory() {
     admit(1, "jar1");
     admit(2, "jar2");
