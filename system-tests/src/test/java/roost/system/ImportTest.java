@@ -90,6 +90,18 @@ class ImportTest {
   }
 
   @Test
+  void theTargetIsMadeOnlyIfTheWorkersSeeTheSource() throws IOException {
+    // Each process has its own working folder, and only the command's has this one.
+    TestCluster.Outcome unseen = cluster.roost("import", "/proc/self/cwd/src", "/unseen");
+    assertThat(unseen.err()).contains("Mount it on every worker");
+    assertThat(cluster.roost("ls", "/unseen").exitCode()).isEqualTo(3);
+
+    file("withdrawn", 1);
+    cluster.ok("import", source, "/all-excluded", "--exclude=withdrawn");
+    assertThat(cluster.ok("ls", "/all-excluded").out()).isEmpty();
+  }
+
+  @Test
   void aFileThatCameByPutIsReportedOnceItIsRewrittenAtTheSameSize() throws IOException {
     Instant now = Instant.now();
     for (String name : List.of("same", "corrected")) {

@@ -75,12 +75,8 @@ public final class ImportCommand implements Callable<Integer> {
         throw Workers.noneLive();
       }
       var order = new ImportJob.Order(root, target, workers, exclusions);
-      if (order.passesChecksHere()) {
-        client.makeFolder(target);
-      } else {
-        // The workers decide. Their first file makes the folder, so a failure leaves none.
-        new Namespace(client.meta()).folderAt(target);
-      }
+      // Refuses a file in the way. The workers make the folder, once they have seen the source.
+      new Namespace(client.meta()).folderAt(target);
       JobSpec.Builder spec =
           JobSpec.newBuilder()
               .setName(NAME)

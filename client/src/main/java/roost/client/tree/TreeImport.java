@@ -45,6 +45,7 @@ public final class TreeImport {
     void add(int share, ImportEntry entry) throws IOException;
   }
 
+  private final Namespace namespace;
   private final Unstored unstored;
   private final Workers workers;
   private final BlockWriter writer;
@@ -62,6 +63,7 @@ public final class TreeImport {
       Path source,
       String path,
       Progress progress) {
+    this.namespace = namespace;
     this.workers = workers;
     this.writer = writer;
     this.source = source;
@@ -88,6 +90,14 @@ public final class TreeImport {
           }
         }
       }
+    }
+  }
+
+  /** For an import with nothing to copy. Otherwise its first file makes the folder. */
+  public void makeTarget(long job) throws IOException {
+    if (namespace.folderAt(path) == null) {
+      CreateFiles.Builder create = CreateFiles.newBuilder().addFolders(path).setJob(job);
+      namespace.meta().mutate(Command.newBuilder().setCreateFiles(create));
     }
   }
 

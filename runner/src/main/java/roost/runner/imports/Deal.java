@@ -19,6 +19,7 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
   private long newFiles;
   private long newBytes;
   private int nextForProblems;
+  private volatile boolean dealtAny;
 
   Deal(ImportJob.Order order, Attempt attempt) {
     this.order = order;
@@ -40,6 +41,9 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
           order.checkExclusions();
           importer.deal(
               order.reduces(), order.excluded(), (share, entry) -> hand(share, entry, out));
+          if (!dealtAny) {
+            importer.makeTarget(attempt.id().getJob());
+          }
         });
     context.count(ImportJob.FILES_FOUND, progress.filesFound());
     context.count(ImportJob.FILES_NEW, newFiles);
@@ -51,6 +55,7 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
       throws IOException {
     int reducer = share % order.workers() * ImportJob.SHARES_PER_WORKER + share / order.workers();
     out.emitTo(reducer, key, new Finding.Missing(entry));
+    dealtAny = true;
     newFiles += entry.folder() ? 0 : 1;
     newBytes += entry.size();
   }

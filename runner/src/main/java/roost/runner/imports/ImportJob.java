@@ -54,17 +54,6 @@ public final class ImportJob implements Job {
       return SHARES_PER_WORKER * workers;
     }
 
-    /** Whether this machine, which need not mount the source, sees it as the tasks must. */
-    public boolean passesChecksHere() {
-      try {
-        checkMounted();
-        checkExclusions();
-        return true;
-      } catch (IOException e) {
-        return false;
-      }
-    }
-
     /** An empty mount point would pass for a source with nothing new. */
     void checkMounted() throws IOException {
       if (Files.isDirectory(source)) {
