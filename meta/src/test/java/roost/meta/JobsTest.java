@@ -15,12 +15,12 @@ import static roost.wire.proto.Phase.REDUCE;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
 import roost.meta.tables.Table;
-import roost.testing.KnownBug;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.Command;
@@ -187,7 +187,6 @@ class JobsTest {
   }
 
   @Test
-  @KnownBug("The leader holds every running job's arguments, and nothing bounds their sum")
   void runningJobsArgumentsAreBoundedTogether() {
     JobSpec.Builder spec = spec().addArgs("x".repeat(8 << 20));
     assertRefused(
@@ -198,6 +197,34 @@ class JobsTest {
             log.submit(spec);
           }
         });
+  }
+
+  @Test
+  void smallJobsPassLargeOnesAndAnEndMakesRoom() throws IOException {
+    JobSpec.Builder large = spec().addAllArgs(Collections.nCopies(800_000, ""));
+    long first = log.submit(large).getId();
+    assertRefused(ErrorCode.UNAVAILABLE, "when one ends", () -> log.submit(large));
+    log.submit(spec());
+
+    log.cancel(first);
+    log.submit(large);
+    assertRefused(
+        INVALID, "arguments", () -> log.submit(large.addAllArgs(large.build().getArgsList())));
+  }
+
+  @Test
+  void largeResultsAreSweptAFewAtATime() throws IOException {
+    long job = log.submit(spec()).getId();
+    ByteString note = ByteString.copyFrom(new byte[1 << 20]);
+    for (int task = 0; task < 40; task++) {
+      record(job, result(MAP, task, 1, "part-" + task).toBuilder().setNote(note).build());
+    }
+    log.cancel(job);
+
+    log.run(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setReap(2000)));
+    assertThat(resultsOf(job).size()).isBetween(1, 39);
+    log.reap(2000);
+    assertThat(resultsOf(job)).isEmpty();
   }
 
   @Test

@@ -57,10 +57,16 @@ public final class JobOptions {
   @Mixin Submission submission = new Submission();
 
   private double reduceCost;
+  private int filesPerReduce;
 
   /** How many times as long as simple ones the job's reduces take, so that it gets more. */
   public void setReduceCost(double reduceCost) {
     this.reduceCost = reduceCost;
+  }
+
+  /** How many files each of the job's reduces writes, so that it doesn't get too many. */
+  public void setFilesPerReduce(int filesPerReduce) {
+    this.filesPerReduce = filesPerReduce;
   }
 
   /** The job's output path. */
@@ -124,6 +130,7 @@ public final class JobOptions {
             .setHasFinisher(pipeline.finisher() != null)
             .setHasGatherer(pipeline.gatherer() != null)
             .setReduceCost(reduceCost)
+            .setFilesPerReduce(filesPerReduce)
             .setTaskTimeoutSeconds(atLeast(0, taskTimeoutSeconds, "--task-timeout"));
     if (!inputs.isEmpty()) {
       spec.setInput(inputs.getFirst()).addAllMoreInputs(inputs.subList(1, inputs.size()));

@@ -1,6 +1,7 @@
 package roost.cli.jobs;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +15,10 @@ import picocli.CommandLine.Option;
 import roost.client.RoostClient;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
+import roost.scan.rows.Limits;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
+import roost.scan.table.TableWidth;
 
 @Command(
     name = "scan",
@@ -26,9 +29,6 @@ import roost.scan.table.TableOptions.ZeroOneTwo;
       "    --pheno-name HEIGHT --covar-name AGE,SEX --output /results/height"
     })
 public final class ScanCommand implements Callable<Integer> {
-  /** A guess for --all-phenotypes, whose number is known only once the table has been read. */
-  private static final int MANY_PHENOTYPES = 100;
-
   @Mixin JobOptions job = new JobOptions();
 
   @Option(
@@ -111,8 +111,10 @@ public final class ScanCommand implements Callable<Integer> {
     }
     try (RoostClient client = job.connection.open()) {
       new ScanInputs(client, job.inputs).check(options.excluded());
+      int tested = allPhenotypes ? mostPhenotypesInTable(client) : phenotypes.size();
+      job.setReduceCost(1 + (tested - 1) / 4.0);
+      job.setFilesPerReduce(options.filters().writesPoints() ? 2 * tested : tested);
     }
-    job.setReduceCost(1 + ((allPhenotypes ? MANY_PHENOTYPES : phenotypes.size()) - 1) / 4.0);
     int exitCode =
         job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);
     if (exitCode == 0 && plotFolder != null) {
@@ -121,6 +123,15 @@ public final class ScanCommand implements Callable<Integer> {
       }
     }
     return exitCode;
+  }
+
+  private int mostPhenotypesInTable(RoostClient client) {
+    try (InputStream in = client.open(table)) {
+      return Math.min(TableWidth.valueColumns(table, in), Limits.MAX_PHENOTYPES);
+    } catch (IOException e) {
+      // The job reads the table too, and says what is wrong with it.
+      return Limits.MAX_PHENOTYPES;
+    }
   }
 
   private void checkUsage() {

@@ -37,6 +37,13 @@ public final class Jobs {
   public static final int MOST_RUNNING = 1000;
   public static final int KEPT_ENDED = 1000;
 
+  /** The leader and each worker hold the running jobs' records. Small ones pass this bound. */
+  private static final long MOST_RECORD_BYTES = 64 << 20;
+
+  private static final long SMALL_RECORD_BYTES = 16 << 10;
+  private static final long HEAP_BYTES_FOR_AN_ARGUMENT = 48;
+  private static final long MOST_SWEPT_BYTES = 16 << 20;
+
   private final Transaction store;
   private final long currentEpoch;
   private final long index;
@@ -68,6 +75,15 @@ public final class Jobs {
     if (!spec.getOutput().isEmpty()) {
       names.requireFree(FilePath.parseNew(spec.getOutput()));
     }
+    JobRecord.Builder job =
+        JobRecord.newBuilder()
+            .setId(index)
+            .setOwner(actor.owner())
+            .setSpec(spec)
+            .addAllStaged(staged)
+            .setSubmittedMillis(timeMillis);
+    long recordBytes = actor.legacy() ? 0 : heapBytes(job.build());
+    requireMemory(recordBytes, jobs);
     blocks.commit(request.getAttachmentsList());
     save(
         jobs.toBuilder()
@@ -75,16 +91,30 @@ public final class Jobs {
                 RunningJob.newBuilder()
                     .setId(index)
                     .setOwner(actor.owner())
+                    .setRecordBytes(recordBytes)
                     .setFolder(names.newHiddenFolder())
                     .setPins(!spec.getInput().isEmpty() || spec.getReferencesCount() > 0)
                     .addAllPaths(actor.format() == 1 ? List.of() : Pins.pathsOf(spec))));
-    return save(
-        JobRecord.newBuilder()
-            .setId(index)
-            .setOwner(actor.owner())
-            .setSpec(spec)
-            .addAllStaged(staged)
-            .setSubmittedMillis(timeMillis));
+    return save(job);
+  }
+
+  private static long heapBytes(JobRecord job) {
+    return job.getSerializedSize() + HEAP_BYTES_FOR_AN_ARGUMENT * job.getSpec().getArgsCount();
+  }
+
+  private static void requireMemory(long bytes, JobIndex jobs) throws RoostException {
+    long taken = jobs.getRunningList().stream().mapToLong(RunningJob::getRecordBytes).sum();
+    if (bytes > SMALL_RECORD_BYTES && taken + bytes > MOST_RECORD_BYTES) {
+      boolean fitsAlone = bytes <= MOST_RECORD_BYTES;
+      throw new RoostException(
+          fitsAlone ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID,
+          "Running jobs' arguments may take %,d KiB of memory together. They take %,d, and this job's need %,d. %s"
+              .formatted(
+                  MOST_RECORD_BYTES >> 10,
+                  taken >> 10,
+                  bytes >> 10,
+                  fitsAlone ? "Submit it when one ends" : "Give it fewer"));
+    }
   }
 
   private void requireInputs(JobSpec spec) throws RoostException {
@@ -219,7 +249,7 @@ public final class Jobs {
 
   /** Deletes up to {@code budget} task results of ended jobs. */
   public void sweep(int budget) {
-    Results.sweep(store, budget);
+    Results.sweep(store, budget, actor.legacy() ? Long.MAX_VALUE : MOST_SWEPT_BYTES);
   }
 
   private void publish(RunningJob running, JobRecord.Builder job) throws RoostException {

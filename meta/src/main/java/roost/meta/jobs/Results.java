@@ -1,5 +1,7 @@
 package roost.meta.jobs;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,6 +18,7 @@ import roost.meta.namespace.FilePath;
 import roost.meta.namespace.Namespace;
 import roost.meta.stored.JobIndex;
 import roost.meta.stored.Leftovers;
+import roost.meta.stored.ResultDigest;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Fifo;
 import roost.meta.tables.Table;
@@ -49,6 +52,9 @@ final class Results {
       return 0 <= number && number < tasks;
     }
   }
+
+  private static final Parser<ResultDigest> DIGEST_ALONE =
+      DiscardUnknownFieldsParser.wrap(ResultDigest.parser());
 
   private static final Task FINISHER = new Task(Phase.FINISH_VALUE, 0);
   private static final Task GATHERER = new Task(Phase.GATHER_VALUE, 0);
@@ -111,7 +117,7 @@ final class Results {
           planned += task.isAmong(tasks) ? 1 : 0;
           stray += task.isAmong(tasks) ? 0 : 1;
           if (last == Phase.REDUCE) {
-            digests.add(Values.parse(TaskResult.parser(), results.value()).getDigest());
+            digests.add(Values.parse(DIGEST_ALONE, results.value()).getDigest());
           }
         }
       }
@@ -139,18 +145,19 @@ final class Results {
     withdraw(GATHERER);
   }
 
-  /** Deletes up to {@code budget} results of ended jobs. */
-  static void sweep(Transaction store, int budget) {
+  /** Deletes up to {@code budget} results of ended jobs, and about {@code bytes} at most. */
+  static void sweep(Transaction store, int budget, long bytes) {
     Leftovers leftovers = LEFTOVERS.first(store);
-    while (leftovers != null && budget > 0) {
+    while (leftovers != null && budget > 0 && bytes > 0) {
       List<byte[]> keys = new ArrayList<>();
       try (View.Cursor cursor = Table.RESULTS.scan(store, leftovers.getJob(), new byte[0])) {
-        while (keys.size() < budget && cursor.next()) {
+        while (keys.size() < budget && bytes > 0 && cursor.next()) {
           keys.add(cursor.key());
+          bytes -= cursor.value().length;
         }
       }
       keys.forEach(store::delete);
-      if (keys.size() < budget) {
+      if (keys.size() < budget && bytes > 0) {
         LEFTOVERS.removeFirst(store);
       }
       budget -= keys.size() + 1;

@@ -8,7 +8,7 @@ import roost.scan.table.Table;
 
 /** What a study needs of the heap at least, and the refusal of one that might not fit. */
 public final class Limits {
-  private static final int MAX_PHENOTYPES = 10_000;
+  public static final int MAX_PHENOTYPES = 10_000;
 
   /** What a reducer needs for a fit on all samples, which takes the most. */
   private static final int TASK_BYTES_PER_SAMPLE = 128;

@@ -26,6 +26,11 @@ public final class Planner {
   private static final int MOST_MAPS = 1_000_000;
   private static final int MOST_REDUCES = 100_000;
 
+  /** Each output file is a name that passes through the log. See journal/default-reduces.md. */
+  private static final int MOST_OUTPUT_FILES = 100_000_000;
+
+  private static final int MOST_OUTPUT_FILES_BY_DEFAULT = 20_000_000;
+
   private static final int MAPS_PER_GROUP = 3;
   private static final long SMALLEST_MAP = 4 << 20;
 
@@ -75,6 +80,7 @@ public final class Planner {
     JobSpec spec = job.getSpec();
     checkRange("maps", spec.hasMaps() ? spec.getMaps() : 1, 1, MOST_MAPS);
     checkRange("reduces", spec.getReduces(), 0, MOST_REDUCES);
+    checkOutputFiles(spec);
     // Many plans are kept at once, but few are made at once.
     Spool tasks = new Spool(scratch, memoryBytes / 8);
     if (spec.getInput().isEmpty()) {
@@ -106,9 +112,7 @@ public final class Planner {
     int[] counts =
         apportion(buckets, spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost));
     int reduces =
-        spec.hasReduces()
-            ? spec.getReduces()
-            : defaultReduces(input.groups(), bytes, spec.getReduceCost());
+        spec.hasReduces() ? spec.getReduces() : defaultReduces(input.groups(), bytes, spec);
     Sampler sampler =
         needsBoundaries(job, reduces) ? new Sampler(spec.getSplittable(), bytes, reduces) : null;
 
@@ -154,12 +158,31 @@ public final class Planner {
     return Math.clamp(cost / SMALLEST_MAP, 1, wanted);
   }
 
-  private static int defaultReduces(int groups, long bytes, double reduceCost) {
-    double cost = reduceCost > 1 ? reduceCost : 1;
+  private static int defaultReduces(int groups, long bytes, JobSpec spec) {
+    double cost = spec.getReduceCost() > 1 ? spec.getReduceCost() : 1;
     double wanted =
         Math.max(groups / GROUPS_PER_REDUCE, FEWEST_REDUCES)
             * Math.min(Math.sqrt(cost), MOST_REDUCES_FOR_COST);
-    return (int) Math.clamp(bytes * cost / SMALLEST_REDUCE, 1, Math.min(wanted, MOST_REDUCES));
+    int most = reducesThatWrite(MOST_OUTPUT_FILES_BY_DEFAULT, spec);
+    return (int) Math.clamp(bytes * cost / SMALLEST_REDUCE, 1, Math.min(wanted, most));
+  }
+
+  private static int reducesThatWrite(int files, JobSpec spec) {
+    return Math.clamp(files / Math.max(1, spec.getFilesPerReduce()), 1, MOST_REDUCES);
+  }
+
+  private static void checkOutputFiles(JobSpec spec) throws RoostException {
+    int most = reducesThatWrite(MOST_OUTPUT_FILES, spec);
+    if (spec.getReduces() > most) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "%,d reduces would write %,d files, and a job may write %,d. Give --reduces %d or fewer, or leave it out."
+              .formatted(
+                  spec.getReduces(),
+                  (long) spec.getReduces() * spec.getFilesPerReduce(),
+                  MOST_OUTPUT_FILES,
+                  most));
+    }
   }
 
   /** Gives each further task to the bucket whose tasks are the longest so far. */

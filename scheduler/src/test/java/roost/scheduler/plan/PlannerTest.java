@@ -194,6 +194,27 @@ class PlannerTest {
         .allMatch(List::isEmpty);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 9600", "10000, 2000", "20000, 1000"})
+  void theDefaultReducesOf600WorkersWriteABoundedNumberOfFiles(int filesEach, int reduces) {
+    List<NamedFile> files =
+        IntStream.range(0, 4800)
+            .mapToObj(i -> file("/in/" + i, extent(1 + i, 1, 0, 100 * MIB)))
+            .toList();
+
+    assertThat(plan(spec().setReduceCost(250).setFilesPerReduce(filesEach), files).reduces())
+        .isEqualTo(reduces);
+  }
+
+  @Test
+  void reducesThatWouldWriteTooManyFilesAreRefused() {
+    JobSpec.Builder spec = spec().setFilesPerReduce(10_000);
+    assertThat(plan(spec.setReduces(10_000), List.of()).reduces()).isEqualTo(10_000);
+    assertThatThrownBy(() -> plan(spec.setReduces(10_001), List.of()))
+        .hasMessageContaining("100,010,000 files")
+        .hasMessageContaining("--reduces 10000 or fewer");
+  }
+
   @Test
   void tooManyTasksAreRefused() {
     assertThatThrownBy(() -> plan(spec().setMaps(1_000_001), List.of()))

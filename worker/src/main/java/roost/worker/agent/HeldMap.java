@@ -15,6 +15,15 @@ import roost.wire.proto.TaskResult;
  * compressed, since thousands of maps may each have a thousand.
  */
 record HeldMap(TaskResult listed, ByteString compressed) {
+  private static final long FIXED_HEAP_BYTES = 400;
+  private static final long HEAP_BYTES_FOR_A_PARSED_BYTE = 5;
+
+  /** An estimate. */
+  long heapBytes() {
+    long parsed = listed.getAbridged() ? 0 : listed.getSerializedSize();
+    return FIXED_HEAP_BYTES + HEAP_BYTES_FOR_A_PARSED_BYTE * parsed + compressed.size();
+  }
+
   static HeldMap whole(TaskResult result) {
     return new HeldMap(result, ByteString.EMPTY);
   }

@@ -32,6 +32,7 @@ public final class Outcomes {
 
   private final Map<AttemptId, HeldMap> heldMaps = new LinkedHashMap<>();
   private long unabridgedBytes;
+  private long heldMapsBytes;
 
   /** Those that no session has been given. */
   private final Map<AttemptId, AttemptEnded> unsent = new LinkedHashMap<>();
@@ -48,6 +49,14 @@ public final class Outcomes {
 
   /** Notes an end. {@code shuffled} says that its output is held by the shuffle. */
   public void add(AttemptEnded end, boolean shuffled) {
+    add(end, shuffled, Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, but a map's record is kept only if it fits in {@code roomBytes}. A map without one is
+   * missing from the next attach, and so may run again.
+   */
+  void add(AttemptEnded end, boolean shuffled, long roomBytes) {
     // Nothing reads the note of a map that has reduces.
     AttemptEnded ended =
         shuffled && end.hasResult()
@@ -62,9 +71,12 @@ public final class Outcomes {
     if (shuffled) {
       TaskResult held = result.toBuilder().setUsage(ended.getUsage()).build();
       unabridgedBytes += held.getSerializedSize();
-      heldMaps.put(
-          ended.getAttempt(),
-          unabridgedBytes > MOST_UNABRIDGED_BYTES ? HeldMap.abridged(held) : HeldMap.whole(held));
+      HeldMap map =
+          unabridgedBytes > MOST_UNABRIDGED_BYTES ? HeldMap.abridged(held) : HeldMap.whole(held);
+      if (map.heapBytes() <= roomBytes) {
+        heldMaps.put(ended.getAttempt(), map);
+        heldMapsBytes += map.heapBytes();
+      }
     }
     if (!shuffled || result.getFilesCount() > 0) {
       // The usage is left out, so as to count once.
@@ -75,6 +87,11 @@ public final class Outcomes {
         keepSecondsByBlock.put(extent.getBlock(), KEEP_BLOCKS_SECONDS);
       }
     }
+  }
+
+  /** About what its maps' records take of the heap. */
+  long heldMapsBytes() {
+    return heldMapsBytes;
   }
 
   /** The attempt's result is in the log, or can never count. */

@@ -14,7 +14,12 @@ import roost.worker.runners.Outbox;
  * their jobs, and other events are dropped. Guarded by the agent's lock, except for {@link #send}.
  */
 final class Reporter {
+  private static final long MOST_FOR_HELD_MAPS = Runtime.getRuntime().maxMemory() / 8;
+
   private volatile @Nullable Outbox<WorkerEvent> session;
+
+  /** Of all jobs. Those that are forgotten count until the next tick. */
+  private long heldMapsBytes;
 
   /** Starts with all that the last scheduler may have missed. */
   void attach(Outbox<WorkerEvent> newSession, Collection<HostedJob> jobs) {
@@ -45,8 +50,10 @@ final class Reporter {
       send(WorkerEvent.newBuilder().setEnded(ended.toBuilder().clearResult()).build());
       return;
     }
-    job.outcomes.add(
-        ended, ended.getAttempt().getPhase() == Phase.MAP && job.setup.getReduces() > 0);
+    boolean shuffled = ended.getAttempt().getPhase() == Phase.MAP && job.setup.getReduces() > 0;
+    long before = job.outcomes.heldMapsBytes();
+    job.outcomes.add(ended, shuffled, MOST_FOR_HELD_MAPS - heldMapsBytes);
+    heldMapsBytes += job.outcomes.heldMapsBytes() - before;
     if (session != null) {
       // First, since this end may be the job's last.
       usage(job);
@@ -65,6 +72,7 @@ final class Reporter {
 
   /** Call once a second. */
   void tick(Collection<HostedJob> jobs) {
+    heldMapsBytes = jobs.stream().mapToLong(job -> job.outcomes.heldMapsBytes()).sum();
     if (session != null) {
       for (HostedJob job : jobs) {
         usage(job);

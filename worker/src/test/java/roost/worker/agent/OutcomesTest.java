@@ -3,7 +3,9 @@ package roost.worker.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.Attach;
 import roost.wire.proto.AttemptEnded;
@@ -33,6 +35,26 @@ class OutcomesTest {
     assertThat(deliverAll())
         .hasSize(10)
         .allMatch(end -> end.getResult().getCounters(0).equals(counter));
+  }
+
+  @Test
+  void aMapWhoseRecordFindsNoRoomIsReportedOnceAndNotHeld() {
+    Random random = new Random(1);
+    long budget = 1 << 20;
+    for (int task = 0; task < 30; task++) {
+      byte[] name = new byte[100_000];
+      random.nextBytes(name);
+      Counter counter = Counter.newBuilder().setName(HexFormat.of().formatHex(name)).build();
+      AttemptEnded end = ended(task, TaskResult.newBuilder().addCounters(counter));
+      outcomes.add(end, true, budget - outcomes.heldMapsBytes());
+    }
+    assertThat(deliverAll()).hasSize(30);
+
+    Attach.Builder attach = Attach.newBuilder();
+    outcomes.describe(attach, _ -> true);
+
+    assertThat(attach.getHeldMapsCount()).isBetween(5, 10);
+    assertThat(attach.getRunningList()).isEmpty();
   }
 
   @Test
