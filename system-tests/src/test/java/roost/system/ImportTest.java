@@ -156,7 +156,7 @@ class ImportTest {
       file("d" + i % 4 + "/f" + i, 300_000 + i);
     }
     String first = cluster.ok("import", source, "/big", "--detach").out().strip();
-    while (!cluster.ok("ls", "-R", "/big").out().contains("/f")) {
+    while (!cluster.roost("ls", "-R", "/big").out().contains("/f")) {
       assertThat(cluster.ok("job", "status", first, "--json").json().get("error").getAsString())
           .isEmpty();
     }

@@ -118,11 +118,15 @@ final class ImportUser {
   }
 
   private Result cancelMidway(long id, String folder) throws IOException, InterruptedException {
-    for (int look = 0; look < 500 && session.files(folder).isEmpty(); look++) {
+    for (int look = 0; look < 500 && !hasFiles(folder); look++) {
       Thread.sleep(10);
     }
     jobs.cancel(id);
     return Result.OK;
+  }
+
+  private boolean hasFiles(String folder) throws IOException {
+    return session.client().exists(folder) && !session.files(folder).isEmpty();
   }
 
   private static Result outcome(JobRecord job, boolean cancelled) {
