@@ -251,6 +251,21 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void aWriteAsksOnceMoreWhenTheLeadersFiguresAreFresh() throws IOException {
+    for (FakeWorker worker : cluster.workers) {
+      worker.full = true;
+      worker.refusal = "Only 2 machines have space";
+    }
+    cluster.meta.makeRoom =
+        () -> {
+          cluster.workers.forEach(worker -> worker.refusal = null);
+          return false;
+        };
+    write(client, "/f", bytes(1_000_000));
+    assertThat(read(client, "/f")).isEqualTo(bytes(1_000_000));
+  }
+
+  @Test
   void aSourceThatFailsSavesNothing() throws IOException {
     InputStream broken = InputStream.nullInputStream();
     broken.close();

@@ -22,6 +22,7 @@ import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.Namespace;
 import roost.meta.namespace.Reaper;
 import roost.meta.namespace.TrashClock;
+import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.Tree;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
@@ -194,6 +195,9 @@ public final class MetaState implements StateMachine {
                     groups.forgetWorker(name, incarnation, upkeep.getKeepMounts()));
         new Reaper(store, blocks::free, upkeep.getReap()).reap(new JobRecords(store).pinning());
         TrashClock.advance(store, upkeep.getTrashMillis());
+        if (upkeep.hasTrashGiving()) {
+          TrashGiving.set(store, upkeep.getTrashGiving());
+        }
         jobs.sweep(upkeep.getReap());
         new FolderTotals(store, index).count(upkeep.getCount());
       }

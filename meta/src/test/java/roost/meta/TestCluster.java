@@ -52,6 +52,7 @@ final class TestCluster {
     long gainedBytes;
     long keptInUseBytes;
     long freeBytes = 1L << 40;
+    long freeAgeMillis;
 
     /** Without one it has no share, so nothing is rebalanced. */
     long capacityBytes;
@@ -174,6 +175,7 @@ final class TestCluster {
             .setWorker(worker.name)
             .setIncarnation(log.incarnation(worker.name))
             .setFreeBytes(worker.freeBytes)
+            .setFreeAgeMillis(worker.freeAgeMillis)
             .setKeptInUseBytes(worker.keptInUseBytes)
             .setHung(worker.hung)
             .setCapacityBytes(worker.capacityBytes)

@@ -9,13 +9,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
-import roost.testing.KnownBug;
+import roost.scheduler.core.Room;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -144,7 +145,6 @@ class TrashKeeperTest {
   }
 
   @Test
-  @KnownBug("A shuffle stops at a sixteenth of a small disk, before the trash gives way")
   void spaceIsShortWhereAShuffleFindsNoRoom() throws IOException {
     TestCluster cluster = new TestCluster(2, 3, 1);
     for (TestCluster.Worker worker : cluster.workers.values()) {
@@ -152,7 +152,62 @@ class TrashKeeperTest {
       worker.freeBytes = worker.capacityBytes / 16;
     }
     cluster.run(2);
-    assertThat(cluster.leader.shortage().bytes()).isPositive();
+    assertThat(cluster.leader.shortage().bytes()).isZero();
+    assertThat(cluster.leader.shortageOfJob(1).bytes()).isEqualTo((6 * 16L << 30) / 10 / 3);
+    assertThat(cluster.leader.shortageOfJob(30L << 30).bytes()).isEqualTo(10L << 30);
+
+    cluster.stop("r1w1");
+    cluster.run(5);
+    assertThat(cluster.leader.shortageOfJob(1).bytes()).isZero();
+  }
+
+  @Test
+  void jobsHearWhenTheTrashHasNoMoreToGive() throws IOException {
+    log.submit(JobSpec.newBuilder().setInput("/a"));
+    assertThat(outlook(0, 0)).isEqualTo(Room.Trash.NOTHING);
+    discard("/a", "/b");
+    assertThat(outlook(0, 0)).isEqualTo(Room.Trash.MAY_GIVE);
+    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.GIVING);
+    assertThat(outlook(5000, TIME_TO_FREE.toMillis())).isEqualTo(Room.Trash.NOTHING);
+  }
+
+  @Test
+  void aNewLeaderWaitsForTheSpaceThatTheLastOneTook() throws IOException {
+    discard("/a");
+    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.GIVING);
+    log.failOver();
+    keeper = new TrashKeeper();
+    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.GIVING);
+    assertThat(outlook(5000, TIME_TO_FREE.toMillis())).isEqualTo(Room.Trash.NOTHING);
+
+    keeper = new TrashKeeper();
+    assertThat(outlook(5000, 0)).isEqualTo(Room.Trash.NOTHING);
+  }
+
+  @Test
+  void aWorkerIsKnownToBeFullOnlyAsOfItsLastMeasure() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    TestCluster.Worker full = cluster.workers.get("r1w1");
+    full.freeBytes = 0;
+    cluster.run(2);
+    long began = cluster.leader.nowMillis() + 1;
+
+    full.freeAgeMillis = 5000;
+    cluster.run(2);
+    assertThat(cluster.leader.knowsRoomSince(began)).isFalse();
+    full.freeAgeMillis = 0;
+    cluster.run(2);
+    assertThat(cluster.leader.knowsRoomSince(began)).isTrue();
+  }
+
+  private Room.Trash outlook(long lacking, long millis) throws RoostException {
+    var _ = keeper.expired(log.store);
+    var _ = forSpace(lacking, true, millis);
+    Optional<Upkeep> handover = keeper.handover(log.store, millis);
+    if (handover.isPresent()) {
+      log.upkeep(handover.get().toBuilder());
+    }
+    return keeper.outlook(millis);
   }
 
   private static long lackingWithFull(boolean hung, String... names) throws RoostException {

@@ -75,6 +75,7 @@ final class CoreLoop {
             .stillAlive()
             .forEach(id -> post(new Event.Heard(id, WorkerEvent.getDefaultInstance())));
         post(new Event.CutOff(ledger.cutOff()));
+        post(new Event.Measured(ledger.room()));
         post(new Event.Tick());
         nextTick = System.nanoTime() + TICK_NANOS;
       }

@@ -61,6 +61,7 @@ final class Effects implements AutoCloseable {
           withSession(start.session(), session -> session.send(() -> launch(start)));
       case Action.Drop drop -> withSession(drop.session(), Session::close);
       case Action.PlanJob(JobRecord job) -> plans.make(job);
+      case Action.WantRoom(long heldBytes) -> ledger.wantRoom(heldBytes);
       case Action.Note(String text) -> LOG.info("{}", text);
       case Action.Chronicled(RecordResults progress) ->
           proposing.execute(

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import roost.scheduler.core.Room;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -48,6 +49,12 @@ public interface JobLedger {
 
   /** The names of the few workers without whom the others can reach each other. Does no I/O. */
   Set<String> cutOff();
+
+  /** Does no I/O. */
+  Room room();
+
+  /** Asks the trash for space for a stuck job that holds so much. Never blocks. */
+  void wantRoom(long heldBytes);
 
   /** See {@link roost.wire.rpc.Rpc#silence}. Never blocks. */
   Duration silence(String address, Duration quiet);

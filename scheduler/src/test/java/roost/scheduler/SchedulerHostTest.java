@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import roost.scheduler.core.Room;
 import roost.scheduler.plan.FileSink;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
@@ -313,6 +314,14 @@ class SchedulerHostTest {
     public Set<String> cutOff() {
       return Set.of();
     }
+
+    @Override
+    public Room room() {
+      return Room.unknown(Room.Trash.NOTHING);
+    }
+
+    @Override
+    public void wantRoom(long heldBytes) {}
 
     @Override
     public Duration silence(String address, Duration quiet) {

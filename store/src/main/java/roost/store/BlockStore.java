@@ -66,6 +66,7 @@ public final class BlockStore implements AutoCloseable {
   private volatile LongSupplier keptInUse = () -> 0;
   private volatile long keptInUseBytes;
   private volatile long freeBytes;
+  private volatile long measuredAt;
   private volatile long capacityBytes;
   private final AwakeClock awake =
       new AwakeClock(CHORE_INTERVAL.multipliedBy(2), System.nanoTime());
@@ -189,10 +190,12 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void measureFreeSpace() throws IOException {
+    long start = System.nanoTime();
     Space.Room room = localWorker.disk().call(localWorker.space()::measure);
     capacityBytes = room.totalBytes();
     freeBytes = room.freeBytes() + evictableBytes.getAsLong();
     keptInUseBytes = keptInUse.getAsLong();
+    measuredAt = start;
   }
 
   private Heartbeat report() {
@@ -202,6 +205,8 @@ public final class BlockStore implements AutoCloseable {
         Heartbeat.newBuilder()
             .setWorker(localWorker.self().getName())
             .setIncarnation(incarnation)
+            // Before the bytes, which are then no older than it says.
+            .setFreeAgeMillis(Duration.ofNanos(now - measuredAt).toMillis())
             // A hung disk offers no room, so that new blocks go elsewhere.
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)

@@ -15,6 +15,7 @@ import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.RoomRequest;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
@@ -98,9 +99,13 @@ public final class Workers {
     return roomy.isEmpty() ? full : roomy;
   }
 
-  /** Asks for the space of removed files, and returns whether some is on its way. */
-  public boolean makeRoom() throws IOException {
-    return meta.call(MetaMethods.MAKE_ROOM, Empty.getDefaultInstance()).getComing();
+  /**
+   * Asks for the space of removed files, and returns whether some may be on its way. If not, the
+   * leader knows what the full workers have had free within that wait.
+   */
+  public boolean makeRoom(Duration waited) throws IOException {
+    RoomRequest request = RoomRequest.newBuilder().setWaitedMillis(waited.toMillis()).build();
+    return meta.call(MetaMethods.MAKE_ROOM, request).getComing();
   }
 
   /** Whether the leader says so of the worker at this moment. */

@@ -75,19 +75,24 @@ final class Pipelines {
 
   /**
    * Borrows a block from the wanted head, else from the client's own worker, else from any. Waits
-   * for the space of removed files.
+   * for the space of removed files, and is not refused on figures that are older than this call.
    */
   WriteSession open(@Nullable WorkerInfo wanted, WriteRequest wish) throws IOException {
+    long start = System.nanoTime();
+    boolean roomMayCome = true;
     while (true) {
       try {
         return askHeads(wanted, wish);
       } catch (RoostException e) {
         boolean full =
             e.getCause() instanceof RoostException cause && cause.code() == ErrorCode.NO_SPACE;
-        if (!full || !workers.makeRoom()) {
+        if (!full || !roomMayCome) {
           throw e;
         }
-        Pause.millis(ROOM_PAUSE_MILLIS);
+        roomMayCome = workers.makeRoom(Duration.ofNanos(System.nanoTime() - start));
+        if (roomMayCome) {
+          Pause.millis(ROOM_PAUSE_MILLIS);
+        }
         workers.forget();
       }
     }

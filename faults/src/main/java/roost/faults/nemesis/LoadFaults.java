@@ -32,9 +32,6 @@ final class LoadFaults {
   /** Three leases and the delete delay. What was purged before would add to {@link #FREE_MIB}. */
   private static final Duration TO_SETTLE = Duration.ofSeconds(35);
 
-  /** A worker measures its free space each second, and reports each second. */
-  private static final Duration TO_REPORT = Duration.ofSeconds(5);
-
   private static final Duration TO_FAIL = Duration.ofSeconds(60);
   private static final Duration TO_GET_SLOTS = Duration.ofSeconds(40);
   private static final Pattern NAMES_SPACE = Pattern.compile("(?i)\\b(space|room|full)\\b");
@@ -110,7 +107,6 @@ final class LoadFaults {
       stage
           .history()
           .require("the space of " + job + " returns", Stage.HEALING, () -> hasRoom(workers));
-      stage.history().require("the leader knows of that space", TO_REPORT, () -> noneFull(stage));
       stage.tolerate("after " + job, 2);
     }
     each(workers, machine -> machine.disk.unfill());
@@ -136,11 +132,6 @@ final class LoadFaults {
     boolean explained =
         ended.outcome() == Outcome.FAILED && NAMES_SPACE.matcher(ended.detail()).find();
     return Result.unless(!explained, ended.toString());
-  }
-
-  private static Result noneFull(Stage stage) throws IOException {
-    boolean any = stage.cluster().peers().getWorkersList().stream().anyMatch(WorkerState::getFull);
-    return Result.unless(any, "it lists a worker as full");
   }
 
   private static Result hasRoom(List<Machine> workers) throws IOException {

@@ -2,13 +2,16 @@ package roost.meta.leader;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
@@ -21,6 +24,7 @@ import roost.meta.liveness.StopCheck;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Moves;
 import roost.meta.stored.GroupRecord;
+import roost.scheduler.core.Room;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
@@ -195,6 +199,33 @@ public final class Controller {
     readClock();
     Duration timeToFree = leases.timeToSettle().plus(settings.deleteDelay).plus(TIME_TO_RECONCILE);
     return Shortage.of(topology, roster, placement.obstacle().isPresent(), timeToFree);
+  }
+
+  /** The same while a job that holds so much is stuck for lack of space. */
+  public Shortage shortageOfJob(long heldBytes) {
+    return shortage().withStuckJob(topology, roster, heldBytes);
+  }
+
+  public Room room(Room.Trash trash) {
+    long now = nowMillis();
+    long oldest = now;
+    Map<String, Long> bytes = new HashMap<>();
+    for (String name : working().toList()) {
+      bytes.put(name, roster.freeBytes(name) + roster.keptInUseBytes(name));
+      oldest = Math.min(oldest, roster.measuredMillis(name));
+    }
+    return Room.of(bytes, Duration.ofMillis(now - oldest), trash);
+  }
+
+  /** Whether every worker that is too full for a block has been found so since that moment. */
+  public boolean knowsRoomSince(long millis) {
+    readClock();
+    return working()
+        .allMatch(name -> roster.hasRoom(name) || roster.measuredMillis(name) >= millis);
+  }
+
+  private Stream<String> working() {
+    return topology.workers().stream().map(WorkerInfo::getName).filter(roster::isWorking);
   }
 
   /** The present moment, for {@link #hasHeardSince}. */

@@ -27,8 +27,7 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
    */
   static Shortage of(Topology topology, Roster roster, boolean refused, Duration timeToFree) {
     List<String> all = topology.workers().stream().map(WorkerInfo::getName).toList();
-    List<String> staying =
-        all.stream().filter(name -> !topology.draining().contains(name)).toList();
+    List<String> staying = staying(topology);
     List<String> working = staying.stream().filter(roster::isWorking).toList();
     List<Long> soon = lacking(roster, working, roster::keptInUseBytes);
     List<Long> now = lacking(roster, working, _ -> 0);
@@ -46,6 +45,29 @@ public record Shortage(long bytes, boolean movesNeedRoom, Duration timeToFree) {
     long bytes = lacking.stream().mapToLong(Long::longValue).sum() / Groups.COPIES;
     return new Shortage(
         roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS) ? 0 : bytes, moves, timeToFree);
+  }
+
+  /**
+   * For a job that finds no room anywhere, whatever the workers report: a shuffle stops before a
+   * disk is low, and a failed task's files are gone at once. Nobody knows how much more it needs,
+   * so it gets as much again as it holds, and a tenth of the disks at least.
+   */
+  Shortage withStuckJob(Topology topology, Roster roster, long heldBytes) {
+    List<String> staying = staying(topology);
+    if (staying.stream().anyMatch(roster::mayBeBackSoon)) {
+      return this;
+    }
+    long tenth =
+        staying.stream().filter(roster::isWorking).mapToLong(roster::capacityBytes).sum() / 10;
+    long wanted = Math.max(heldBytes, tenth) / Groups.COPIES;
+    return new Shortage(Math.max(bytes, wanted), movesNeedRoom, timeToFree);
+  }
+
+  private static List<String> staying(Topology topology) {
+    return topology.workers().stream()
+        .map(WorkerInfo::getName)
+        .filter(name -> !topology.draining().contains(name))
+        .toList();
   }
 
   /** What each low worker lacks of a tenth of its disks. */

@@ -2,15 +2,19 @@ package roost.meta.leader;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import roost.consensus.View;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FolderTotals;
+import roost.meta.namespace.TrashGiving;
 import roost.meta.namespace.TrashListing;
+import roost.scheduler.core.Room;
 import roost.wire.RoostException;
 import roost.wire.proto.Purge;
 import roost.wire.proto.Removed;
 import roost.wire.proto.RemovedPage;
 import roost.wire.proto.RemovedRequest;
+import roost.wire.proto.Upkeep;
 
 /**
  * Chooses what leaves the trash: all that is a day old, and the oldest of the rest when space is
@@ -22,6 +26,9 @@ public final class TrashKeeper {
 
   /** The most that one entry adds to the trash's clock. */
   private static final Duration TICK = Duration.ofMinutes(1);
+
+  /** How long it stays true that the trash has nothing to give. A stuck job asks each second. */
+  private static final long SPENT_MILLIS = 3000;
 
   private static final int LOOKED_AT_PER_ENTRY = 200;
 
@@ -35,6 +42,8 @@ public final class TrashKeeper {
   private long bytesToTake;
   private long nextToTake;
   private long freedByMillis;
+  private long spentUntilMillis;
+  private boolean begun;
 
   /** How far the trash's clock should go on now, mostly 0. Call it after {@link #expired}. */
   public long tick(long monotonicMillis) {
@@ -69,6 +78,10 @@ public final class TrashKeeper {
    */
   public Purge forSpace(View view, Shortage shortage, boolean writing, long monotonicMillis)
       throws RoostException {
+    if (!begun && TrashGiving.isSet(view)) {
+      freedByMillis = monotonicMillis + shortage.timeToFree().toMillis();
+    }
+    begun = true;
     JobRecords jobs = new JobRecords(view);
     boolean wanted = writing || shortage.movesNeedRoom() || jobs.oldestRunning() != Long.MAX_VALUE;
     if (wanted && !isTaking() && !isFreeing(monotonicMillis) && FolderTotals.areComplete(view)) {
@@ -86,9 +99,28 @@ public final class TrashKeeper {
         }
       }
       nextToTake = page.getNextId();
-      bytesToTake = nextToTake == 0 ? 0 : bytesToTake;
+      if (nextToTake == 0 && isTaking()) {
+        bytesToTake = 0;
+        spentUntilMillis = monotonicMillis + SPENT_MILLIS;
+      }
     }
     return purge.build();
+  }
+
+  /** Call it after {@link #forSpace}. */
+  public Room.Trash outlook(long monotonicMillis) {
+    if (isTaking() || isFreeing(monotonicMillis)) {
+      return Room.Trash.GIVING;
+    }
+    return timing && monotonicMillis >= spentUntilMillis ? Room.Trash.MAY_GIVE : Room.Trash.NOTHING;
+  }
+
+  /** What the next leader must know of {@link #outlook}, unless the log has it. Log it first. */
+  public Optional<Upkeep> handover(View view, long monotonicMillis) {
+    boolean giving = outlook(monotonicMillis) == Room.Trash.GIVING;
+    return giving == TrashGiving.isSet(view)
+        ? Optional.empty()
+        : Optional.of(Upkeep.newBuilder().setTrashGiving(giving).build());
   }
 
   public boolean isTaking() {

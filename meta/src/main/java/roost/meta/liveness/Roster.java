@@ -73,6 +73,7 @@ public final class Roster {
     List<String> outOfReach = List.of();
     long usedBytes;
     long freeBytes;
+    long measuredMillis;
     long keptInUseBytes;
     long capacityBytes;
     boolean hung;
@@ -140,6 +141,7 @@ public final class Roster {
     contact.outOfReach = beat.getOutOfReachList();
     contact.usedBytes = beat.getUsedBytes();
     contact.freeBytes = beat.getFreeBytes();
+    contact.measuredMillis = nowMillis - beat.getFreeAgeMillis();
     contact.keptInUseBytes = beat.getKeptInUseBytes();
     contact.capacityBytes = beat.getCapacityBytes();
     contact.hung = beat.getHung();
@@ -324,6 +326,11 @@ public final class Roster {
 
   public long freeBytes(String worker) {
     return contact(worker).freeBytes;
+  }
+
+  /** When the worker measured its {@link #freeBytes}. */
+  public long measuredMillis(String worker) {
+    return contact(worker).measuredMillis;
   }
 
   /** Empty unless the worker is live. */

@@ -59,7 +59,7 @@ final class LeaderService {
   void serveOn(RpcServer server) {
     server.handleWithCaller(MetaMethods.MUTATE, this::mutate);
     server.handle(MetaMethods.LOG_CLOCK, _ -> logClock());
-    server.handle(MetaMethods.MAKE_ROOM, _ -> leadership.term().makeRoom());
+    server.handle(MetaMethods.MAKE_ROOM, request -> leadership.term().makeRoom(request));
     server.handle(MetaMethods.PEERS, _ -> leadership.term().call(Controller::peers));
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);

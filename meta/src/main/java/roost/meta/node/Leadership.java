@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import roost.meta.IdGuard;
 import roost.meta.MetaState;
 import roost.meta.leader.Controller;
+import roost.scheduler.core.Room;
 import roost.wire.RoostException;
 import roost.wire.proto.GroupLocation;
 import roost.wire.rpc.Rpc;
@@ -62,6 +63,18 @@ final class Leadership {
   Set<String> cutOff() {
     Term current = term;
     return current == null ? Set.of() : current.unfitForJobs();
+  }
+
+  Room room() {
+    Term current = term;
+    return current == null ? Room.unknown(Room.Trash.MAY_GIVE) : current.room();
+  }
+
+  void noteStuckJob(long heldBytes) {
+    Term current = term;
+    if (current != null) {
+      current.noteStuckJob(heldBytes);
+    }
   }
 
   Term term() throws RoostException {

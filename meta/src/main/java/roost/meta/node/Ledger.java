@@ -14,6 +14,7 @@ import roost.meta.MetaState;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.JobRecords;
 import roost.scheduler.JobLedger;
+import roost.scheduler.core.Room;
 import roost.scheduler.plan.FileSink;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -89,6 +90,16 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   @Override
   public Set<String> cutOff() {
     return leadership.cutOff();
+  }
+
+  @Override
+  public Room room() {
+    return leadership.room();
+  }
+
+  @Override
+  public void wantRoom(long heldBytes) {
+    leadership.noteStuckJob(heldBytes);
   }
 
   @Override

@@ -2,10 +2,12 @@ package roost.meta.node;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -16,15 +18,18 @@ import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Blocks;
 import roost.meta.leader.Controller;
+import roost.meta.leader.Shortage;
 import roost.meta.liveness.Roster;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.WalkMemory;
+import roost.scheduler.core.Room;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.IdFloor;
 import roost.wire.proto.RoomReply;
+import roost.wire.proto.RoomRequest;
 import roost.wire.proto.Upkeep;
 import roost.wire.rpc.Rpc;
 
@@ -62,6 +67,12 @@ final class Term implements AutoCloseable {
   private final WalkMemory walks = new WalkMemory(Runtime.getRuntime().maxMemory() / 4);
   private final ReentrantLock lock = new ReentrantLock();
   private final CountDownLatch over = new CountDownLatch(1);
+
+  /** What a job holds that has asked for room since the trash was last looked at. */
+  private final AtomicReference<OptionalLong> stuckJobBytes =
+      new AtomicReference<>(OptionalLong.empty());
+
+  private volatile Room room = Room.unknown(Room.Trash.MAY_GIVE);
 
   Term(Controller controller, IdGuard ids, Proposer proposer, Rpc rpc, Runnable onTick) {
     this.rpc = rpc;
@@ -142,14 +153,27 @@ final class Term implements AutoCloseable {
     trash.noteWrite();
   }
 
-  RoomReply makeRoom() throws RoostException, InterruptedException {
+  void noteStuckJob(long heldBytes) {
+    stuckJobBytes.set(OptionalLong.of(heldBytes));
+  }
+
+  /** As of a moment ago. It takes no lock. */
+  Room room() {
+    return room;
+  }
+
+  RoomReply makeRoom(RoomRequest request) throws RoostException, InterruptedException {
+    long began = call(Controller::nowMillis) - request.getWaitedMillis();
     if (call(Controller::nowMillis) < Roster.FIRST_CONTACT_MILLIS) {
       awaitFreshReports();
+    }
+    if (!await(leader -> leader.knowsRoomSince(began))) {
+      return RoomReply.newBuilder().setComing(true).build();
     }
     trash.noteWrite();
     collectTrash();
     return RoomReply.newBuilder()
-        .setComing(trash.isRoomComing(call(Controller::nowMillis)))
+        .setComing(trash.outlook(call(Controller::nowMillis)) == Room.Trash.GIVING)
         .build();
   }
 
@@ -209,7 +233,16 @@ final class Term implements AutoCloseable {
   }
 
   private boolean collectTrash() throws RoostException, InterruptedException {
-    return trash.collect(call(Controller::shortage), call(Controller::nowMillis));
+    OptionalLong held = stuckJobBytes.getAndSet(OptionalLong.empty());
+    Shortage shortage =
+        call(
+            leader ->
+                held.isPresent() ? leader.shortageOfJob(held.getAsLong()) : leader.shortage());
+    long now = call(Controller::nowMillis);
+    boolean more = trash.collect(shortage, now);
+    Room.Trash outlook = trash.outlook(now);
+    room = call(leader -> leader.room(outlook));
+    return more;
   }
 
   private void repeat(Chore chore) {

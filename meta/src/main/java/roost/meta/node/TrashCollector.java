@@ -1,5 +1,6 @@
 package roost.meta.node;
 
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -7,6 +8,7 @@ import roost.consensus.View;
 import roost.meta.Restoration;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
+import roost.scheduler.core.Room;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.Purge;
@@ -34,12 +36,17 @@ final class TrashCollector {
       throws RoostException, InterruptedException {
     Purge expired;
     Purge forSpace;
+    Optional<Upkeep> handover;
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
       if (Restoration.isFrozen(snapshot)) {
         return false;
       }
       expired = keeper.expired(snapshot);
       forSpace = keeper.forSpace(snapshot, shortage, writing.getAndSet(false), monotonicMillis);
+      handover = keeper.handover(snapshot, monotonicMillis);
+    }
+    if (handover.isPresent()) {
+      proposer.await(Command.newBuilder().setUpkeep(handover.get()));
     }
     for (RemovedPart part : forSpace.getPartsList()) {
       LOG.info("Purging the removed {} before its day is over: space is short", part.getPath());
@@ -55,7 +62,7 @@ final class TrashCollector {
     return purge.getPartsCount() > 0 || keeper.isTaking();
   }
 
-  synchronized boolean isRoomComing(long monotonicMillis) {
-    return keeper.isTaking() || keeper.isFreeing(monotonicMillis);
+  synchronized Room.Trash outlook(long monotonicMillis) {
+    return keeper.outlook(monotonicMillis);
   }
 }

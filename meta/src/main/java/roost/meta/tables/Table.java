@@ -29,6 +29,8 @@ public enum Table {
   HELD('K'),
   /** The trash's clock, in milliseconds. */
   TRASH_CLOCK('Y'),
+  /** There while the space of purged removals is awaited. */
+  TRASH_GIVING('y'),
   /** Name to WorkerRecord. */
   WORKERS('W'),
   /** Group id to GroupRecord. */

@@ -71,6 +71,9 @@ public sealed interface Action {
   /** The plan's job has ended. */
   record Release(Plan plan) implements Action {}
 
+  /** Asks the trash for space for a stuck job that holds so much. */
+  record WantRoom(long heldBytes) implements Action {}
+
   /** Tells the operator. */
   record Note(String text) implements Action {}
 

@@ -39,6 +39,9 @@ public sealed interface Event {
   /** All the workers that have lost their links to others, by the leader's latest reckoning. */
   record CutOff(Set<String> workers) implements Event {}
 
+  /** The space on the disks, by the leader's latest reckoning. */
+  record Measured(Room room) implements Event {}
+
   record Attached(long session, Attach attach) implements Event {}
 
   record Heard(long session, WorkerEvent event) implements Event {}

@@ -12,6 +12,9 @@ final class FullWorkers {
   /** Of a home's disks. If the job holds less there, others have filled them. */
   private static final double OWN_SHARE = 0.01;
 
+  /** A partition that has outgrown two homes goes on only to one with this much more room. */
+  private static final double ROOMIER = 1.25;
+
   private static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Nothing tells when a worker has room again, so all get another try after this long. */
@@ -60,13 +63,17 @@ final class FullWorkers {
   }
 
   /**
-   * Returns those of the others to which a full home's partitions should go. There are none for a
-   * partition that has filled another home before, and so is probably too large for any.
+   * Returns those of the others to which a full home's partitions should go. A partition that has
+   * filled another home before is large, and goes only to the roomiest, if they have more than
+   * this.
    */
-  List<Worker> leave(Worker home, List<Integer> partitions, List<Worker> others) {
-    boolean ownDoing = heldBytes.getOrDefault(home, 0L) >= OWN_SHARE * home.diskBytes;
+  List<Worker> leave(Worker home, List<Integer> partitions, List<Worker> others, Room room) {
+    long held = heldBytes.getOrDefault(home, 0L);
+    boolean ownDoing = held >= OWN_SHARE * home.diskBytes;
     if (ownDoing && partitions.stream().anyMatch(large::contains)) {
-      return List.of();
+      long most = others.stream().mapToLong(room::bytesOn).max().orElse(0);
+      double least = Math.max(most / ROOMIER, ROOMIER * (held + room.bytesOn(home)));
+      return others.stream().filter(each -> room.bytesOn(each) >= least).toList();
     }
     if (left.containsAll(others) && context.now() - leftAt >= ROUND_NANOS) {
       left.clear();

@@ -178,19 +178,6 @@ final class Jobs {
             .allMatch(holders -> roster.findAll(holders).size() == holders.size());
   }
 
-  /** Only the job that holds most may fail for it. The others wait for what it gives back. */
-  void failTheOneThatFillsTheDisks() {
-    if (planned.values().stream().noneMatch(job -> job.space.isStuck())) {
-      return;
-    }
-    Job largest =
-        Collections.max(planned.values(), Comparator.comparingLong(job -> job.space.heldBytes()));
-    if (largest.space.isOverdue() && !largest.shuffle.fullWorkers.findsRoom(largest.tasks)) {
-      planned.values().forEach(job -> job.space.spare());
-      update(largest.id, job -> job.fail(ErrorCode.NO_SPACE, Reports.outOfSpace(job.space)));
-    }
-  }
-
   /** Applies a step to a job if it is planned, and lets the job move on. */
   void update(long id, Consumer<Job> step) {
     Job job = planned.get(id);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Attach;
 
@@ -29,6 +30,7 @@ final class Roster {
   private final Strain strain = new Strain();
   private Set<Worker> woken = new LinkedHashSet<>();
   private Set<String> draining = Set.of();
+  private Room room = Room.unknown(Room.Trash.NOTHING);
   private boolean allWoken;
   private long lastNewcomerAt;
 
@@ -141,10 +143,18 @@ final class Roster {
     return byName.size() > inNameOrder.size();
   }
 
-  /** The size of the live workers' disks. Workers on one host may share theirs. */
-  long diskBytes() {
+  void setRoom(Room latest) {
+    room = latest;
+  }
+
+  Room room() {
+    return room;
+  }
+
+  /** Sums a figure over the live workers' disks. Workers on one host may share theirs. */
+  long overDisks(ToLongFunction<Worker> bytes) {
     Map<String, Long> byHost = new HashMap<>();
-    live().forEach(worker -> byHost.merge(worker.host(), worker.diskBytes, Math::max));
+    live().forEach(worker -> byHost.merge(worker.host(), bytes.applyAsLong(worker), Math::max));
     return byHost.values().stream().mapToLong(Long::longValue).sum();
   }
 

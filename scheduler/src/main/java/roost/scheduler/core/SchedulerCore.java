@@ -28,6 +28,7 @@ public final class SchedulerCore {
   private final Dispatcher dispatcher;
   private final Spillover spillover;
   private final Stragglers stragglers;
+  private final FullDisks fullDisks;
   private long ticks;
 
   /**
@@ -47,6 +48,7 @@ public final class SchedulerCore {
     dispatcher = new Dispatcher(roster, jobs, launcher);
     spillover = new Spillover(context, roster, launcher);
     stragglers = new Stragglers(context, roster, launcher);
+    fullDisks = new FullDisks(context, roster, jobs);
   }
 
   public List<Action> on(Event event, long nowNanos) {
@@ -60,6 +62,7 @@ public final class SchedulerCore {
       case Event.Replied e -> jobs.update(e.job(), job -> job.replied(e.reply()));
       case Event.Draining e -> roster.setDraining(e.workers());
       case Event.CutOff e -> roster.setCutOff(e.workers());
+      case Event.Measured e -> roster.setRoom(e.room());
       case Event.Attached e -> attached(e.session(), e.attach());
       case Event.Heard e -> heard(e.session(), e.event());
       case Event.Detached e -> roster.detach(e.session());
@@ -150,7 +153,7 @@ public final class SchedulerCore {
       job.tick();
     }
     if (ticks % TICKS_PER_SECOND == 0) {
-      jobs.failTheOneThatFillsTheDisks();
+      fullDisks.relieve();
     }
     jobs.failTheOneThatFillsTheHeap();
     intake.tick();

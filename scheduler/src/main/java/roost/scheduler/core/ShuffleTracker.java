@@ -284,7 +284,7 @@ final class ShuffleTracker {
   boolean moveOffFull(Worker home, Set<Worker> full) {
     List<Integer> partitions = homes.partitionsOn(home).stream().filter(this::isNeeded).toList();
     List<Worker> others = crew.inService().stream().filter(each -> !full.contains(each)).toList();
-    List<Worker> takers = fullWorkers.leave(home, partitions, others);
+    List<Worker> takers = fullWorkers.leave(home, partitions, others, roster.room());
     if (takers.isEmpty()) {
       return false;
     }

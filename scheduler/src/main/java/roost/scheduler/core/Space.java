@@ -10,9 +10,8 @@ import java.util.stream.Stream;
 import roost.wire.proto.TaskResult;
 
 /**
- * What one job does about full disks. It first tries other workers. If that doesn't help, it fails
- * when its own bytes are much of what fills them, which frees those, and otherwise waits. See
- * journal/full-disks.md.
+ * What one job does about full disks. It first tries other workers. If that doesn't help it is
+ * stuck, and this tells {@link FullDisks} whether its own bytes are the cause.
  */
 final class Space {
   private static final int COPIES_OF_OUTPUT = 3;
@@ -41,6 +40,12 @@ final class Space {
   /** Removed bytes stay on the disks for some minutes. */
   private static final long SPARED_NANOS = Duration.ofMinutes(15).toNanos();
 
+  /** A job's own bytes are a rough count, so others are blamed only for several times as much. */
+  private static final int OUTWEIGHED = 5;
+
+  /** The leader's figures don't count the time that they took to reach it. */
+  private static final long REPORT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private record Full(long since, long last, long heldBytes) {}
 
   private record Refusals(long since, long last, int triesLeft) {
@@ -63,6 +68,11 @@ final class Space {
   private final Map<Worker, Map<Task, Long>> failedBytes = new HashMap<>();
 
   private final Map<Task, Refusals> refusals = new HashMap<>();
+  private final long began;
+
+  /** The most that was measured while the job ran. */
+  private Room mostRoom = Room.unknown(Room.Trash.NOTHING);
+
   private OptionalLong stuckSince = OptionalLong.empty();
   private long shuffleBytes;
   private long stuckLast;
@@ -74,6 +84,7 @@ final class Space {
     this.roster = roster;
     this.tasks = tasks;
     this.shuffle = shuffle;
+    began = context.now();
   }
 
   void mapFinished(long shuffledBytes) {
@@ -112,6 +123,11 @@ final class Space {
   }
 
   void tick() {
+    Room room = roster.room();
+    if (room.bytes() > mostRoom.bytes()
+        && context.now() - room.age().toNanos() - REPORT_NANOS >= began) {
+      mostRoom = room;
+    }
     fullHomes.values().removeIf(full -> context.now() - full.last > RECENT_NANOS);
     refusals.keySet().removeIf(Task::done);
     if (fullHomes.isEmpty() && refusals.values().stream().noneMatch(Refusals::exhausted)) {
@@ -121,6 +137,45 @@ final class Space {
 
   boolean isStuck() {
     return stuckSince.isPresent();
+  }
+
+  boolean wasStuckAfter(long time) {
+    return isStuck() && stuckLast > time;
+  }
+
+  /** Whether it has just been refused again, and that is more than passing bad luck. */
+  boolean needsTheTrash() {
+    return context.now() - stuckLast <= RECENT_NANOS
+        && (isOverdue() || stuckLast - stuckSince.orElse(stuckLast) >= WHILE_NANOS);
+  }
+
+  /**
+   * False if the room that it had has mostly gone to something other than jobs, so that it may well
+   * have fitted.
+   */
+  boolean hasUsedItsRoom(long heldByAllJobs) {
+    Room room = roster.room();
+    return OUTWEIGHED * heldByAllJobs >= roster.overDisks(each -> room.lostSince(mostRoom, each))
+        || fullHomes.entrySet().stream()
+            .anyMatch(
+                home ->
+                    OUTWEIGHED * home.getValue().heldBytes
+                        >= Math.max(1, room.lostSince(mostRoom, home.getKey())));
+  }
+
+  /** Its shuffle, if it is on its way to its end. */
+  long bytesSoonFree() {
+    return isStuck() || !fullHomes.isEmpty() || tasks.attemptsRunning() == 0
+        ? 0
+        : COPIES_OF_SHUFFLE * shuffleBytes;
+  }
+
+  boolean isWorthWaitingFor(long bytes) {
+    return shareOfDisks(bytes) >= SMALL_SHARE;
+  }
+
+  private double shareOfDisks(long bytes) {
+    return (double) bytes / Math.max(1, roster.overDisks(worker -> worker.diskBytes));
   }
 
   String complaint() {
@@ -133,7 +188,7 @@ final class Space {
       return false;
     }
     long nanos = stuckLast - stuckSince.getAsLong();
-    double share = (double) heldBytes() / Math.max(1, roster.diskBytes());
+    double share = shareOfDisks(heldBytes());
     for (Map.Entry<Worker, Full> home : fullHomes.entrySet()) {
       share =
           Math.max(

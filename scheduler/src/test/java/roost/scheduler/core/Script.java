@@ -59,6 +59,7 @@ final class Script {
 
   final Deque<Command> proposed = new ArrayDeque<>();
   final List<RecordResults> chronicled = new ArrayList<>();
+  final List<Long> roomWantedFor = new ArrayList<>();
   final List<String> dropped = new ArrayList<>();
   final Map<Integer, List<String>> groups = new HashMap<>();
   final SchedulerCore core = new SchedulerCore(EPOCH, 1, 0, this::locate);
@@ -108,6 +109,7 @@ final class Script {
         case Action.Drop drop -> dropped.add(workerOn(drop.session()));
         case Action.Propose propose -> proposed.add(propose.command().build().build());
         case Action.Chronicled entry -> chronicled.add(entry.progress());
+        case Action.WantRoom want -> roomWantedFor.add(want.heldBytes());
         default -> {}
       }
     }

@@ -10,9 +10,14 @@ import static roost.wire.proto.Phase.REDUCE;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import roost.scheduler.Inputs;
+import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
@@ -188,6 +193,129 @@ class SpaceTest {
         });
 
     assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aStuckJobAsksTheTrashAndFailsOnlyOnceThatHasNothingToGive() {
+    script.submit(spec().setMaps(6).setReduces(3));
+    Runnable allFull = () -> List.of("a1", "a2", "b1").forEach(this::isFull);
+
+    measure(Trash.MAY_GIVE, 0, 0, 0);
+    eachSecond(15, allFull);
+    assertThat(script.roomWantedFor).isNotEmpty().containsOnly(3 * DISK_BYTES / 2);
+    measure(Trash.GIVING, 0, 0, 0);
+    eachSecond(200, allFull);
+    assertThat(script.proposed).isEmpty();
+
+    measure(Trash.NOTHING, 0, 0, 0);
+    eachSecond(3, allFull);
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAY_GIVE", "NOTHING"})
+  void refusalsFromBeforeTheTrashGaveCountForNothing(Trash afterwards) {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.GIVING, 0, 0, 0);
+    eachSecond(15, () -> failMaps(DISK_BYTES / 4));
+    script.pass(Duration.ofSeconds(2));
+
+    measure(afterwards, 0, 0, 0);
+    script.pass(Duration.ofSeconds(30));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+  }
+
+  @Test
+  void aSmallJobAsksTheTrashOnlyAfterAWhile() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.MAY_GIVE, 0, 0, 0);
+
+    eachSecond(25, () -> failMaps(1));
+    assertThat(script.roomWantedFor).isEmpty();
+    eachSecond(20, () -> failMaps(1));
+    assertThat(script.roomWantedFor).isNotEmpty();
+  }
+
+  @Test
+  void aJobWhoseRoomOthersHaveTakenWaits() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.pass(Duration.ofSeconds(3));
+
+    measure(Trash.NOTHING, 0, 0, 0);
+    eachSecond(600, () -> failMaps(DISK_BYTES / 100));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
+  }
+
+  @Test
+  void aJobThatHasUsedTheLittleRoomThatItHadFailsWhateverWasMeasuredBeforeIt() {
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.submit(spec().setMaps(1).setReduces(0));
+    script.pass(Duration.ofSeconds(1));
+    measure(Trash.NOTHING, DISK_BYTES / 50, DISK_BYTES / 50, DISK_BYTES / 50);
+    script.pass(Duration.ofSeconds(3));
+
+    measure(Trash.NOTHING, 0, 0, 0);
+    eachSecond(20, () -> failMaps(DISK_BYTES / 100));
+
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aStuckJobWaitsForTheSpaceOfOneThatGetsOn() {
+    script.submit(spec().setMaps(2).setReduces(1));
+    script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES / 10).build();
+    script.finish(script.running(MAP).getFirst());
+    script.submit(
+        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+
+    eachSecond(
+        60,
+        () ->
+            script.running(MAP).stream()
+                .filter(run -> run.id().getJob() == 2)
+                .forEach(run -> script.failForSpace(run, DISK_BYTES / 4)));
+
+    assertThat(script.core.report(2).getWaiting(0)).startsWith("The disks are full");
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aPartitionThatOutgrowsTwoNearlyFullHomesGoesToOneWithRoom() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    Set<String> full = new HashSet<>();
+
+    eachSecond(
+        40,
+        () -> {
+          if (full.size() < 2) {
+            full.add(home());
+          }
+          measure(
+              Trash.NOTHING,
+              Stream.of("a1", "a2", "b1")
+                  .mapToLong(name -> full.contains(name) ? 0 : DISK_BYTES / 2)
+                  .toArray());
+          if (full.contains(home())) {
+            isFull(home(), DISK_BYTES / 10);
+          }
+        });
+
+    assertThat(full).hasSize(2).doesNotContain(home());
+    assertThat(script.proposed).isEmpty();
+  }
+
+  private void measure(Trash trash, long... free) {
+    Map<String, Long> bytes = Map.of("a1", free[0], "a2", free[1], "b1", free[2]);
+    script.on(new Event.Measured(Room.of(bytes, Duration.ZERO, trash)));
+  }
+
+  private void failMaps(long writtenBytes) {
+    script.running(MAP).forEach(run -> script.failForSpace(run, writtenBytes));
   }
 
   private String home() {

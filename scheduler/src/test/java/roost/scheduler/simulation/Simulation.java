@@ -177,7 +177,7 @@ final class Simulation {
                           job.getId(),
                           Inputs.plan(job, inputs.get(job.getId())),
                           log.condensed(job.getId()))));
-      case Action.Release _, Action.Chronicled _ -> {}
+      case Action.Release _, Action.Chronicled _, Action.WantRoom _ -> {}
       case Action.Note(String text) -> {
         if (text.contains("cut off")) {
           reached("a worker left out");

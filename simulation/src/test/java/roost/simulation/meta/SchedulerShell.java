@@ -115,7 +115,7 @@ final class SchedulerShell {
       case Action.PlanJob(JobRecord job) ->
           leader.after(world.between(MILLI, 2 * SECOND), () -> plan(job));
       case Action.Release release -> release(release);
-      case Action.Chronicled _ -> {}
+      case Action.Chronicled _, Action.WantRoom _ -> {}
       case Action.Note(String text) -> world.note(() -> text);
       case Action.Propose propose ->
           leader.propose(

@@ -21,6 +21,7 @@ import roost.wire.proto.RemovedPage;
 import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.RoomReply;
+import roost.wire.proto.RoomRequest;
 import roost.wire.proto.StatReply;
 import roost.wire.proto.StatRequest;
 import roost.wire.proto.WorkerList;
@@ -81,8 +82,8 @@ public final class MetaMethods {
       new Method<>(18, Role.ANALYST, RemovedRequest::parser, RemovedPage::parser);
 
   /** Leader only. For a writer that found no space. Purges nothing unless the workers lack it. */
-  public static final Method<Empty, RoomReply> MAKE_ROOM =
-      new Method<>(19, Role.TASK, Empty::parser, RoomReply::parser);
+  public static final Method<RoomRequest, RoomReply> MAKE_ROOM =
+      new Method<>(19, Role.TASK, RoomRequest::parser, RoomReply::parser);
 
   /** Leader only. The reply has only the reading that dates a command. */
   public static final Method<Empty, Reply> LOG_CLOCK =
