@@ -1,5 +1,6 @@
 package roost.runner.attempt;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -162,7 +163,11 @@ public final class Attempt {
     if (killed) {
       return Verdict.failure(Blame.CLUSTER, "The attempt was stopped");
     }
-    AttemptFailure failure = Verdict.of(error, faults.first(), place);
+    // Both sizes are 0 if the attempt has made no local file.
+    File disk = folder.toFile();
+    AttemptFailure failure =
+        Verdict.inViewOfDisk(
+            Verdict.of(error, faults.first(), place), disk.getUsableSpace(), disk.getTotalSpace());
     if (failure.getBlame() == Blame.TASK && !Verdict.speaksForItself(error)) {
       StringWriter trace = new StringWriter();
       error.printStackTrace(new PrintWriter(trace));

@@ -22,6 +22,9 @@ final class Verdict {
   private static final Set<String> FULL_DISK =
       Set.of("No space left on device", "Disk quota exceeded");
 
+  private static final long FULL_BYTES = 1 << 20;
+  private static final int LOW_SHARE = 8;
+
   private Verdict() {}
 
   /**
@@ -53,6 +56,18 @@ final class Verdict {
     return failure(
         metFullDisk(error) ? Blame.SPACE : Blame.TASK,
         describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
+  }
+
+  /**
+   * A command that meets a full disk only exits, so the disk is asked. Its words count only beside
+   * a disk that is low, since it may have removed its files or be speaking of another disk.
+   */
+  static AttemptFailure inViewOfDisk(AttemptFailure failure, long freeBytes, long totalBytes) {
+    boolean saidSo = FULL_DISK.stream().anyMatch(failure.getMessage()::contains);
+    long least = saidSo ? totalBytes / LOW_SHARE : Math.min(FULL_BYTES, totalBytes);
+    return failure.getBlame() == Blame.TASK && freeBytes < least
+        ? failure.toBuilder().setBlame(Blame.SPACE).build()
+        : failure;
   }
 
   /** A socket's time-out is an InterruptedIOException too, but of a subclass. */

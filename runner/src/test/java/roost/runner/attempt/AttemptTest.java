@@ -1,5 +1,8 @@
 package roost.runner.attempt;
 
+import roost.wire.proto.AttemptFailure;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +104,20 @@ class AttemptTest {
     AttemptEnded ended = attempt().run(fill);
     assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.SPACE);
     assertThat(ended.getFailure().getWrittenBytes()).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "exited with status 1, 0, 1000, SPACE",
+    "exited with status 1, 50, 1000, TASK",
+    "sort: write failed: No space left on device, 50, 1000, SPACE",
+    "cat: /dev/full: No space left on device, 500, 1000, TASK",
+    "No space left on device, 0, 0, TASK"
+  })
+  void aCommandThatFailsBesideAFullDiskLacksSpace(
+      String message, long freeMib, long totalMib, Blame blame) {
+    AttemptFailure own = Verdict.failure(Blame.TASK, message);
+    assertThat(Verdict.inViewOfDisk(own, freeMib << 20, totalMib << 20).getBlame()).isEqualTo(blame);
   }
 
   @Test
