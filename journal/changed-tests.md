@@ -123,3 +123,11 @@ Each was read, not run, by a model that had not written it, unless noted.
 | `JobCourseTest` (the case of too many notes went with that limit), `GatherTest`, `PlannerTest`, the simulations' fixtures | Not yet checked |
 | `OperatorTest`: a contradicted member must now also leave the others serving, and two recoveries wait for a choice where the later one won. `DivergenceTest` went with the wall clock | Not yet checked |
 | `SecurityTest`'s two cases of a task's credential now use that of a real job, and demand the reason of each refusal. The shuffle's `TestJob` names its job in a search, and one case of `KeptShuffleTest` tells the source of restarted workers' new addresses, as a scheduler does | Not yet checked |
+
+## Changes that came with the fixes for space
+Not yet checked.
+
+| Test | Change |
+|---|---|
+| `job-too-big` | The 5 s for the leader to hear of returned space are gone: no write may fail from the instant at which the disks have room. [The system was fixed](bugs/refused-on-old-figures.md) |
+| `TrashKeeperTest.spaceIsShortWhereAShuffleFindsNoRoom`, a known bug | It demanded a shortage whenever a sixteenth is free, which would purge for any job that runs then. It now demands one for a stuck job, of an exact size, and none otherwise |

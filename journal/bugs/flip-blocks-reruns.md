@@ -8,4 +8,7 @@ Found by the project's own review.
 
 **Left.** Damage that comes after the adoption, or lies further into a long log, still reruns the maps that adopted from that log, once each, and only if a run is damaged too. Verifying whole logs would double what a later night reads.
 
+**Why 100% is a ceiling, not a near miss.** The fault damages both copies of every map's output, so if it strikes between the adoption and the reduces, each map must run again. A map that runs again adopts nothing, so
+it reads no file that the fault has damaged, and has no cause to run a third time. To rerun fewer, homes would have to salvage the sound blocks of a damaged run. That was not tried.
+
 **Test.** `KeptMapTaskTest.theCellsOfADamagedLogAreMappedByTheFirstAttempt`. **Cost.** A later night reads up to 8 MiB of each log that it adopts from.

@@ -8,7 +8,7 @@
 
 **Fix.** Either is a lack of space, and what is in the work folder counts among the job's bytes, so a job that is too big still fails. A job does not fail for space while its tasks advance on workers that have refused none.
 
-**What is left.** The JDK tells a full disk only by the system's words, which are matched in English. A streamed command that meets a full disk by itself just exits, and uses up a try.
+**What is left.** The JDK tells a full disk only by the system's words, which are matched in English. A streamed command that meets a full disk by itself just exits: [that came later](job-blamed-for-full-disks.md).
 
 **Tests.** `AttemptTest.aFullLocalDiskIsALackOfSpace` and `aFullDiskIsALackOfSpaceWhoeverMeetsIt`; `SpaceTest.aJobWhoseTasksStillFindRoomSomewhereGoesOn`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A move counts against a partition only if the job held a hundredth of that home's disks. Otherwise it goes on to workers that the job has not found full. Once all have been, they are tried again each minute.
 
-**What is left.** The scheduler does not know the workers' free space. A partition that takes a hundredth of two nearly full homes in turn still fails its job, though a third might have room.
+That left [two nearly full homes](job-blamed-for-full-disks.md).
 
 **Test.** `SpaceTest.aPartitionPassesAnyNumberOfHomesThatOthersHaveFilled`.
 

@@ -107,6 +107,25 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void aFileRecordsWhatABrokenPipelineWasSent() throws IOException {
+    worker(0).failAfter(3_000_000, Fault.MATE_FAILS);
+    write(client, "/f", bytes(5_000_000));
+    assertThat(cluster.meta.data("/f").getStraysList())
+        .singleElement()
+        .matches(stray -> Frames.group(stray.getBlock()) == 1)
+        .matches(stray -> stray.getStart() == 0 && stray.getEnd() >= 3_000_000);
+  }
+
+  @Test
+  void aSmallFileRecordsTheCopyThatLostTheRace() throws IOException {
+    worker(0).failAfter(0, Fault.STALLS);
+    write(client, "/f", bytes(100));
+    assertThat(cluster.meta.data("/f").getStraysList())
+        .isNotEmpty()
+        .allMatch(stray -> stray.getEnd() - stray.getStart() == Frames.storedLength(100));
+  }
+
+  @Test
   void picksAnotherHeadWhenItsOwnIsGone() throws IOException {
     worker(0).close();
     write(client, "/f", bytes(100));

@@ -159,6 +159,31 @@ class BlocksTest {
   }
 
   @Test
+  void aFilesStrayCopiesGoWithItButTakeNothingThatIsLive() throws IOException {
+    log.put("/live");
+    NamedFile loser = log.file("/hedged", 100);
+    log.put("/between");
+    NamedFile.Builder hedged = log.file("/hedged", 100).toBuilder();
+    for (long[] range : new long[][] {{108, 216}, {0, 108}, {200, 220}, {-5, 0}, {900, 800}}) {
+      hedged
+          .getDataBuilder()
+          .addStraysBuilder()
+          .setBlock(log.block)
+          .setStart(range[0])
+          .setEnd(range[1]);
+    }
+    hedged.getDataBuilder().addStraysBuilder().setBlock(Long.MAX_VALUE).setEnd(1);
+    log.run(createFiles(hedged.build()));
+    assertThat(block().getFreedList()).isEmpty();
+
+    log.run(remove("/hedged", false));
+    log.upkeep(Upkeep.newBuilder().setReap(100).setRecordFreed(true));
+
+    assertThat(block().getFreedList()).containsExactly(108L, 216L, 324L, 432L);
+    assertRefused(BLOCK_SEALED, "1.1", () -> log.run(createFiles(loser)));
+  }
+
+  @Test
   void anEarlierReleasesEntryRecordsNoFreedRange() throws IOException {
     log.put("/x");
     log.run(remove("/x", false));

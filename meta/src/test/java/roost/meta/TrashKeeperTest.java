@@ -153,7 +153,7 @@ class TrashKeeperTest {
     }
     cluster.run(2);
     assertThat(cluster.leader.shortage().bytes()).isZero();
-    assertThat(cluster.leader.shortageOfJob(1).bytes()).isEqualTo((6 * 16L << 30) / 10 / 3);
+    assertThat(cluster.leader.shortageOfJob(1).bytes()).isEqualTo((96L << 30) / 10 / 3);
     assertThat(cluster.leader.shortageOfJob(30L << 30).bytes()).isEqualTo(10L << 30);
 
     cluster.stop("r1w1");

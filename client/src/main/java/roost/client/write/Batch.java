@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.Pause;
@@ -17,6 +18,7 @@ import roost.wire.proto.ErrorCode;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Reply;
+import roost.wire.proto.StrayCopy;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteReceipt;
 
@@ -53,7 +55,12 @@ public final class Batch implements AutoCloseable {
 
   /** A lane that starts on this head, or with null on the client's own worker or any. */
   public Lane lane(@Nullable WorkerInfo head) {
-    return new Lane(this, writer.pipelines, head);
+    return new Lane(this, writer.pipelines, head, _ -> true);
+  }
+
+  /** A lane that asks before it sends to a range, and fails if it may not. */
+  Lane guardedLane(Predicate<StrayCopy> maySend) {
+    return new Lane(this, writer.pipelines, null, maySend);
   }
 
   /**

@@ -1,14 +1,18 @@
 package roost.client.write;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.StrayCopy;
 import roost.wire.proto.WriteReceipt;
 
 /** The synced part of a file being written, which grows frame by frame. */
 public final class Draft {
   private final FileData.Builder data = FileData.newBuilder();
+  private final Set<StrayCopy> strays = new LinkedHashSet<>();
   private long block;
   private long offset;
   private long length;
@@ -23,6 +27,15 @@ public final class Draft {
   public void append(FileData piece) {
     piece.getExtentsList().forEach(this::append);
     piece.getReceiptsList().forEach(this::keep);
+    strays.addAll(piece.getStraysList());
+  }
+
+  void add(StrayCopy stray) {
+    strays.add(stray);
+  }
+
+  static StrayCopy stray(long block, long start, long end) {
+    return StrayCopy.newBuilder().setBlock(block).setStart(start).setEnd(end).build();
   }
 
   /** A later receipt covers an earlier one that has the same start. */
@@ -59,7 +72,7 @@ public final class Draft {
 
   public FileData build() {
     endExtent();
-    return data.build();
+    return data.clearStrays().addAllStrays(strays).build();
   }
 
   public NamedFile named(String path) {

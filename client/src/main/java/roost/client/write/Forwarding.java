@@ -34,14 +34,16 @@ final class Forwarding {
     Draft draft = new Draft();
     append(file.getData(), draft);
     FileData moved = draft.build();
-    FileData.Builder data = file.getData().toBuilder().clearExtents().clearReceipts();
+    FileData.Builder data = file.getData().toBuilder().clearExtents().clearReceipts().clearStrays();
     data.addAllExtents(moved.getExtentsList()).addAllReceipts(moved.getReceiptsList());
+    data.addAllStrays(moved.getStraysList());
     return file.toBuilder().setData(data).build();
   }
 
   /** A copy may have been moved in its turn. */
   private void append(FileData data, Draft draft) {
     data.getReceiptsList().forEach(draft::keep);
+    data.getStraysList().forEach(draft::add);
     for (Extent extent : data.getExtentsList()) {
       Extent rest = extent;
       for (Holdings.Move move : movesWithin(extent)) {
@@ -50,6 +52,8 @@ final class Forwarding {
             (move.from().getOffset() - rest.getOffset()) / Frames.FULL_BYTES * Frames.DATA_BYTES;
         draft.append(rest.toBuilder().setLength(before).build());
         append(move.to(), draft);
+        Extent left = move.from();
+        draft.add(Draft.stray(left.getBlock(), left.getOffset(), Frames.storedEnd(left)));
         rest =
             rest.toBuilder()
                 .setOffset(Frames.storedEnd(move.from()))

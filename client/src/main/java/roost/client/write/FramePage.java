@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import roost.client.read.PagePool;
 import roost.wire.Frames;
+import roost.wire.proto.StrayCopy;
 
 /**
  * A page of frames on their way to a block. A frame gets its address and its checksum when it is
@@ -80,8 +81,11 @@ final class FramePage {
     return at;
   }
 
-  /** Makes every frame that is not synced unsent again. */
-  void rewind() {
+  /** Makes every frame that is not synced unsent again. Their files note where they had gone. */
+  void rewind(StrayCopy stray) {
+    if (sent > synced) {
+      owners.forEach(file -> file.add(stray));
+    }
     sent = synced;
   }
 

@@ -5,34 +5,60 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import roost.client.cluster.Patience;
 import roost.client.cluster.Pause;
+import roost.wire.proto.StrayCopy;
 
 /**
  * Syncs a few small files, and writes them again through another pipeline if that is slow. Naming a
  * stalled worker takes seconds, which a close need not wait for. Only the first copy to be synced
- * is committed. The others run on, so that the right worker gets the blame. Thread-safe.
+ * is committed. The others send no more but wait on, so that the right worker gets the blame, and
+ * the files record what they had sent. Thread-safe.
  */
 final class HedgedWrite {
   private static final int MOST_TRIES = 5;
 
-  private record Synced(List<Draft> drafts, long nanos) {}
+  private record Synced(int number, List<Draft> drafts, long nanos) {}
+
+  /** What each try of one write has sent. */
+  private static final class Race {
+    private final Map<Integer, List<StrayCopy>> sentByTry = new HashMap<>();
+    private boolean decided;
+
+    synchronized boolean admit(int number, StrayCopy range) {
+      if (!decided && range.getStart() < range.getEnd()) {
+        sentByTry.computeIfAbsent(number, _ -> new ArrayList<>()).add(range);
+      }
+      return !decided;
+    }
+
+    /** Returns what the losers have sent. */
+    synchronized List<StrayCopy> decide(int winner) {
+      decided = true;
+      sentByTry.remove(winner);
+      return sentByTry.values().stream().flatMap(List::stream).toList();
+    }
+  }
 
   private final Patience patience = new Patience();
 
   List<Draft> write(Batch batch, List<ByteBuffer> contents) throws IOException {
+    Race race = new Race();
     if (contents.stream().mapToLong(ByteBuffer::remaining).sum() > Patience.SMALL_BYTES) {
-      return writeOnce(batch, contents).drafts;
+      return writeOnce(batch, contents, race, 1).drafts;
     }
     CompletionService<Synced> tries = new ExecutorCompletionService<>(Thread::startVirtualThread);
     try {
       Future<Synced> first = null;
       for (int started = 1; first == null; started++) {
-        var _ = tries.submit(() -> writeOnce(batch, contents));
+        int number = started;
+        var _ = tries.submit(() -> writeOnce(batch, contents, race, number));
         // Each try waits twice as long, since what holds them up may be a full link.
         first =
             started < MOST_TRIES
@@ -42,22 +68,25 @@ final class HedgedWrite {
       // A try fails only after it has been round the cluster, so the others are no better off.
       Synced synced = Pause.until(first);
       patience.took(synced.nanos);
+      List<StrayCopy> strays = race.decide(synced.number);
+      synced.drafts.forEach(draft -> strays.forEach(draft::add));
       return synced.drafts;
     } catch (InterruptedException e) {
       throw Pause.interrupted();
     }
   }
 
-  private static Synced writeOnce(Batch batch, List<ByteBuffer> contents) throws IOException {
+  private static Synced writeOnce(Batch batch, List<ByteBuffer> contents, Race race, int number)
+      throws IOException {
     long start = System.nanoTime();
     List<Draft> drafts = new ArrayList<>();
-    try (Lane lane = batch.lane(null)) {
+    try (Lane lane = batch.guardedLane(range -> race.admit(number, range))) {
       for (ByteBuffer content : contents) {
         lane.write(content.duplicate());
         drafts.add(lane.endFile());
       }
       lane.sync();
     }
-    return new Synced(drafts, System.nanoTime() - start);
+    return new Synced(number, drafts, System.nanoTime() - start);
   }
 }

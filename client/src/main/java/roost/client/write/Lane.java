@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import roost.wire.proto.StrayCopy;
 import roost.wire.proto.WorkerInfo;
 
 /**
@@ -19,8 +21,8 @@ public final class Lane implements WritableByteChannel {
   private @Nullable ByteBuffer frame;
   private boolean open = true;
 
-  Lane(Batch batch, Pipelines pipelines, @Nullable WorkerInfo head) {
-    window = new Window(batch, pipelines, head);
+  Lane(Batch batch, Pipelines pipelines, @Nullable WorkerInfo head, Predicate<StrayCopy> maySend) {
+    window = new Window(batch, pipelines, head, maySend);
   }
 
   /** Makes new lanes start in one group, so that the pieces of one file stay together. */

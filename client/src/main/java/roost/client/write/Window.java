@@ -7,12 +7,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Pause;
 import roost.client.read.PagePool;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.StrayCopy;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteReceipt;
 import roost.wire.proto.WriteRequest;
@@ -34,6 +36,7 @@ final class Window {
 
   private final Batch batch;
   private final Pipelines pipelines;
+  private final Predicate<StrayCopy> maySend;
   private final Deque<FramePage> pages = new ArrayDeque<>();
   private final ReentrantLock lock = new ReentrantLock();
   private @Nullable WorkerInfo head;
@@ -47,7 +50,9 @@ final class Window {
   private int blocksInGroup;
   private int breaks;
 
-  Window(Batch batch, Pipelines pipelines, @Nullable WorkerInfo head) {
+  Window(
+      Batch batch, Pipelines pipelines, @Nullable WorkerInfo head, Predicate<StrayCopy> maySend) {
+    this.maySend = maySend;
     this.batch = batch;
     this.pipelines = pipelines;
     this.head = head;
@@ -118,9 +123,14 @@ final class Window {
     WriteSession left = session;
     if (left != null) {
       left.leave();
-      session = null;
-      pages.forEach(FramePage::rewind);
+      rewindFrom(left);
     }
+  }
+
+  private void rewindFrom(WriteSession left) {
+    session = null;
+    StrayCopy stray = Draft.stray(left.block(), settledOffset, left.sentOffset());
+    pages.forEach(page -> page.rewind(stray));
   }
 
   private void drive(@Nullable FramePage page, boolean toTheEnd) throws IOException {
@@ -181,7 +191,11 @@ final class Window {
 
   private void sendFrom(WriteSession current, FramePage page, boolean isLast)
       throws IOException, BrokenPipeline {
-    ByteBuffer frames = page.sealFor(current.block(), current.sentOffset(), current.capacity());
+    long start = current.sentOffset();
+    ByteBuffer frames = page.sealFor(current.block(), start, current.capacity());
+    if (!maySend.test(Draft.stray(current.block(), start, start + frames.remaining()))) {
+      throw new IOException("These bytes are no longer wanted");
+    }
     batch.countCrossRack((long) frames.remaining() * current.rackCrossings());
     if (isLast || !page.allSent()) {
       endSession(current, frames);
@@ -243,9 +257,8 @@ final class Window {
     if (current != null) {
       current.breakOff(broken);
       settle(current);
-      session = null;
+      rewindFrom(current);
     }
-    pages.forEach(FramePage::rewind);
     pipelines.blame(broken.worker);
     if (++breaks > MOST_BREAKS_IN_A_ROW) {
       throw new RoostException(

@@ -174,8 +174,9 @@ final class WriteSession {
       throttle.sendAcrossRacks(Traffic.FOREGROUND, frames.remaining());
     }
     try {
-      step(step, frames);
+      // First, since a send that fails may have delivered some.
       sentOffset += frames.remaining();
+      step(step, frames);
     } catch (RoostException e) {
       try {
         // The head may have named the worker that is really to blame.

@@ -1,6 +1,7 @@
 package roost.meta.blocks;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import roost.wire.proto.Extent;
 import roost.wire.proto.Failure;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.StrayCopy;
 
 /**
  * One log entry's changes to the live bytes of blocks. It joins neighbouring extents before it
@@ -38,6 +40,7 @@ public final class Blocks {
   private final Groups groups;
   private final Set<Long> unsafe;
   private final Map<Long, RangeSet> freed = new TreeMap<>();
+  private final Set<StrayCopy> strays = new LinkedHashSet<>();
   private boolean recordsFreed;
 
   public Blocks(Transaction store, Groups groups) {
@@ -91,7 +94,8 @@ public final class Blocks {
 
   /** Frees a file's bytes at {@link #save}, and returns roughly how much work it adds to that. */
   public int free(FileData file) {
-    int work = 0;
+    strays.addAll(file.getStraysList());
+    int work = RANGE_COST * file.getStraysCount();
     for (Extent extent : file.getExtentsList()) {
       RangeSet ranges = rangesIn(freed, extent);
       int before = ranges.size();
@@ -129,6 +133,22 @@ public final class Blocks {
           count(block, -ranges.bytes());
           groups.revise(Frames.group(block));
         });
+    if (recordsFreed) {
+      strays.forEach(this::freeStray);
+    }
+  }
+
+  /** It has only its writer's word, so it may touch nothing that is live. */
+  private void freeStray(StrayCopy stray) {
+    long block = stray.getBlock();
+    if (0 <= stray.getStart()
+        && stray.getStart() < stray.getEnd()
+        && stray.getEnd() <= MOST_BYTES
+        && !groups.isSettled(block)
+        && !StoredRanges.live(store, block).overlaps(stray.getStart(), stray.getEnd())
+        && StoredRanges.freed(store, block).add(stray.getStart(), stray.getEnd())) {
+      groups.revise(Frames.group(block));
+    }
   }
 
   private static RangeSet rangesIn(Map<Long, RangeSet> blocks, Extent extent) {

@@ -1,8 +1,5 @@
 package roost.runner.attempt;
 
-import roost.wire.proto.AttemptFailure;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +14,8 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.api.BadInputException;
 import roost.api.Codec;
 import roost.api.Job;
@@ -24,6 +23,7 @@ import roost.api.Pipeline;
 import roost.api.TaskContext;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
+import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
@@ -117,7 +117,8 @@ class AttemptTest {
   void aCommandThatFailsBesideAFullDiskLacksSpace(
       String message, long freeMib, long totalMib, Blame blame) {
     AttemptFailure own = Verdict.failure(Blame.TASK, message);
-    assertThat(Verdict.inViewOfDisk(own, freeMib << 20, totalMib << 20).getBlame()).isEqualTo(blame);
+    assertThat(Verdict.inViewOfDisk(own, freeMib << 20, totalMib << 20).getBlame())
+        .isEqualTo(blame);
   }
 
   @Test
