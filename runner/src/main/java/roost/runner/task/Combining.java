@@ -42,13 +42,12 @@ record Combining<K, V>(
       finish.refuseAfter();
       progress.step();
       Bytes keyBytes = pipeline.keys().encode(key);
-      Bytes valueBytes = pipeline.values().encode(value);
       if (Keys.compare(keyBytes, last) < 0) {
         throw new IllegalStateException(
             "The combiner emitted a key that sorts before its last one. It must keep keys in order.");
       }
       Keys.copy(keyBytes, last);
-      shuffle.add(partition, keyBytes, valueBytes);
+      shuffle.add(partition, last, pipeline.values().encode(value));
     }
 
     @Override

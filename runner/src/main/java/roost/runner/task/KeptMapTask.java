@@ -16,6 +16,7 @@ import roost.runner.attempt.StoredSplit;
 import roost.runner.input.Adoption;
 import roost.runner.input.Cell;
 import roost.runner.input.CellLedger;
+import roost.shuffle.records.Keys;
 import roost.shuffle.records.Origin;
 import roost.shuffle.task.Digest;
 import roost.wire.proto.CellNotes;
@@ -31,6 +32,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   private final ShuffleWriter shuffle;
   private final Partitions<K> partitions;
   private final CellLedger ledger = new CellLedger();
+  private final Bytes heldKey = new Bytes();
 
   private KeySample sample = new KeySample(0);
 
@@ -132,11 +134,12 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
       throw refusal("emit outside a split");
     }
     attempt.progress().step();
-    Bytes encoded = pipeline.keys().encode(key);
-    int partition = partitions.of(key, encoded);
+    // One codec may encode the value into the same buffer.
+    Keys.copy(pipeline.keys().encode(key), heldKey);
+    int partition = partitions.of(key, heldKey);
     Bytes encodedValue = pipeline.values().encode(value);
-    shuffle.add(partition, encoded, encodedValue);
-    sample.add(encoded, encodedValue);
+    shuffle.add(partition, heldKey, encodedValue);
+    sample.add(heldKey, encodedValue);
   }
 
   @Override

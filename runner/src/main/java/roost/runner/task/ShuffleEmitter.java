@@ -6,6 +6,7 @@ import roost.api.Bytes;
 import roost.api.Emitter;
 import roost.api.Pipeline;
 import roost.runner.attempt.Attempt;
+import roost.shuffle.records.Keys;
 
 /** Encodes a mapper's pairs, and chooses their partitions. */
 final class ShuffleEmitter<K, V> implements Emitter<K, V> {
@@ -18,6 +19,7 @@ final class ShuffleEmitter<K, V> implements Emitter<K, V> {
   private final Partitions<K> partitions;
   private final Sink records;
   private final ShuffleWriter shuffle;
+  private final Bytes heldKey = new Bytes();
   private final Finish finish = new Finish("mapper");
 
   ShuffleEmitter(
@@ -66,6 +68,8 @@ final class ShuffleEmitter<K, V> implements Emitter<K, V> {
   private void add(int partition, Bytes key, V value) throws IOException {
     finish.refuseAfter();
     attempt.progress().step();
-    records.add(partition, key, pipeline.values().encode(value));
+    // One codec may encode both into one buffer.
+    Keys.copy(key, heldKey);
+    records.add(partition, heldKey, pipeline.values().encode(value));
   }
 }

@@ -26,6 +26,7 @@ import roost.runner.attempt.Attempt;
 import roost.runner.attempt.Machine;
 import roost.runner.attempt.RunningJob;
 import roost.shuffle.records.KeyRange;
+import roost.shuffle.records.Keys;
 import roost.shuffle.records.Origin;
 import roost.shuffle.records.SectionWriter;
 import roost.shuffle.records.Slice;
@@ -164,19 +165,40 @@ class ShuffleEndsTest {
 
   @Test
   void soDoesOneAfterTheCombinersFinish() {
-    Mapper<Void, String, String> onePair =
+    assertRefusesLatePair(onePair(Codec.STRING).combine(_ -> new Late()));
+  }
+
+  @Test
+  void aCodecMayEncodeAKeyAndItsValueIntoOneBuffer() {
+    Bytes buffer = new Bytes();
+    Codec<String> reusing =
+        Codec.of(
+            text -> {
+              Keys.copy(Bytes.of(text), buffer);
+              return buffer;
+            },
+            Bytes::toString);
+    Combiner<String, String> same = (key, _, out) -> out.emit(key, "v");
+    long digest = digest(1, "k", "v");
+
+    for (var job : List.of(onePair(reusing), onePair(reusing).combine(_ -> same))) {
+      AttemptEnded ended = run(1, (attempt, _) -> MapTask.runToShuffle(attempt, job));
+      assertThat(ended.getResult().getDigest()).isEqualTo(digest);
+    }
+  }
+
+  private static Pipeline<Void, String, String> onePair(Codec<String> codec) {
+    Mapper<Void, String, String> mapper =
         new Mapper<>() {
           @Override
           public void map(Void record, Emitter<String, String> out) {}
 
           @Override
           public void finish(Emitter<String, String> out) throws IOException {
-            out.emit("a", "");
+            out.emit("k", "v");
           }
         };
-    assertRefusesLatePair(
-        Pipeline.<Void, String, String>map((_, _) -> {}, Codec.STRING, Codec.STRING, _ -> onePair)
-            .combine(_ -> new Late()));
+    return Pipeline.map((_, _) -> {}, codec, codec, _ -> mapper);
   }
 
   private void assertRefusesLatePair(Pipeline<Void, String, String> job) {
