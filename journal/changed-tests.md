@@ -129,5 +129,6 @@ Not yet checked.
 
 | Test | Change |
 |---|---|
+| `AttemptTest.aFullDiskIsALackOfSpaceWhoeverMeetsIt` | The task's bytes now include the disk's free space, so it demands over 1,000, not exactly that. The exact count moved to `aFullLocalDiskIsALackOfSpace` |
 | `job-too-big` | The 5 s for the leader to hear of returned space are gone: no write may fail from the instant at which the disks have room. [The system was fixed](bugs/refused-on-old-figures.md) |
 | `TrashKeeperTest.spaceIsShortWhereAShuffleFindsNoRoom`, a known bug | It demanded a shortage whenever a sixteenth is free, which would purge for any job that runs then. It now demands one for a stuck job, of an exact size, and none otherwise |

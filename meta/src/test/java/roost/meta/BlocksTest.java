@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.meta.stored.GroupRecord;
 import roost.meta.tables.Table;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.Command;
@@ -181,6 +182,17 @@ class BlocksTest {
 
     assertThat(block().getFreedList()).containsExactly(108L, 216L, 324L, 432L);
     assertRefused(BLOCK_SEALED, "1.1", () -> log.run(createFiles(loser)));
+  }
+
+  @Test
+  @KnownBug("A losing attempt's bytes belong to no file, and stay until their block settles")
+  void aLosingAttemptsCopyGoesWithThePurgeOfTheWinners() throws IOException {
+    var _ = log.file("/part", 100);
+    log.put("/part");
+    log.run(remove("/part", false));
+    log.upkeep(Upkeep.newBuilder().setReap(100).setRecordFreed(true));
+
+    assertThat(block().getFreedList()).containsExactly(0L, 216L);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package roost.runner.attempt;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -163,11 +162,8 @@ public final class Attempt {
     if (killed) {
       return Verdict.failure(Blame.CLUSTER, "The attempt was stopped");
     }
-    // Both sizes are 0 if the attempt has made no local file.
-    File disk = folder.toFile();
     AttemptFailure failure =
-        Verdict.inViewOfDisk(
-            Verdict.of(error, faults.first(), place), disk.getUsableSpace(), disk.getTotalSpace());
+        Verdict.inViewOf(WorkDisk.of(folder), Verdict.of(error, faults.first(), place), error);
     if (failure.getBlame() == Blame.TASK && !Verdict.speaksForItself(error)) {
       StringWriter trace = new StringWriter();
       error.printStackTrace(new PrintWriter(trace));
@@ -175,7 +171,8 @@ public final class Attempt {
     }
     return failure.getBlame() == Blame.SPACE
         ? failure.toBuilder()
-            .setWrittenBytes(usage.getShuffleBytes() + outputFiles.bytesWritten())
+            .setWrittenBytes(
+                failure.getWrittenBytes() + usage.getShuffleBytes() + outputFiles.bytesWritten())
             .build()
         : failure;
   }

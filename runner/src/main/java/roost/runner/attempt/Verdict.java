@@ -22,9 +22,6 @@ final class Verdict {
   private static final Set<String> FULL_DISK =
       Set.of("No space left on device", "Disk quota exceeded");
 
-  private static final long FULL_BYTES = 1 << 20;
-  private static final int LOW_SHARE = 8;
-
   private Verdict() {}
 
   /**
@@ -54,20 +51,25 @@ final class Verdict {
       return failure(Blame.INPUT, String.valueOf(badInput.getMessage()));
     }
     return failure(
-        metFullDisk(error) ? Blame.SPACE : Blame.TASK,
-        describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
+        Blame.TASK, describe(error) + (place.isEmpty() ? "" : "\nIt was reading " + place));
   }
 
   /**
-   * A command that meets a full disk only exits, so the disk is asked. Its words count only beside
-   * a disk that is low, since it may have removed its files or be speaking of another disk.
+   * Finds a lack of space behind what looks like the task's own fault. A command only exits, and
+   * the system's words may be of another disk, such as that of /tmp.
    */
-  static AttemptFailure inViewOfDisk(AttemptFailure failure, long freeBytes, long totalBytes) {
-    boolean saidSo = FULL_DISK.stream().anyMatch(failure.getMessage()::contains);
-    long least = saidSo ? totalBytes / LOW_SHARE : Math.min(FULL_BYTES, totalBytes);
-    return failure.getBlame() == Blame.TASK && freeBytes < least
-        ? failure.toBuilder().setBlame(Blame.SPACE).build()
-        : failure;
+  static AttemptFailure inViewOf(WorkDisk disk, AttemptFailure failure, Throwable error) {
+    if (failure.getBlame() != Blame.TASK) {
+      return failure;
+    }
+    AttemptFailure.Builder lack = failure.toBuilder().setBlame(Blame.SPACE);
+    if (disk.used() && metFullDisk(error)) {
+      // Whatever is free now, the task had filled and has tidied away.
+      return lack.setWrittenBytes(disk.freeBytes()).build();
+    }
+    boolean saidSo =
+        metFullDisk(error) || FULL_DISK.stream().anyMatch(failure.getMessage()::contains);
+    return (saidSo && disk.isLow()) || (disk.used() && disk.isFull()) ? lack.build() : failure;
   }
 
   /** A socket's time-out is an InterruptedIOException too, but of a subclass. */

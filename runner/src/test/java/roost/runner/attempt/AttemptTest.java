@@ -21,6 +21,7 @@ import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Pipeline;
 import roost.api.TaskContext;
+import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -35,6 +36,8 @@ import roost.wire.proto.Phase;
 import roost.wire.proto.RunnerJob;
 
 class AttemptTest {
+  private static final String NO_SPACE = "No space left on device";
+
   @TempDir Path scratch;
   private RunningJob job;
 
@@ -90,8 +93,13 @@ class AttemptTest {
   @Test
   void aFullLocalDiskIsALackOfSpace() {
     Attempt.Work fill =
-        (a, _) -> a.faults().run(() -> Files.writeString(Path.of("/dev/full"), "x"));
-    assertThat(attempt().run(fill).getFailure().getBlame()).isEqualTo(Blame.SPACE);
+        (a, _) -> {
+          Files.write(a.context().workFolder().resolve("copy"), new byte[1000]);
+          a.faults().run(() -> Files.writeString(Path.of("/dev/full"), "x"));
+        };
+    AttemptFailure failure = attempt().run(fill).getFailure();
+    assertThat(failure.getBlame()).isEqualTo(Blame.SPACE);
+    assertThat(failure.getWrittenBytes()).isEqualTo(1000);
   }
 
   @Test
@@ -103,22 +111,43 @@ class AttemptTest {
         };
     AttemptEnded ended = attempt().run(fill);
     assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.SPACE);
-    assertThat(ended.getFailure().getWrittenBytes()).isEqualTo(1000);
+    assertThat(ended.getFailure().getWrittenBytes()).isGreaterThan(1000);
+  }
+
+  @Test
+  void theRoomThatATaskOutgrewCountsAsItsOwnThoughItHasTidiedUp() {
+    assertThat(verdict(new IOException(NO_SPACE), true, 300))
+        .extracting(AttemptFailure::getBlame, AttemptFailure::getWrittenBytes)
+        .containsExactly(Blame.SPACE, 300L << 20);
+  }
+
+  @Test
+  void aFullDiskThatIsNotTheWorkersCostsATry() {
+    assertThat(verdict(new IOException(NO_SPACE), false, 300).getBlame()).isEqualTo(Blame.TASK);
+    assertThat(verdict(new IOException(NO_SPACE), false, 50).getBlame()).isEqualTo(Blame.SPACE);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "exited with status 1, 0, 1000, SPACE",
-    "exited with status 1, 50, 1000, TASK",
-    "sort: write failed: No space left on device, 50, 1000, SPACE",
-    "cat: /dev/full: No space left on device, 500, 1000, TASK",
-    "No space left on device, 0, 0, TASK"
+    "exited with status 1, 0, SPACE",
+    "exited with status 1, 50, TASK",
+    "sort: write failed: No space left on device, 50, SPACE",
+    "cat: /dev/full: No space left on device, 900, TASK"
   })
-  void aCommandThatFailsBesideAFullDiskLacksSpace(
-      String message, long freeMib, long totalMib, Blame blame) {
-    AttemptFailure own = Verdict.failure(Blame.TASK, message);
-    assertThat(Verdict.inViewOfDisk(own, freeMib << 20, totalMib << 20).getBlame())
-        .isEqualTo(blame);
+  void aCommandThatFailsBesideAFullDiskLacksSpace(String message, long freeMib, Blame blame) {
+    assertThat(verdict(new IOException(message), true, freeMib).getBlame()).isEqualTo(blame);
+  }
+
+  @Test
+  @KnownBug("A command that fills a disk and tidies up can't be told from one that fills another")
+  void soDoesOneThatHasRemovedItsFiles() {
+    IOException failed = new IOException("sort: write failed: " + NO_SPACE);
+    assertThat(verdict(failed, true, 300).getBlame()).isEqualTo(Blame.SPACE);
+  }
+
+  private static AttemptFailure verdict(IOException error, boolean usedFolder, long freeMib) {
+    WorkDisk disk = new WorkDisk(usedFolder, freeMib << 20, 1000L << 20);
+    return Verdict.inViewOf(disk, Verdict.of(error, null, ""), error);
   }
 
   @Test
