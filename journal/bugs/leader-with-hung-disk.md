@@ -9,6 +9,9 @@
 **Fix.** Every node's log is written by a thread of its own (`BackgroundHandler`), from a bounded queue. A metadata node that exits waits a second for its message, which now goes to stderr too.
 Ratis's queue of log writes was no larger than the proposals in flight, and a full one holds the lock that stepping down needs, so it is now four times as large. That was read, and not staged.
 
-**Test.** `LogOptionsTest.aLogThatHangsHoldsUpNobodyAndSaysWhatItDropped`.
+**What the fix broke.** A burst lost records on a sound disk, and the old cases of `LogOptionsTest` were moved behind the queue. A model that checked the changed tests put them back, and most of 65 large
+records went missing. A full queue now makes its callers wait, unless the write under way has taken 5 s.
 
-**Cost.** `kill -9` can lose the last moment's records. Beyond 8 million waiting characters, records are dropped and counted.
+**Test.** `LogOptionsTest`.
+
+**Cost.** `kill -9` can lose the last moment's records. Beyond 8 million waiting characters, a slow log slows those who log, and a hung one drops records and counts them.

@@ -73,13 +73,13 @@ class LogOptionsTest {
 
     diskMoves.complete(true);
     assertThat(written.take()).hasSameSizeAs(large);
-    assertThat(written.take()).matches("[78] records were dropped.*");
+    assertThat(written.take()).matches("7 records were dropped.*");
   }
 
   private static void log(Path dir, Stream<String> messages) throws IOException {
     LogOptions options = new LogOptions();
     options.dir = dir;
-    Handler handler = options.destination("w1");
+    Handler handler = options.handler("w1");
     messages.forEach(message -> handler.publish(new LogRecord(Level.INFO, message)));
     handler.close();
   }
