@@ -8,9 +8,9 @@ Found by two independent model testers (`history`, `operator`).
 
 **Fix.** `Absence` outlasts incarnations, and ends only after a quarter of the delay, or 5 s, of steady service. The leader waits only for a worker that was live until it registered.
 A worker that reports and then exits would still have cancelled its move at each return. So after three returns and a whole delay it is *unsteady*: its copies are replaced, and `fsck` doesn't count on them.
-It still serves reads and may take writes, so that a cluster of three refuses none.
+It still serves reads and takes writes that need it, so that a cluster of three refuses none.
 
 **Tests.** `UnreadableCopiesTest`. The simulation now has workers that register and exit for ever, and workers that serve only in spells.
-`PlacementTest.repeatedOutagesDoNotPileUpGroups` gave its worker no time in service between six outages, which is such a loop. It now gets 6 s each time, and the bound is unchanged.
+`PlacementTest.repeatedOutagesDoNotPileUpGroups` failed, and was eased. That hid [a bug of this fix](flapping-piles-up-groups.md).
 
 **Cost.** A worker that fails again within 30 s of a return gets no new delay.

@@ -210,6 +210,7 @@ final class FakeMeta {
       list.addWorkers(
           WorkerState.newBuilder()
               .setWorker(worker.info.toBuilder().setCutOff(worker.listedAsCutOff))
+              .setUnsteady(worker.unsteady)
               .setFull(worker.full));
     }
     return list.build();

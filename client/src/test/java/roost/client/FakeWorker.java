@@ -59,6 +59,7 @@ final class FakeWorker implements AutoCloseable {
   volatile String refusal;
   volatile Duration refusalDelay = Duration.ZERO;
   volatile boolean full;
+  volatile boolean unsteady;
   volatile boolean cutOff;
   volatile boolean listedAsCutOff;
   private boolean stopped;

@@ -224,6 +224,23 @@ class WriteTest extends ClusterTestBase {
   }
 
   @Test
+  void aWriteFindsTheOnlyWorkerThatIsSteady() throws IOException {
+    for (FakeWorker worker : cluster.workers.subList(0, 5)) {
+      worker.unsteady = true;
+      worker.refusal = "It keeps coming and going";
+    }
+    for (int i = 0; i < 3; i++) {
+      write(client, "/f" + i, bytes(1000));
+    }
+  }
+
+  @Test
+  void aWriteGoesOnIfNoWorkerIsSteady() throws IOException {
+    cluster.workers.forEach(worker -> worker.unsteady = true);
+    write(client, "/f", bytes(1000));
+  }
+
+  @Test
   void aWriteFindsTheWorkerThatHasRoomThoughItsListIsOld() throws IOException {
     // So that the client would try it last.
     worker(5).listedAsCutOff = true;

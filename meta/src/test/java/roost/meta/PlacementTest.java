@@ -17,7 +17,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.stored.GroupRecord;
+import roost.wire.RoostException;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.WorkerState;
 
 class PlacementTest {
   @ParameterizedTest
@@ -127,23 +129,54 @@ class PlacementTest {
     assertThat(cluster.groups()).hasSize(96).allMatch(group -> group.getLiveBlocks() == 2);
   }
 
-  @Test
-  void repeatedOutagesDoNotPileUpGroups() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void repeatedOutagesDoNotPileUpGroups(int secondsInService) throws IOException {
     TestCluster cluster = new TestCluster(4, 3, 1);
     cluster.writeEverywhere(8);
     List<Integer> counts = new ArrayList<>();
-    for (int i = 0; i < 6; i++) {
+    for (int i = 0; i < 12; i++) {
       cluster.stop("r2w2");
       cluster.run(4);
       cluster.writeEverywhere(8);
       cluster.start("r2w2");
-      cluster.writeEverywhere(8);
-      // With no time in service it would be in a restart loop, and be replaced.
-      cluster.run(6);
+      for (int round = 0; round < 8; round++) {
+        for (String head : cluster.workers.keySet()) {
+          writeAsAClient(cluster, head, "r2w1");
+        }
+      }
+      cluster.run(secondsInService);
       counts.add(cluster.groups().size());
     }
 
     assertThat(counts.getLast()).isLessThanOrEqualTo(counts.getFirst() + 8);
+  }
+
+  private static void writeAsAClient(TestCluster cluster, String head, String rackMate)
+      throws IOException {
+    try {
+      cluster.write(head);
+    } catch (RoostException refusal) {
+      assertThat(refusal).hasMessageContaining("r2w2 keeps coming and going");
+      cluster.write(rackMate);
+    }
+  }
+
+  @Test
+  void workersThatComeAndGoTakeAWriteThatNeedsThem() throws IOException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    for (int i = 0; i < 8; i++) {
+      cluster.stop("r1w1", "r1w2");
+      cluster.run(4);
+      cluster.start("r1w1");
+      cluster.start("r1w2");
+    }
+
+    assertThat(cluster.leader.peers().getWorkersList())
+        .extracting(WorkerState::getUnsteady)
+        .containsExactly(true, true, false);
+    assertThat(cluster.write("r1w3").getHoldersList()).hasSize(3);
+    assertThat(cluster.write(cluster.request("r1w1").addAvoid("r1w3")).getHoldersList()).hasSize(3);
   }
 
   @Test

@@ -85,16 +85,20 @@ public final class Workers {
 
   /**
    * The workers that a write may start on. Full ones are left out unless there are no others, in
-   * which case their refusal says why.
+   * which case their refusal says why. So are those that keep coming and going.
    */
   public List<WorkerInfo> heads() throws IOException {
     List<WorkerInfo> roomy = new ArrayList<>();
+    List<WorkerInfo> unsteady = new ArrayList<>();
     List<WorkerInfo> full = new ArrayList<>();
     for (WorkerState state : within(USABLE_NANOS).list().getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (!worker.getSilent() && !worker.getDraining()) {
-        (state.getFull() ? full : roomy).add(worker);
+        (state.getFull() ? full : state.getUnsteady() ? unsteady : roomy).add(worker);
       }
+    }
+    if (roomy.stream().allMatch(WorkerInfo::getCutOff)) {
+      roomy.addAll(unsteady);
     }
     return roomy.isEmpty() ? full : roomy;
   }

@@ -28,6 +28,7 @@ import roost.scheduler.core.Room;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
 import roost.wire.proto.Heartbeat;
@@ -172,6 +173,7 @@ public final class Controller {
   public Optional<OpenBlock> place(OpenBlock request) throws RoostException {
     readClock();
     topology.requireCurrent(request.getHead(), request.getIncarnation());
+    requireSteadyHead(request);
     try {
       return Optional.of(placement.choose(request).setCapacity(settings.blockSize).build());
     } catch (RoostException refusal) {
@@ -179,6 +181,19 @@ public final class Controller {
         return Optional.empty();
       }
       throw refusal;
+    }
+  }
+
+  /** Repair would move its new groups away after each return, and it would form more for ever. */
+  private void requireSteadyHead(OpenBlock request) throws RoostException {
+    if (roster.isUnsteady(request.getHead())
+        && roster.workersTakingData().stream()
+            .map(WorkerInfo::getName)
+            .filter(name -> !roster.isUnsteady(name) && !roster.cutOff().contains(name))
+            .anyMatch(name -> !request.getAvoidList().contains(name))) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          request.getHead() + " keeps coming and going, so new blocks start on other workers");
     }
   }
 
@@ -260,7 +275,11 @@ public final class Controller {
     WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(settings.blockSize);
     for (WorkerInfo worker : topology.workers()) {
       boolean full = roster.isLive(worker.getName()) && !roster.hasRoom(worker.getName());
-      list.addWorkers(WorkerState.newBuilder().setWorker(withHint(worker)).setFull(full));
+      list.addWorkers(
+          WorkerState.newBuilder()
+              .setWorker(withHint(worker))
+              .setFull(full)
+              .setUnsteady(roster.isUnsteady(worker.getName())));
     }
     return list.build();
   }
