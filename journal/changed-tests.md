@@ -116,19 +116,36 @@ Each was read, not run, by a model that had not written it, unless noted.
 | `LostChangesTest`, `MetaNodeTest`, `AdmissionTest`, `TableTextTest`, `LinearRowsTest` | Stricter |
 | `DiskSetTest`, `OwnersModelTest`, `StalledLogTest`, `GenotypeRulesTest`, `ShortNumbersTest`, `BadFilesTest`, `ChoosingTest`, `IdMemoryTest` | As strict for the new rules |
 | `SameBytesTest`, `CaseControlJudge` | Weaker, and then [made strict again](bugs/weakened-statistics-tests.md) |
-| `PlacementTest.repeatedOutagesDoNotPileUpGroups` | Weaker: rapid flapping is no longer covered |
+| `PlacementTest.repeatedOutagesDoNotPileUpGroups` | Weaker: rapid flapping was no longer covered. [Restored](#a-second-check) |
 | `TrashKeeperTest` | Expiry may be three minutes late. Its cases of wall clocks went with the wall clock |
-| `LogOptionsTest` | Slightly weaker: its old cases bypass the queue before the file |
-| `ImportTest.itResumesAfterACancel...` and the fault runner's `ImportUser`: their wait for a first file allows for a target that [isn't made yet](bugs/import-leaves-empty-target.md) | Not yet checked |
-| `JobCourseTest` (the case of too many notes went with that limit), `GatherTest`, `PlannerTest`, the simulations' fixtures | Not yet checked |
-| `OperatorTest`: a contradicted member must now also leave the others serving, and two recoveries wait for a choice where the later one won. `DivergenceTest` went with the wall clock | Not yet checked |
-| `SecurityTest`'s two cases of a task's credential now use that of a real job, and demand the reason of each refusal. The shuffle's `TestJob` names its job in a search, and one case of `KeptShuffleTest` tells the source of restarted workers' new addresses, as a scheduler does | Not yet checked |
+| `LogOptionsTest` | Weaker: its old cases bypassed the queue before the file. [Restored](#a-second-check) |
+| `ImportTest.itResumesAfterACancel...` and the fault runner's `ImportUser`: their wait for a first file allows for a target that [isn't made yet](bugs/import-leaves-empty-target.md) | As strict. Only the wait changed |
+| `SecurityTest`'s two cases of a task's credential now use that of a real job, and demand the reason of each refusal. The shuffle's `TestJob` names its job in a search, and one case of `KeptShuffleTest` tells the source of restarted workers' new addresses, as a scheduler does | Stricter, and as strict |
 
 ## Changes that came with the fixes for space
-Not yet checked.
+A model that did not write the changes read them. Both are stricter.
 
 | Test | Change |
 |---|---|
 | `AttemptTest.aFullDiskIsALackOfSpaceWhoeverMeetsIt` | The task's bytes now include the disk's free space, so it demands over 1,000, not exactly that. The exact count moved to `aFullLocalDiskIsALackOfSpace` |
 | `job-too-big` | The 5 s for the leader to hear of returned space are gone: no write may fail from the instant at which the disks have room. [The system was fixed](bugs/refused-on-old-figures.md) |
 | `TrashKeeperTest.spaceIsShortWhereAShuffleFindsNoRoom`, a known bug | It demanded a shortage whenever a sixteenth is free, which would purge for any job that runs then. It now demands one for a stuck job, of an exact size, and none otherwise |
+
+## A second check
+A model that did not write the change read every line that these tests have lost or changed since `939f4c9`. The restored and tightened forms are its own.
+
+| Test | Verdict |
+|---|---|
+| `LogOptionsTest` | **Strictness was lost.** Its old cases are back as they were. One failed, since a burst lost records on a sound disk, and [the product was fixed](bugs/leader-with-hung-disk.md) |
+| `PlacementTest.repeatedOutagesDoNotPileUpGroups` | **Strictness was lost.** The old form failed, and [the product was fixed](bugs/flapping-piles-up-groups.md). Both forms now run, for 12 outages instead of six, with the same bound. A write that the flapping worker refuses goes to its rack mate, as a client's would |
+| The scheduler's `FakeAttempt` | **Looser.** A finisher read its notes as it ended, so one that outlived a replaced part went unseen. It now reads them at its launch |
+| `SeveralDisksTest.noBlockIsStartedWhereADiskHasGone` | The bare mount point had given way to one with a leftover identity. Both now run |
+| `ModuleStructureTest` | The new `testing` module could use any other. It may now use none |
+| `simulation/defects` | Two patches no longer applied. They do again, and `bin/test` checks that |
+| `JobCourseTest`, `GatherTest` | Stricter: a finisher must wait until the parts are logged. The refusal of 48 MiB of notes went with that limit, and `TotalsTest` demands that 70 MiB get their finisher |
+| `PlannerTest` | As strict. An empty input had no sample task, and must now have exactly one without splits, for the job's check |
+| `OperatorTest` | Stricter. Its old cases are unchanged. The case of a contradicted member covers fewer, as many and more starts than the lost history had, and the others must go on. Two recoveries without a shared folder wait for the operator by a new rule, and `HistoryTest` replaces `DivergenceTest` |
+| The simulations' other fixtures | Stricter: kept jobs may be fickle, writes stay open, workers restart in loops, and a commit counts on no dead machine. No limit or seed changed |
+| `CaseControlRowsTest`, `LogisticOracle` | Stricter on P, BETA and SE. The oracle seeks Firth's peak from four starts, not two |
+| The shuffle's `KeptShuffleTest` | Stricter: a leftover folder fails it again |
+| `JobsTest`, `JobHistoryTest`, `LivenessTest`, `RelocationTest`, `AdoptionTest`, `ShuffleEndsTest`, `SchedulerHostTest`, the scheduler's `KeptShuffleTest` and `SpaceTest`, `FullDiskTest`, `JobLogTest`, `StreamJobTest`, `CompressionTest`, `SecurityTest`, `DiskFileTest`, `DetourTest`, `TaskAgentTest`, `SupervisorTest`, `StagingCacheTest`, `RunnerProcessesTest`, and the other fakes | New signatures and added cases. As strict |

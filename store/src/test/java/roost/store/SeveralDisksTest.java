@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.folders.WorkerFolder;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
@@ -112,13 +114,17 @@ class SeveralDisksTest {
     assertThat(blocksOn(full)).isEqualTo(1);
   }
 
-  @Test
-  void noBlockIsStartedWhereADiskHasGone() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noBlockIsStartedWhereADiskHasGone(boolean identityIsLeft) throws Exception {
     cluster.start("a1");
     for (Path disk : List.of(first, second)) {
       Files.move(disk, Path.of(disk + ".away"));
-      // As a start without the disk leaves it on the mount point.
-      Files.createFile(Files.createDirectory(disk).resolve(WorkerFolder.IDENTITY));
+      Files.createDirectory(disk);
+      if (identityIsLeft) {
+        // As a start without the disk leaves it on the mount point.
+        Files.createFile(disk.resolve(WorkerFolder.IDENTITY));
+      }
     }
     assertThatThrownBy(() -> cluster.write(100)).hasMessageContaining("has gone");
     assertThat(List.of(first, second)).allMatch(disk -> !Files.exists(WorkerFolder.blocks(disk)));

@@ -15,10 +15,11 @@ import org.junit.jupiter.api.Test;
 /** Holds the code to the dependencies that docs/architecture.md draws. */
 class ModuleStructureTest {
   private static final JavaClasses CLASSES = new ClassFileImporter().importPackages("roost");
-  private static final Set<String> MAY_USE_ANYTHING = Set.of("cli", "system", "testing");
+  private static final Set<String> MAY_USE_ANYTHING = Set.of("cli", "system");
   private static final Map<String, Set<String>> MAY_USE =
       Map.ofEntries(
           Map.entry("api", Set.of()),
+          Map.entry("testing", Set.of()),
           Map.entry("formats", Set.of("api")),
           Map.entry("scan", Set.of("api", "formats")),
           Map.entry("stream", Set.of("api", "formats")),

@@ -12,6 +12,7 @@ import roost.wire.proto.AttemptId;
 import roost.wire.proto.Counter;
 import roost.wire.proto.Launch;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
 
 /** An attempt whose result tells what it was given, so that the log can judge the job. */
@@ -23,16 +24,20 @@ final class FakeAttempt {
   double workLeft;
   boolean started;
 
-  FakeAttempt(Launch launch, PlannedTask input) {
+  /** As logged at the launch, which is the earliest that a finisher can read them. */
+  private final List<ByteString> notes;
+
+  FakeAttempt(Launch launch, PlannedTask input, FakeLog log) {
     this.launch = launch;
     this.id = launch.getAttempt();
     this.input = input;
     work = input == null ? 8 * MIB : input.cost();
     workLeft = work;
+    notes = id.getPhase() == Phase.FINISH ? log.notes(id.getJob()) : List.of();
   }
 
   /** {@code read} has the maps' digests in each partition that it read. */
-  TaskResult result(long mapDigest, Set<List<Long>> read, FakeLog log) {
+  TaskResult result(long mapDigest, Set<List<Long>> read) {
     TaskResult.Builder result =
         TaskResult.newBuilder()
             .setAttempt(id)
@@ -50,8 +55,7 @@ final class FakeAttempt {
           result
               .setDigest(launch.getDigest())
               .setSummary(read.isEmpty() ? "" : "" + read.hashCode());
-      case FINISH ->
-          result.setSummary(finisherSummary(launch.getCountersList(), log.notes(id.getJob())));
+      case FINISH -> result.setSummary(finisherSummary(launch.getCountersList(), notes));
       default -> {
         if (input.group() != PlannedTask.NO_GROUP) {
           result.addKeysPerSplit(1).addSampledKeys(ByteString.copyFromUtf8("k" + id.getTask()));

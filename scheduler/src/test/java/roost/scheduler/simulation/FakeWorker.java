@@ -166,7 +166,7 @@ final class FakeWorker {
   }
 
   private void launch(Launch launch, PlannedTask input) {
-    FakeAttempt attempt = new FakeAttempt(launch, input);
+    FakeAttempt attempt = new FakeAttempt(launch, input, world.log);
     long job = attempt.id.getJob();
     assertThat(setUpInSession).as("jobs set up before a launch").contains(job);
     JobSetup setup = jobs.get(job).setup;
@@ -255,7 +255,7 @@ final class FakeWorker {
       return;
     }
     attempts.remove(attempt.id);
-    TaskResult result = attempt.result(world.digestOf(attempt.id), read, world.log);
+    TaskResult result = attempt.result(world.digestOf(attempt.id), read);
     AttemptEnded ended =
         AttemptEnded.newBuilder()
             .setAttempt(attempt.id)
