@@ -149,3 +149,11 @@ A model that did not write the change read every line that these tests have lost
 | `CaseControlRowsTest`, `LogisticOracle` | Stricter on P, BETA and SE. The oracle seeks Firth's peak from four starts, not two |
 | The shuffle's `KeptShuffleTest` | Stricter: a leftover folder fails it again |
 | `JobsTest`, `JobHistoryTest`, `LivenessTest`, `RelocationTest`, `AdoptionTest`, `ShuffleEndsTest`, `SchedulerHostTest`, the scheduler's `KeptShuffleTest` and `SpaceTest`, `FullDiskTest`, `JobLogTest`, `StreamJobTest`, `CompressionTest`, `SecurityTest`, `DiskFileTest`, `DetourTest`, `TaskAgentTest`, `SupervisorTest`, `StagingCacheTest`, `RunnerProcessesTest`, and the other fakes | New signatures and added cases. As strict |
+
+## Changes that came with standbys
+Not yet checked.
+
+| Test | Change |
+|---|---|
+| `RepairTest.aSilentHolderThatMayHaveTheOnlyGoodCopyStays` | It demanded unchanged holders. It now demands that the holder stays in the manifest, serves when it returns, and leaves only once the others are whole |
+| The fault `recover` | It also runs `meta resume`, as the manual now asks |

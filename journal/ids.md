@@ -43,7 +43,8 @@ The first `LostChangesTest` passed without the fix: on four workers every new gr
 
 ## What is left
 
-- Job ids have witnesses but no mark. If no worker reports in a leader's first 1.5 s, a lost job's id can come again. Those workers have then been restarted or cut off, but a client that waits for the lost job could be told of the new one.
+- Job ids have witnesses but no mark, so without a witness they are new only by chance: [the bounds](../docs/storage.md#ids). No counter can do better, since a leader on old folders
+  that hears from nobody has just what the lost leader had. A wider random id would end the ids' order, by which pins and lists work.
 - A registration doesn't wait for reports, since that would slow every start of a cluster. Its incarnation can repeat, which matters only if two processes have one name.
 - A worker that crashes between a block's first bytes and the sync of its era has unacknowledged frames of an era that it doesn't remember.
 - A worker whose eras clash loses its older copies too. Deleting only the clashing blocks would save them, but needs every keeper of derived data to do likewise.

@@ -15,7 +15,11 @@
 **Rejected.** The freeze of a restore. It would cancel jobs and stop all writes until an admin comes, and keeping the bytes needs neither. Since writes go on, the resume moves a group only if its holders have none of it.
 Saving the index before each ack would catch the last second too, for a sync on every disk with every block.
 
-**Left.** A loss of only the last second, or 6 s if all workers stopped too, is not noticed unless an era began in it. A job's id is kept from repeating by chance, not by proof.
+**Later.** Workers hear of a commit only with their next report, so a recovery that lost just the last second passed unnoticed. Now every recovery holds deletion until the resume.
+And a leader's first answer to a worker named a horizon below the skip that was due, so a job of its first second had no witness. The answer now covers the skip.
+
+**Left.** A full start on folders that lack only the last second, or 6 s if all workers stopped too. On the workers it looks just like a power cut with writes in flight, and holding deletion after
+each of those would need an operator at every start. A job's id without a witness is kept from repeating by chance, not by proof.
 
 **Tests.** `LostChangesTest` on real processes, `IdsTest`, `IdMemoryTest` and `RelocationTest`.
 

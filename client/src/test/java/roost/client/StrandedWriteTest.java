@@ -1,12 +1,14 @@
 package roost.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static roost.client.FakeCluster.bytes;
 import static roost.client.FakeCluster.read;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,6 +99,22 @@ class StrandedWriteTest extends ClusterTestBase {
     }
 
     assertThat(read(client, "/f")).isEqualTo(bytes(10_000_000));
+  }
+
+  /** As after a pause that outlasts the writer's lease. Freed bytes read as zeros. */
+  @Test
+  void aStreamWhoseBytesWereFreedFailsAndSavesNothing() throws Exception {
+    long block = Frames.blockId(1, 1);
+    OutputStream out = client.create("/f");
+    out.write(bytes(SIZE));
+    for (FakeWorker member : cluster.members(1)) {
+      Path copy = member.folder.block(block);
+      Files.write(copy, new byte[(int) Files.size(copy)]);
+    }
+    cluster.meta.sealed.add(block);
+
+    assertThatThrownBy(out::close).isInstanceOf(IOException.class);
+    assertThat(client.exists("/f")).isFalse();
   }
 
   private static int groupOf(List<NamedFile> files) {

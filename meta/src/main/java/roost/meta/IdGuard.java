@@ -66,10 +66,12 @@ public final class IdGuard {
       lossToLog |= showsLoss(beat);
     }
     Eras eras = state.topology().eras();
+    // Beyond the skip that is due, since a job may get its id there before the next report.
+    long index = Math.max(state.lastIndex(), leastIndex());
     Horizon own =
         Horizon.newBuilder()
             .setBlock(eras.end())
-            .setIndex((state.lastIndex() / INDEX_STEP + 2) * INDEX_STEP)
+            .setIndex((index / INDEX_STEP + 2) * INDEX_STEP)
             .setEpoch(state.epoch(term) + 1)
             .build();
     HeartbeatReply.Builder told =
@@ -84,15 +86,16 @@ public final class IdGuard {
 
   /** For this leader's commands. It is only as good as the reports that have come so far. */
   public synchronized IdFloor floor() {
-    Horizon.Builder least = spent.toBuilder();
+    Horizon.Builder least = spent.toBuilder().setIndex(leastIndex());
     if (unheard.size() >= Groups.COPIES) {
       least.setBlock(spent.getBlock() + blockGap);
     }
-    // The last leader may have skipped to this very index, and been lost before it told anyone.
-    if (spent.getIndex() > 0) {
-      least.setIndex(spent.getIndex() + indexGap);
-    }
     return IdFloor.newBuilder().setLeader(leader).setLeast(least).build();
+  }
+
+  /** The last leader may have skipped to this very index, and been lost before it told anyone. */
+  private long leastIndex() {
+    return spent.getIndex() == 0 ? 0 : spent.getIndex() + indexGap;
   }
 
   /** For a job's submission. If most workers have not reported, they may know of later jobs. */

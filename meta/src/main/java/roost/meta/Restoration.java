@@ -37,8 +37,8 @@ public final class Restoration {
           + " `roost meta resume`";
 
   public static final String WHY_NOTHING_IS_DELETED =
-      "The metadata has lost changes that the workers know of, so they delete nothing until an admin"
-          + " runs `roost meta resume`";
+      "The metadata was recovered, or has lost changes. The workers may hold lost files, so they"
+          + " delete nothing until an admin runs `roost meta resume`";
 
   private Restoration() {}
 
@@ -52,8 +52,17 @@ public final class Restoration {
     return MetaState.cluster(state).getFrozen();
   }
 
-  public static boolean hasLostChanges(View state) {
-    return MetaState.cluster(state).getChangesLost();
+  /**
+   * No worker need know of the last changes that a recovery lost, so every recovery counts.
+   *
+   * @param recovery the mark of the log's last one, or 0
+   */
+  public static boolean mayHaveLostChanges(View state, long recovery) {
+    return mayHaveLostChanges(MetaState.cluster(state), recovery);
+  }
+
+  private static boolean mayHaveLostChanges(ClusterRecord cluster, long recovery) {
+    return cluster.getChangesLost() || (recovery != 0 && recovery != cluster.getResumedRecovery());
   }
 
   /** Ends the jobs that were running: what their tasks had saved may have been freed since. */
@@ -89,7 +98,9 @@ public final class Restoration {
 
   /** Refuses a command that doesn't suit the cluster's being frozen or not. */
   static void admit(Command command, ClusterRecord cluster) throws RoostException {
-    if (command.hasRelocate() && !cluster.getFrozen() && !cluster.getChangesLost()) {
+    if (command.hasRelocate()
+        && !cluster.getFrozen()
+        && !mayHaveLostChanges(cluster, command.getRecovery())) {
       throw new RoostException(
           ErrorCode.INVALID,
           "This cluster has resumed already, or was not restored and has lost no changes");
@@ -109,7 +120,11 @@ public final class Restoration {
     if (!relocate.getResume()) {
       return cluster;
     }
-    ClusterRecord.Builder resumed = cluster.toBuilder().clearFrozen().clearChangesLost();
+    ClusterRecord.Builder resumed =
+        cluster.toBuilder()
+            .clearFrozen()
+            .clearChangesLost()
+            .setResumedRecovery(command.getRecovery());
     // The entries of earlier releases have none.
     if (relocate.getBlockHorizon() > 0) {
       resumed.setResumedIndex(cluster.getLastIndex()).setResumedBlock(relocate.getBlockHorizon());

@@ -155,7 +155,30 @@ class IdsTest {
   }
 
   @Test
-  @KnownBug("workers learn of a commit only with their next report")
+  void aWorkersFirstAnswerCoversTheIdsThatFollowASkip() throws RoostException {
+    Leader lost = new Leader(TestLog.withBlock());
+    Heartbeat.Builder first = Heartbeat.newBuilder().setWorker("a");
+    first.getHorizonBuilder().setIndex(5_000_000);
+
+    Horizon told = lost.ids.hear(first.build()).getHorizon();
+
+    assertThat(lost.submit()).isGreaterThanOrEqualTo(5_000_000).isLessThan(told.getIndex());
+  }
+
+  @Test
+  void everyRecoveryHoldsDeletionUntilItsOwnResume() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    assertThat(Restoration.mayHaveLostChanges(log.store, 0)).isFalse();
+    assertThat(Restoration.mayHaveLostChanges(log.store, 7)).isTrue();
+
+    log.run(Command.newBuilder().setRecovery(7).setRelocate(Relocate.newBuilder().setResume(true)));
+
+    assertThat(Restoration.mayHaveLostChanges(log.store, 7)).isFalse();
+    assertThat(Restoration.mayHaveLostChanges(log.store, 9)).isTrue();
+  }
+
+  @Test
+  @KnownBug("a full start on folders that lack only the last second looks like any other")
   void theLossOfACommitSinceTheWorkersLastReportShows() throws RoostException {
     Leader lost = new Leader(TestLog.withBlock());
     long known = lost.log.state.lastIndex();
@@ -197,7 +220,7 @@ class IdsTest {
     log.upkeep(Upkeep.newBuilder().setChangesLost(true));
     assertThat(next.ids.hasLossToLog()).isFalse();
     log.put("/writes-go-on");
-    assertThat(Restoration.hasLostChanges(log.store)).isTrue();
+    assertThat(Restoration.mayHaveLostChanges(log.store, 0)).isTrue();
 
     Relocate.Builder resume =
         Relocate.newBuilder()
@@ -206,7 +229,7 @@ class IdsTest {
     next.run(Command.newBuilder().setRelocate(resume));
     next.hear("b", lost.knowledge());
 
-    assertThat(Restoration.hasLostChanges(log.store)).isFalse();
+    assertThat(Restoration.mayHaveLostChanges(log.store, 0)).isFalse();
     assertThat(next.ids.hasLossToLog()).isFalse();
   }
 

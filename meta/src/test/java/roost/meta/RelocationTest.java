@@ -12,9 +12,11 @@ import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.proto.Command;
 import roost.wire.proto.Inventory;
 import roost.wire.proto.Relocate;
 import roost.wire.proto.StoredGroup;
+import roost.wire.proto.Upkeep;
 
 class RelocationTest {
   @Test
@@ -111,6 +113,44 @@ class RelocationTest {
     groups.publish();
 
     assertThat(cluster.group(group.getId()).getHoldersList()).isEqualTo(group.getHoldersList());
+  }
+
+  @Test
+  void workersThatTheGroupMovedToStandByThoughItsHoldersHaveNewerBlocks() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    Relocate.Builder relocate = Relocate.newBuilder().setResume(true);
+    for (String worker : cluster.workers.keySet()) {
+      relocate.addInventories(
+          hasBlock(worker, group, group.getHoldersList().contains(worker) ? 2 : 1, 10));
+    }
+
+    resumeAfterLostChanges(cluster, relocate);
+
+    assertThat(Topology.sources(cluster.group(group.getId())))
+        .containsExactlyInAnyOrderElementsOf(cluster.workers.keySet());
+  }
+
+  @Test
+  void soDoSilentHoldersThatStaleCopiesDisplace() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    Relocate.Builder relocate = Relocate.newBuilder().setResume(true);
+    cluster.workers.keySet().stream()
+        .filter(worker -> !group.getHoldersList().contains(worker))
+        .forEach(worker -> relocate.addInventories(hasBlock(worker, group, 1, 10)));
+
+    resumeAfterLostChanges(cluster, relocate);
+
+    assertThat(cluster.group(group.getId()).getStandbysList())
+        .containsExactlyInAnyOrderElementsOf(group.getHoldersList());
+  }
+
+  private static void resumeAfterLostChanges(TestCluster cluster, Relocate.Builder relocate)
+      throws RoostException {
+    CopyRanking.rank(relocate);
+    cluster.log.upkeep(Upkeep.newBuilder().setChangesLost(true));
+    cluster.log.run(Command.newBuilder().setRelocate(relocate.setBlockHorizon(1)));
   }
 
   private static Inventory.Builder hasBlock(

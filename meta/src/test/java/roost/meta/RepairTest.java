@@ -17,10 +17,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import roost.meta.TestCluster.Worker;
 import roost.meta.repair.Repair;
 import roost.meta.stored.GroupRecord;
-import roost.testing.KnownBug;
 import roost.wire.proto.Assignment;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.WorkerInfo;
 
 class RepairTest {
   private static TestCluster loaded(int racks, int each, int blocksEach) throws IOException {
@@ -133,12 +133,22 @@ class RepairTest {
 
     cluster.run(10 * REPAIR_SECONDS);
 
-    assertThat(cluster.group(1).getHoldersList()).isEqualTo(group.getHoldersList());
+    assertThat(cluster.log.manifest(1).getLocation().getHoldersList())
+        .extracting(WorkerInfo::getName)
+        .containsAll(group.getHoldersList());
     assertThat(cluster.health().getMissing()).isEqualTo(1);
+
+    cluster.start("r1w1");
+    cluster.run(10 * REPAIR_SECONDS);
+    assertThat(cluster.health().getMissing()).isZero();
+    assertThat(cluster.group(1).getStandbysList()).containsExactly("r1w1");
+
+    cluster.workers.values().forEach(worker -> worker.damaged.clear());
+    cluster.run(2);
+    assertThat(cluster.group(1).getStandbysList()).isEmpty();
   }
 
   @Test
-  @KnownBug("a block that no live worker has keeps its group's other blocks at two copies")
   void theOtherBlocksOfItsGroupGetTheirThirdCopy() throws IOException {
     TestCluster cluster = loaded(4, 3, 0);
     GroupRecord group = cluster.write("r1w1");

@@ -44,7 +44,8 @@ public final class MetaRecoverCommand implements Callable<Integer> {
       System.out.printf("No recovery was needed: %s leads.%n", reply.getLeader());
     } else {
       System.out.printf(
-          "Recovered without %s: %s leads. Start or replace the absent nodes.%n",
+          "Recovered without %s: %s leads. Start or replace the absent nodes.%n"
+              + "Workers delete nothing until you run `roost meta resume`.%n",
           String.join(", ", reply.getAbsentList()), reply.getLeader());
     }
     return 0;

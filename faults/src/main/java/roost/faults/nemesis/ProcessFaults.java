@@ -162,6 +162,9 @@ final class ProcessFaults {
     stage
         .history()
         .require("meta recover works", Stage.HEALING, () -> cluster.cli.run("meta", "recover"));
+    stage
+        .history()
+        .require("meta resume works", Stage.HEALING, () -> cluster.cli.run("meta", "resume"));
     stage.tolerate(victims.getFirst());
   }
 }

@@ -42,7 +42,7 @@ public final class Catalog {
   private static GroupLocation location(GroupRecord group, Function<String, WorkerInfo> workers) {
     return GroupLocation.newBuilder()
         .setGroup(group.getId())
-        .addAllHolders(group.getHoldersList().stream().map(workers).toList())
+        .addAllHolders(Topology.sources(group).stream().map(workers).toList())
         .build();
   }
 

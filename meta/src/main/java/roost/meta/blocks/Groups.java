@@ -112,13 +112,19 @@ public final class Groups {
         || !(step.getJoining().isEmpty() || topology.isInService(step.getJoining()))) {
       return;
     }
-    if (step.getLeaving().isEmpty()) {
+    if (step.getReleaseStandbys()) {
+      group.clearStandbys();
+    } else if (step.getLeaving().isEmpty()) {
       List.copyOf(group.getOpenList()).forEach(this::seal);
       group.setJoining(step.getJoining());
     } else if (group.getJoining().equals(step.getJoining())
         && topology.isCurrent(step.getJoining(), step.getIncarnation())) {
       group.setHolders(group.getHoldersList().indexOf(step.getLeaving()), step.getJoining());
-      group.clearJoining();
+      List<String> standbys = without(group.getStandbysList(), step.getJoining());
+      group.clearJoining().clearStandbys().addAllStandbys(standbys);
+      if (step.getKeepLeaver()) {
+        group.addStandbys(step.getLeaving());
+      }
     } else {
       return;
     }
@@ -223,7 +229,7 @@ public final class Groups {
     forgottenWorkers.values().forEach(topology::forget);
   }
 
-  private static List<Long> without(List<Long> blocks, long block) {
-    return blocks.stream().filter(other -> other != block).toList();
+  private static <T> List<T> without(List<T> all, T one) {
+    return all.stream().filter(other -> !other.equals(one)).toList();
   }
 }

@@ -48,7 +48,7 @@ public final class Openings {
   private static GroupRecord.Builder groupFor(OpenBlock request, Topology topology, Groups groups) {
     List<GroupRecord> matches =
         topology.groupsOf(request.getHead()).stream()
-            .filter(group -> group.getJoining().isEmpty())
+            .filter(Topology::isSettled)
             .filter(group -> group.getHolders(0).equals(request.getHead()))
             .filter(group -> group.getHoldersList().containsAll(request.getMembersList()))
             .toList();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.proto.Inventory;
@@ -18,8 +19,8 @@ import roost.wire.proto.StoredGroup;
  * Fits restored groups to workers that have lived on since the backup.
  *
  * <p>Groups may have moved, so each goes to the workers with the {@link CopyRanking best} copies.
- * Resuming also spends the ids up to far beyond any that a worker has, so that workers free what
- * the backup lacks.
+ * No three need have all of it, so the others stand by until those are whole. Resuming also spends
+ * the ids up to far beyond any that a worker has, so that workers free what the backup lacks.
  */
 public final class Relocation {
   private static final int LEAST_ID_GAP = 1_000_000;
@@ -68,12 +69,17 @@ public final class Relocation {
                   .anyMatch(holder -> copyOn(holder, found).getBytes() > 0);
       List<String> holders =
           stays ? known.getHoldersList() : bestHolders(known.getHoldersList(), found);
-      if (relocate.getResume() || !holders.equals(known.getHoldersList())) {
+      // The entries of earlier releases have no horizon, and made no standbys.
+      List<String> standbys =
+          relocate.getBlockHorizon() == 0 ? List.of() : standbys(known, holders, found, relocate);
+      if (relocate.getResume()
+          || !holders.equals(known.getHoldersList())
+          || !standbys.equals(known.getStandbysList())) {
         known.getOpenList().forEach(groups::seal);
         GroupRecord.Builder group = groups.edit(known.getId());
         // A new epoch also starts the workers' delete delay afresh.
         group.clearHolders().addAllHolders(holders).setEpoch(known.getEpoch() + 1);
-        group.clearJoining().clearRelieving();
+        group.clearJoining().clearRelieving().clearStandbys().addAllStandbys(standbys);
       }
       if (relocate.getResume()) {
         groups.edit(known.getId()).setNextBlock(lastNumber(known, found) + gap);
@@ -82,6 +88,18 @@ public final class Relocation {
     if (relocate.getResume()) {
       groups.forgetIdsUpTo(lastGroup + gap);
     }
+  }
+
+  /** The other workers that have live bytes, and the group's own that could not be asked. */
+  private static List<String> standbys(
+      GroupRecord group, List<String> holders, Map<String, StoredGroup> found, Relocate relocate) {
+    Set<String> standbys = new TreeSet<>(Topology.members(group));
+    relocate.getInventoriesList().forEach(inventory -> standbys.remove(inventory.getWorker()));
+    found.keySet().stream()
+        .filter(name -> copyOn(name, found).getBytes() > 0)
+        .forEach(standbys::add);
+    holders.forEach(standbys::remove);
+    return List.copyOf(standbys);
   }
 
   /** The sort is stable, so a holder gives way only to a worker with a better copy. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
 import roost.meta.stored.GroupRecord;
@@ -149,7 +150,7 @@ public final class Topology {
     return groups.get(id);
   }
 
-  /** The groups that a worker holds or is joining, in id order. */
+  /** The groups that a worker is a member of, in id order. */
   public List<GroupRecord> groupsOf(String worker) {
     List<GroupRecord> found = new ArrayList<>();
     for (Integer id : groupsByMember.getOrDefault(worker, Set.of())) {
@@ -224,10 +225,22 @@ public final class Topology {
     return groupsByMember.computeIfAbsent(member, _ -> new ConcurrentSkipListSet<>());
   }
 
-  /** The holders, and the joiner if there is one. */
+  /** The workers that bytes may be read from: the holders, and then the standbys. */
+  public static List<String> sources(GroupRecord group) {
+    return group.getStandbysCount() == 0
+        ? group.getHoldersList()
+        : Stream.concat(group.getHoldersList().stream(), group.getStandbysList().stream()).toList();
+  }
+
+  /** Whether the group's holders are all its workers. Only then does it take blocks. */
+  public static boolean isSettled(GroupRecord group) {
+    return group.getJoining().isEmpty() && group.getStandbysCount() == 0;
+  }
+
+  /** The {@link #sources}, and the joiner if there is one. */
   public static List<String> members(GroupRecord group) {
-    List<String> members = new ArrayList<>(group.getHoldersList());
-    if (!group.getJoining().isEmpty()) {
+    List<String> members = new ArrayList<>(sources(group));
+    if (!group.getJoining().isEmpty() && !members.contains(group.getJoining())) {
       members.add(group.getJoining());
     }
     return members;

@@ -37,6 +37,16 @@ public final class Copies {
     return holders.stream().anyMatch(roster::isUnsteady);
   }
 
+  /** Whether the joiner lacks only blocks of which no live worker has a good copy. */
+  public boolean joinerHasAllThatIsLeft(GroupRecord group) {
+    String joiner = group.getJoining();
+    List<String> sources = serving(group).stream().filter(name -> !name.equals(joiner)).toList();
+    return roster.hasChecked(joiner, group)
+        && !sources.isEmpty()
+        && roster.damagedBlocks(joiner, group).stream()
+            .allMatch(block -> of(block, sources, group) == 0);
+  }
+
   /** Whether some block of the group has one good copy at most. */
   public boolean isUrgent(GroupRecord group) {
     if (group.getLiveBlocks() == 0) {
@@ -110,7 +120,7 @@ public final class Copies {
   }
 
   private List<String> serving(GroupRecord group) {
-    return group.getHoldersList().stream().filter(holder -> roster.serves(holder, group)).toList();
+    return Topology.sources(group).stream().filter(name -> roster.serves(name, group)).toList();
   }
 
   private Set<Long> damaged(List<String> holders, GroupRecord group) {

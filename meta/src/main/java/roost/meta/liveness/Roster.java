@@ -418,10 +418,13 @@ public final class Roster {
 
   /** Whether the joiner is live, and has verified every live byte since the group's last step. */
   public boolean hasJoined(GroupRecord group) {
-    GroupCopy copy = contact(group.getJoining()).complete.get(group.getId());
-    return copy != null
-        && copy.getEpoch() == group.getEpoch()
-        && isWhole(group.getJoining(), group);
+    return hasChecked(group.getJoining(), group) && isWhole(group.getJoining(), group);
+  }
+
+  /** Whether a member is live, and has been through its copy since the group's last step. */
+  public boolean hasChecked(String member, GroupRecord group) {
+    GroupCopy copy = contact(member).complete.get(group.getId());
+    return copy != null && copy.getEpoch() == group.getEpoch() && isWorking(member);
   }
 
   public Set<Long> damagedBlocks(String worker, GroupRecord group) {

@@ -166,7 +166,9 @@ final class LeaderService {
     try (View.Snapshot snapshot = log.readLatest()) {
       Manifest.Builder manifest = new Catalog(snapshot).manifest(request.getGroup());
       boolean keepsAll =
-          unlogged || Restoration.hasLostChanges(snapshot) || Restoration.isFrozen(snapshot);
+          unlogged
+              || Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())
+              || Restoration.isFrozen(snapshot);
       if (keepsAll && manifest.getLocation().getHoldersCount() == 0) {
         // No heartbeat will tell of a resume in this group, so its worker must keep asking.
         throw new RoostException(

@@ -24,6 +24,7 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
       return CompletableFuture.completedFuture(
           Reply.newBuilder().setFailure(refusal.failure()).build());
     }
+    command.setRecovery(log.lastRecovery());
     return log.propose(
             command.setTimeMillis(clock.millis()).setFormat(MetaState.FORMAT).build().toByteArray())
         .thenApply(reply -> dated(Values.parse(Reply.parser(), reply).toBuilder()));

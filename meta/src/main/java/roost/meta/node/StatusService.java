@@ -31,7 +31,7 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     WorkerList.Builder workers = leadership.term().call(Controller::workers).toBuilder();
     try (View.Snapshot snapshot = log.readLocal()) {
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
-      if (Restoration.hasLostChanges(snapshot)) {
+      if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
         workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
       }
       WorkerList list = workers.build();

@@ -271,6 +271,8 @@ final class Term implements AutoCloseable {
   private static void log(GroupStep step) {
     if (!step.getLeaving().isEmpty()) {
       LOG.info("Group {}: {} replaces {}", step.getGroup(), step.getJoining(), step.getLeaving());
+    } else if (step.getReleaseStandbys()) {
+      LOG.info("Group {}: its holders are whole, so its standbys leave", step.getGroup());
     } else if (step.getJoining().isEmpty()) {
       LOG.info("Group {}: the move is cancelled", step.getGroup());
     } else {

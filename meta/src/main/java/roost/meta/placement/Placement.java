@@ -229,7 +229,7 @@ public final class Placement {
 
   private List<GroupRecord> groupsHeadedBy(String head) {
     return topology.groupsOf(head).stream()
-        .filter(group -> group.getHolders(0).equals(head) && group.getJoining().isEmpty())
+        .filter(group -> group.getHolders(0).equals(head) && Topology.isSettled(group))
         .toList();
   }
 

@@ -25,8 +25,9 @@ import roost.wire.proto.WorkerInfo;
  * Moves the groups that have lost a holder or their spread. A new leader goes on from the log
  * alone. A holder that lacks bytes mends itself, and needs no move while it makes progress.
  *
- * <p>A holder leaves only in a swap with a joiner that has a verified copy of every live byte. So
- * no step drops the only good copy of anything, whatever silent holders may have.
+ * <p>A holder leaves only in a swap with a joiner that has a verified copy of every live byte, or
+ * else stays as a standby until three holders have. So no step drops the only good copy of
+ * anything, whatever silent holders may have.
  */
 public final class Repair {
   /** Groups that one worker copies at once. Last copies may take as many places again. */
@@ -86,7 +87,9 @@ public final class Repair {
     List<GroupRecord> waiting = new ArrayList<>();
     List<GroupRecord> others = new ArrayList<>();
     for (GroupRecord group : topology.groups()) {
-      if (group.getJoining().isEmpty()) {
+      if (hasNeedlessStandbys(group)) {
+        round.releaseStandbys(group);
+      } else if (group.getJoining().isEmpty()) {
         boolean worthALook = round.isDoubtful(group) || (group.getId() + turn) % SWEEP_ROUNDS == 0;
         if (mayStart && worthALook && isDue(group) && !awaitsMember(group)) {
           waiting.add(group);
@@ -104,6 +107,14 @@ public final class Repair {
     waiting.stream().filter(copies::isUrgent).forEach(group -> start(group, true));
     waiting.stream().filter(group -> !copies.isUrgent(group)).forEach(group -> start(group, false));
     return others;
+  }
+
+  private boolean hasNeedlessStandbys(GroupRecord group) {
+    return group.getStandbysCount() > 0
+        && group.getJoining().isEmpty()
+        && (group.getLiveBlocks() == 0
+            || group.getHoldersList().stream()
+                .allMatch(name -> roster.hasChecked(name, group) && roster.isWhole(name, group)));
   }
 
   private boolean awaitsMember(GroupRecord group) {
@@ -158,13 +169,23 @@ public final class Repair {
     List<String> holders = group.getHoldersList();
     if (group.getLiveBlocks() == 0 || (areSound(holders, group) && !isBunched(holders))) {
       round.cancel(group);
-    } else if (!round.swapIfJoined(group, () -> leaver(group, List.of(joiner)))) {
+    } else if (!round.swapIfJoined(group, () -> leaver(group, List.of(joiner)))
+        && !swapsWithoutLostBlocks(group)) {
       if (!roster.isWorking(joiner) || round.givesUpJoiner(group)) {
         return false;
       }
       countMove(group, joiner);
     }
     return true;
+  }
+
+  /** A block that no live worker has must not keep the others from their third copy. */
+  private boolean swapsWithoutLostBlocks(GroupRecord group) {
+    if (round.hasSource(group)) {
+      return false;
+    }
+    String leaver = leaver(group, List.of(group.getJoining()));
+    return isLost(leaver, group, false) && round.swapIfNoMoreIsLeft(group, leaver);
   }
 
   /** A move that waits for bytes which no live holder has must not keep others waiting. */
@@ -221,7 +242,6 @@ public final class Repair {
    */
   private Candidates targetsFor(GroupRecord group, boolean urgent, Predicate<WorkerInfo> hasSlot) {
     List<String> holders = group.getHoldersList();
-    List<String> members = Topology.members(group);
     String leaving = leaver(group, List.of());
     List<WorkerInfo> staying =
         holders.stream().filter(name -> !name.equals(leaving)).map(topology::info).toList();
@@ -231,7 +251,8 @@ public final class Repair {
     Candidates roomy =
         targets.require(
             worker ->
-                !members.contains(worker.getName())
+                !holders.contains(worker.getName())
+                    && !worker.getName().equals(group.getJoining())
                     && roster.freeBytes(worker.getName()) - load.writesOf(worker) >= needed);
     Candidates choice = roomy.onOtherMachinesThan(staying);
     if (choice.workers().isEmpty()) {

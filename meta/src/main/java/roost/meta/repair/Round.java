@@ -77,13 +77,29 @@ final class Round {
     if (!roster.hasJoined(group)) {
       return false;
     }
-    take(
-        group,
-        GroupStep.newBuilder()
-            .setJoining(group.getJoining())
-            .setLeaving(leaver.get())
-            .setIncarnation(incarnation));
+    take(group, swap(group, leaver.get(), incarnation));
     return true;
+  }
+
+  /** Ends a move that can get no further. The leaver may have the rest, so it stands by. */
+  boolean swapIfNoMoreIsLeft(GroupRecord group, String leaver) {
+    long incarnation = roster.incarnation(group.getJoining());
+    if (!copies.joinerHasAllThatIsLeft(group)) {
+      return false;
+    }
+    take(group, swap(group, leaver, incarnation).setKeepLeaver(true));
+    return true;
+  }
+
+  private static GroupStep.Builder swap(GroupRecord group, String leaver, long incarnation) {
+    return GroupStep.newBuilder()
+        .setJoining(group.getJoining())
+        .setLeaving(leaver)
+        .setIncarnation(incarnation);
+  }
+
+  void releaseStandbys(GroupRecord group) {
+    take(group, GroupStep.newBuilder().setReleaseStandbys(true));
   }
 
   private void take(GroupRecord group, GroupStep.Builder step) {
@@ -143,7 +159,7 @@ final class Round {
   }
 
   boolean isAtRest(GroupRecord group) {
-    return group.getJoining().isEmpty() && !stepped.contains(group.getId());
+    return Topology.isSettled(group) && !stepped.contains(group.getId());
   }
 
   boolean hasSource(GroupRecord group) {
