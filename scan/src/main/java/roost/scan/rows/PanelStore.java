@@ -5,18 +5,18 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import roost.api.TaskContext;
+import roost.scan.text.CheckedBytes;
 
 /** Holds the panels' residuals: on the heap while there is room, and then in unnamed files. */
 final class PanelStore {
-  private static final int DOUBLES_PER_WRITE = 1 << 17;
+  private static final int BLOCK_DOUBLES = 1 << 10;
 
   /** One panel's residuals. Any thread may fetch them. */
   @FunctionalInterface
@@ -51,32 +51,27 @@ final class PanelStore {
     if (heapLeft >= 0) {
       return _ -> residuals;
     }
-    MemorySegment mapped = write(residuals);
+    CheckedBytes file = write(residuals);
     return buffer -> {
       double[] values = buffer.reserve(length);
-      MemorySegment.copy(mapped, ValueLayout.JAVA_DOUBLE, 0, values, 0, length);
+      byte[] block = new byte[Double.BYTES * BLOCK_DOUBLES];
+      DoubleBuffer doubles = ByteBuffer.wrap(block).order(ByteOrder.nativeOrder()).asDoubleBuffer();
+      for (int from = 0; from < length; from += BLOCK_DOUBLES) {
+        file.read(from / BLOCK_DOUBLES, block);
+        doubles.get(0, values, from, Math.min(BLOCK_DOUBLES, length - from));
+      }
       return values;
     };
   }
 
-  /** Writing comes before mapping, so that a full disk is an error and not a crash. */
-  private MemorySegment write(double[] values) throws IOException {
+  private CheckedBytes write(double[] values) throws IOException {
     try (FileChannel file =
         FileChannel.open(
             Files.createTempFile(context.workFolder(), "panel", ""),
             READ,
             WRITE,
             DELETE_ON_CLOSE)) {
-      ByteBuffer bytes =
-          ByteBuffer.allocate(Double.BYTES * DOUBLES_PER_WRITE).order(ByteOrder.nativeOrder());
-      for (int from = 0; from < values.length; from += DOUBLES_PER_WRITE) {
-        int count = Math.min(DOUBLES_PER_WRITE, values.length - from);
-        bytes.clear().limit(Double.BYTES * count).asDoubleBuffer().put(values, from, count);
-        while (bytes.hasRemaining()) {
-          file.write(bytes);
-        }
-      }
-      return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
+      return CheckedBytes.append(file, MemorySegment.ofArray(values), Double.BYTES * BLOCK_DOUBLES);
     }
   }
 }

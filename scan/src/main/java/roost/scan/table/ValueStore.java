@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import roost.scan.text.CheckedBytes;
 
 /**
  * Holds the columns' bytes: on the heap up to a budget, and beyond it in a mapped file without a
@@ -19,16 +21,34 @@ import org.jspecify.annotations.Nullable;
 final class ValueStore implements Closeable {
   private static final int SLAB_BYTES = 4_000_000;
 
-  /** Its buffer changes once, if it moves to the file. Nobody reads it while columns are filled. */
+  /** Small, since rows are read in any order. No value straddles two. */
+  private static final int BLOCK_BYTES = 64;
+
+  /** It may move to the file, once. Nobody reads it while columns are filled. */
   static final class Slab {
     private ByteBuffer bytes;
+    private @Nullable CheckedBytes moved;
 
     private Slab(int capacity) {
       bytes = ByteBuffer.allocate(capacity);
     }
 
-    ByteBuffer bytes() {
-      return bytes;
+    /** The signed number of 1, 4 or 8 bytes at an offset that is a multiple of that width. */
+    long get(int offset, int width) {
+      if (moved == null) {
+        return get(bytes, offset, width);
+      }
+      byte[] block = new byte[BLOCK_BYTES];
+      moved.read(offset / BLOCK_BYTES, block);
+      return get(ByteBuffer.wrap(block), offset % BLOCK_BYTES, width);
+    }
+
+    private static long get(ByteBuffer bytes, int offset, int width) {
+      return switch (width) {
+        case Long.BYTES -> bytes.getLong(offset);
+        case Integer.BYTES -> bytes.getInt(offset);
+        default -> bytes.get(offset);
+      };
     }
   }
 
@@ -48,7 +68,9 @@ final class ValueStore implements Closeable {
     if (slab.bytes.remaining() < bytes.remaining()) {
       heapLeft -= slab.bytes.capacity();
       if (heapLeft < 0) {
-        slab.bytes = mapped(slab.bytes.flip());
+        slab.moved =
+            CheckedBytes.append(file(), MemorySegment.ofBuffer(slab.bytes.flip()), BLOCK_BYTES);
+        slab.bytes = ByteBuffer.allocate(0);
       }
       slab = new Slab(SLAB_BYTES);
     }
@@ -57,17 +79,12 @@ final class ValueStore implements Closeable {
     return place;
   }
 
-  /** Writing comes before mapping, so that a full disk is an error and not a crash. */
-  private ByteBuffer mapped(ByteBuffer bytes) throws IOException {
+  private FileChannel file() throws IOException {
     if (file == null) {
       file =
           FileChannel.open(Files.createTempFile(folder, "table", ""), READ, WRITE, DELETE_ON_CLOSE);
     }
-    long start = file.position();
-    while (bytes.hasRemaining()) {
-      file.write(bytes);
-    }
-    return file.map(FileChannel.MapMode.READ_ONLY, start, bytes.limit());
+    return file;
   }
 
   @Override

@@ -18,16 +18,14 @@ final class Values {
   /** A value of 1 or 4 bytes is a count of units of 1/scale, and the lowest count is NaN. */
   private record Run(ValueStore.Slab slab, int offset, int width, float scale) {
     double get(int index) {
-      ByteBuffer bytes = slab.bytes();
+      long units = slab.get(offset + index * width, width);
       if (width == Double.BYTES) {
-        return bytes.getDouble(offset + index * Double.BYTES);
+        return Double.longBitsToDouble(units);
       }
       if (width == Integer.BYTES) {
-        int units = bytes.getInt(offset + index * Integer.BYTES);
-        return units == Integer.MIN_VALUE ? Double.NaN : units / (double) scale;
+        return units == Integer.MIN_VALUE ? Double.NaN : (int) units / (double) scale;
       }
-      byte units = bytes.get(offset + index);
-      return units == Byte.MIN_VALUE ? Double.NaN : units;
+      return units == Byte.MIN_VALUE ? Double.NaN : (byte) units;
     }
   }
 

@@ -1,10 +1,14 @@
 package roost.scan.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -78,5 +82,29 @@ class LargeTableTest extends TableFixture {
     assertFails("V is collinear");
     text(text + "T,1,2,3\n");
     assertThat(phenotype().notes()).isEmpty();
+  }
+
+  /** The file has no name, but can be reached while it is open. */
+  @Test
+  void aValueThatTheDiskDamagedIsNotGivenBack() throws IOException {
+    try (ValueStore store = new ValueStore(folder, 0);
+        Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      Values values = new Values(store);
+      IntStream.range(0, 600_000).forEach(row -> values.add(Math.PI * row));
+      assertThat(values.get(1)).isEqualTo(Math.PI);
+      Path descriptor = descriptors.filter(this::isInFolder).findAny().orElseThrow();
+      try (FileChannel file = FileChannel.open(descriptor, StandardOpenOption.WRITE)) {
+        file.write(ByteBuffer.wrap(new byte[] {1}), Double.BYTES + 2);
+      }
+      assertThatThrownBy(() -> values.get(1)).hasMessageContaining("disk damaged");
+    }
+  }
+
+  private boolean isInFolder(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).startsWith(folder.toRealPath());
+    } catch (IOException closedMeanwhile) {
+      return false;
+    }
   }
 }
