@@ -6,6 +6,6 @@ Found by the project's own review.
 
 **Cause.** Only a folder's bare name was refused.
 
-**Fix.** `ScanInputs` refuses a pattern whose folders match none, and a plain path that names no file. `*.bcf` may still match nothing, and so may `bacth7*`, which looks the same.
+**Fix.** `ScanInputs` refuses every pattern that matches no file. A first fix let `*.bcf` match nothing, and with it `bacth7*` and `**/batch7`, which an independent model tester (`clients3`) showed. No rule tells those apart.
 
-**Test.** `DailyUseTest.aScanRefusesAPatternWhoseFoldersAreInNoInput`. **Cost.** A pattern with a wildcard in its folders lists the input until it finds one.
+**Test.** `DailyUseTest.aScanRefusesAPatternWhoseFoldersAreInNoInput` and `aScanRefusesAMisspeltPatternWithoutAFolder`. **Cost.** A pattern with a wildcard lists the input until it finds a file. A nightly command must drop a pattern once its files are removed, as the message says.

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import roost.testing.KnownBug;
 
 /** Two analysts and an admin on one cluster: owners, the trash, and the everyday commands. */
 class DailyUseTest {
@@ -152,18 +151,26 @@ class DailyUseTest {
   void aScanRefusesAPatternWhoseFoldersAreInNoInput() throws IOException {
     cluster.ok("put", tree("sites", "north/old/a.vcf", "south/b [2]/c.vcf"), "/sites");
     for (String slip :
-        List.of("nroth/*", "*/odl/*", "nro*/*", "/sites/north/*", "./north/*", "north/a.vcf")) {
+        List.of(
+            "nroth/*",
+            "*/odl/*",
+            "nro*/*",
+            "/sites/north/*",
+            "./north/*",
+            "north/a.vcf",
+            "north/*.bcf",
+            "*.bcf",
+            "*/x.bcf")) {
       assertThat(scanError("/sites", "--exclude=" + slip)).contains(slip, "names nothing");
     }
     assertThat(scanError("/sites", "--exclude=*/old")).contains("--exclude '*/old/*'");
     for (String sound :
-        List.of("north/*", "*/old/*", "north/*.bcf", "*.bcf", "*/x.bcf", "south/b [2]/c.vcf")) {
+        List.of("north/*", "*/old/*", "north/*.vcf", "*.vcf", "*/a.vcf", "south/b [2]/c.vcf")) {
       assertThat(scanError("/sites", "--exclude=" + sound)).contains("/no-table");
     }
   }
 
   @Test
-  @KnownBug("A misspelt --exclude with a wildcard and no folder is accepted")
   void aScanRefusesAMisspeltPatternWithoutAFolder() throws IOException {
     cluster.ok("put", tree("misspelt", "batch6.vcf", "batch7.vcf"), "/misspelt");
     assertThat(scanError("/misspelt", "--exclude=bacth7*")).contains("bacth7*", "names nothing");

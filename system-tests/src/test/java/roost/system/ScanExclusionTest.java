@@ -21,7 +21,7 @@ class ScanExclusionTest {
       for (String slip : List.of("*_old", "site/batch[23]_old", "*/batch?_old")) {
         assertThat(scanError(cluster, slip)).contains("--exclude '" + slip + "/*'");
       }
-      for (String sound : List.of("*_old/*", "site/batch[23]*", "*.bcf")) {
+      for (String sound : List.of("*_old/*", "site/batch[23]*", "*.vcf")) {
         assertThat(scanError(cluster, sound)).contains("/no-table");
       }
     }

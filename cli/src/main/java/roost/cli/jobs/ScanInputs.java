@@ -36,14 +36,9 @@ final class ScanInputs {
     }
   }
 
-  /**
-   * A misspelt pattern lets in all that it should keep out. One such as *.bcf may match nothing.
-   */
+  /** A misspelt pattern lets in all that it should keep out, so each must match a file. */
   private void refuseSlip(String glob) throws IOException {
     String bare = glob.replaceFirst("/+$", "");
-    String folder = glob.substring(0, Math.max(0, glob.lastIndexOf('/')));
-    boolean namesOne = !WILDCARD.matcher(bare.substring(bare.lastIndexOf('/') + 1)).find();
-    boolean namesFolder = glob.contains("/") && !folder.matches("[*/]*\\*");
     if (matchesAny(glob, entry -> !entry.folder())) {
       return;
     }
@@ -53,15 +48,9 @@ final class ScanInputs {
           "--exclude matches files, and %s is a folder. Give --exclude '%s/*'"
               .formatted(glob, bare));
     }
-    if (!namesOne
-        && (!namesFolder || (bare.equals(glob) && matchesAny(folder, FileStatus::folder)))) {
-      return;
-    }
-    if (!namesOne || namesFolder || !WILDCARD.matcher(glob).find()) {
-      throw new IllegalArgumentException(
-          "--exclude '%s' names nothing in %s. Check its spelling, and give the path below --input"
-              .formatted(glob, String.join(" or ", inputs)));
-    }
+    throw new IllegalArgumentException(
+        "--exclude '%s' names nothing in %s. Check its spelling, and give the path below --input. If its files have been removed, leave the option out"
+            .formatted(glob, String.join(" or ", inputs)));
   }
 
   private boolean matchesAny(String glob, Predicate<FileStatus> wanted) throws IOException {
