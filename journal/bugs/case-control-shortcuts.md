@@ -19,7 +19,7 @@ every covariate free (`FullTest`). Where the weights leave the normal equations 
 - Other apparent misses were true second peaks, as a profile of the likelihood showed. The test's fit now climbs from four starts.
 
 **Left.** Of 7,350 further designs, 9 had rows that differ from the test's fits, all with under 400 samples. In five, a search from random starts found the scan's BETA to be another peak.
-Two more agree since the nudge. In two, P differs where the covariates predict some samples for certain and a dosage has about one minor allele.
+Two more agree since the nudge. In two, P differs where the covariates predict some samples for certain and a dosage has about one minor allele ([since fixed](certain-samples-in-tails.md)).
 The saddlepoint then depends on how near 0 each fit left those samples' μ. The scan's P is above that of the limit μ = 0, and below the test's. It is marked as a known bug.
 
 **Tests.** `RandomDesignsTest`, of whose 40 designs the old code fails 34, and new cases in `CaseControlRowsTest`. Some of those failures come from the half step in P alone.

@@ -95,6 +95,8 @@ final class FullTest {
     if (missed < SEPARATED) {
       return Outcome.PERFECT_FIT;
     }
+    // They can't vary. Left in, they would make the tails depend on where the fit stopped.
+    model.certain.stream().forEach(sample -> adjusted[sample] = 0);
     double score = Vectors.dot(adjusted, model.residuals);
     double z = variance > LEAST_SHARE * squares ? score / Math.sqrt(variance) : 0;
     result.rank = regression.rank();

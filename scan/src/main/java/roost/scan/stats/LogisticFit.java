@@ -61,6 +61,7 @@ public final class LogisticFit {
   static boolean fit(LogisticModel model, Regression regression) {
     double[] weights = new double[model.weights.length];
     double[] step = new double[weights.length];
+    model.certain.clear();
     for (int steps = 0; steps < MAX_STEPS; steps++) {
       System.arraycopy(model.weights, 0, weights, 0, weights.length);
       regression.weigh(weights);
@@ -71,6 +72,9 @@ public final class LogisticFit {
       }
       double gain = Vectors.dot(weights, step, step);
       if (gain < LAST_GAIN) {
+        for (int i = 0; i < step.length; i++) {
+          model.certain.set(i, Math.abs(step[i]) > LAST_MOVE && Math.abs(model.residuals[i]) < 0.5);
+        }
         return false;
       }
       model.climb(step, gain, () -> Vectors.dot(step, model.residuals));

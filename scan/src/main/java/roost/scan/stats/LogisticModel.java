@@ -1,6 +1,7 @@
 package roost.scan.stats;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The log odds of some samples, which a fit moves step by step. */
 final class LogisticModel {
@@ -19,6 +20,9 @@ final class LogisticModel {
 
   /** y − μ, which is never 0. */
   final double[] residuals;
+
+  /** The samples whose log odds the fit would raise without end. Their μ stands for 0 or 1. */
+  final BitSet certain = new BitSet();
 
   /** Its values are set by one of the starts. */
   LogisticModel(boolean[] cases) {

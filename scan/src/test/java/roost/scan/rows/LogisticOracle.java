@@ -171,12 +171,22 @@ final class LogisticOracle {
       return new double[] {enumerate(minor, carriers, 1.03), enumerate(minor, carriers, 0.97)};
     }
     double u = Math.abs(score);
-    double[] weighted = each(i -> chances[i] * (1 - chances[i]) * adjusted[i] * adjusted[i]);
+    double[] a = withoutTheCertain();
+    double[] weighted = each(i -> chances[i] * (1 - chances[i]) * a[i] * a[i]);
     double stride =
-        dot(weighted, each(i -> adjusted[i] * adjusted[i]))
-            / dot(weighted, each(i -> Math.abs(adjusted[i])));
-    double log10P = saddlepoint(Math.max(u - Math.min(1, stride) / 2, u / 2));
+        dot(weighted, each(i -> a[i] * a[i])) / dot(weighted, each(i -> Math.abs(a[i])));
+    double log10P = saddlepoint(a, Math.max(u - Math.min(1, stride) / 2, u / 2));
     return new double[] {log10P, log10P};
+  }
+
+  /** A sample whose log odds go on growing has no chance of the other outcome in the limit. */
+  private double[] withoutTheCertain() {
+    double[] later = logOdds.clone();
+    for (int round = 0; round < 5; round++) {
+      double[] misses = each(i -> data.y[i] == 1 ? expit(-later[i]) : -expit(later[i]));
+      move(later, projection(misses, orthonormal(data.x, weights(later))));
+    }
+    return each(i -> Math.abs(later[i] - logOdds[i]) > 0.01 ? 0 : adjusted[i]);
   }
 
   private double enumerate(double[] minor, int[] carriers, double farTail) {
@@ -196,9 +206,9 @@ final class LogisticOracle {
     return Math.log10(p);
   }
 
-  private double saddlepoint(double u) {
-    double up = log10Tail(adjusted, u);
-    double down = log10Tail(each(i -> -adjusted[i]), u);
+  private double saddlepoint(double[] a, double u) {
+    double up = log10Tail(a, u);
+    double down = log10Tail(each(i -> -a[i]), u);
     return Math.max(up, down) + Math.log10(1 + Math.pow(10, -Math.abs(up - down)));
   }
 

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import roost.api.BadInputException;
-import roost.testing.KnownBug;
 
 /**
  * Holds every row of random designs to its accuracy. Try others with -Dseed, -Ddesigns, -Dsamples.
@@ -37,7 +36,6 @@ class RandomDesignsTest {
   }
 
   @Test
-  @KnownBug("P of a dosage with about one minor allele is below that of the test's saddlepoint")
   void tinyDosagesInASmallStudy() throws IOException {
     assertRowsMatch(601_959, 400);
     assertRowsMatch(605_006, 400);
