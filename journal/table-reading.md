@@ -76,6 +76,9 @@ It would pay for a few columns of a table with thousands, and needs a phase of i
 
 ## Thousands separators
 
+A column such as `3.450 2.980 4.105` has no exact rule. Kilograms with a decimal point and grams with a separator give the same bytes, so any rule
+misreads or refuses one of them, and three decimals are common in real data. It is a stated limit, and the summary names the column.
+
 A column may be grouped only if each number is whole, or has the form `9.271`: one to three digits without a leading zero, and three after the point. Most columns are cleared by their first cell.
 Among the rest, honest ones come from two kinds of writer.
 

@@ -3,6 +3,7 @@ package roost.scan.table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.scan.table.Column.Role;
 
@@ -13,6 +14,10 @@ final class Choice {
   private final Map<String, String> skipped;
   private final List<Column> covariates = new ArrayList<>();
   private final List<Column> phenotypes = new ArrayList<>();
+
+  /** Those that would be covariates if they had names. */
+  private final List<Column> nameless = new ArrayList<>();
+
   private final List<String> notes = new ArrayList<>();
 
   /**
@@ -40,9 +45,13 @@ final class Choice {
     }
     for (String name : names) {
       Role role = options.categorical().contains(name) ? Role.CATEGORICAL : Role.COVARIATE;
-      covariates.add(new Column(file, name, header, role, options.minusNineIsNumber(), store));
+      covariates.add(column(file, name, header.column(name), header, role));
     }
-    return covariates;
+    return Stream.concat(covariates.stream(), nameless.stream()).toList();
+  }
+
+  private Column column(TableFile file, String name, int index, Header header, Role role) {
+    return new Column(file, name, index, header, role, options.minusNineIsNumber(), store);
   }
 
   private boolean takesAllCovariates() {
@@ -51,10 +60,13 @@ final class Choice {
 
   private List<String> allCovariates(TableFile file, Header header) throws BadInputException {
     header.refuseIfValues();
+    header.refuseValuesAfterNames();
     List<String> names = new ArrayList<>();
     for (int column : header.valueColumns()) {
       String name = header.name(column);
-      if (!options.phenotypes().contains(name)) {
+      if (Spelling.isNoName(name) && !options.phenotypes().contains(name)) {
+        nameless.add(column(file, name, column, header, Role.COVARIATE));
+      } else if (!options.phenotypes().contains(name)) {
         names.add(name);
       } else if (options.phenotypes().size() > 1) {
         // Leaving it out would make the other phenotypes' results depend on this one being tested.
@@ -66,7 +78,6 @@ final class Choice {
             "Column %s of %s is the phenotype, so it is no covariate".formatted(name, file.name()));
       }
     }
-    names.removeIf(Spelling::isNoName);
     if (names.isEmpty()) {
       throw noCovariates(file);
     }
@@ -79,6 +90,15 @@ final class Choice {
 
   /** Once the rows are read: drops the columns that nobody named, and that only identify a row. */
   void dropSecondIds() throws BadInputException {
+    for (Column column : nameless) {
+      if (!column.isEmpty() && !column.repeatsIds() && !column.numbersRows()) {
+        throw column
+            .file()
+            .error(
+                "column %d has values but no name. Name it, remove it, or choose the covariates with --covar-name"
+                    .formatted(column.index() + 1));
+      }
+    }
     if (takesAllCovariates()) {
       TableFile file = covariates.getFirst().file();
       dropSecondIds(covariates);
@@ -112,8 +132,7 @@ final class Choice {
   List<Column> choosePhenotypes(TableFile file, Header header) throws BadInputException {
     List<String> names = options.allPhenotypes() ? usableNames(header) : options.phenotypes();
     for (String name : names) {
-      phenotypes.add(
-          new Column(file, name, header, Role.PHENOTYPE, options.minusNineIsNumber(), store));
+      phenotypes.add(column(file, name, header.column(name), header, Role.PHENOTYPE));
     }
     return phenotypes;
   }

@@ -46,12 +46,12 @@ final class Column {
   Column(
       TableFile file,
       String name,
+      int index,
       Header header,
       Role role,
       boolean missingCodeIsNumber,
-      ValueStore store)
-      throws BadInputException {
-    index = header.column(name);
+      ValueStore store) {
+    this.index = index;
     idEcho = new IdEcho(index, header.idColumn());
     rowNumbers = new RowNumbers(index, header);
     values = new Values(store);
@@ -178,7 +178,7 @@ final class Column {
     if (fault != null) {
       throw fault;
     }
-    if (text == null && number == null) {
+    if (isEmpty()) {
       throw file.error(
           "column %s has no value in any of the %d rows. Fill it in, or choose another"
               .formatted(name, values.size()));
@@ -213,6 +213,10 @@ final class Column {
   /** Such as "WEIGHT (3.450)", if nothing in the column shows that its points are decimal. */
   Optional<String> doubt() {
     return grouping.doubtful().map(example -> "%s (%s)".formatted(name, example.cell()));
+  }
+
+  boolean isEmpty() {
+    return fault == null && text == null && number == null;
   }
 
   boolean repeatsIds() {

@@ -20,7 +20,9 @@ final class Header {
   /** Without the unnamed columns at the end. */
   private final List<String> names = new ArrayList<>();
 
-  private final int width;
+  /** A row has no value from this column on. */
+  private int width;
+
   private final Map<String, Integer> columnsByName = new HashMap<>();
   private final int namedIdColumn;
   private final int familyColumn;
@@ -121,6 +123,11 @@ final class Header {
         line,
         "this row is no header, since %s. Add a header that names each column, and the ids IID"
             .formatted(sign));
+  }
+
+  /** For a caller that takes every column: a value after the last name no longer fits. */
+  void refuseValuesAfterNames() {
+    width = names.size();
   }
 
   boolean isRepeated(String name) {

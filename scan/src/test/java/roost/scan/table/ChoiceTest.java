@@ -108,4 +108,19 @@ class ChoiceTest extends TableFixture {
     covariateTable = "IID SITE\n11 north\n12 south\n15 North.\n19 south\n";
     assertFails("SITE", "'North.'");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Unnamed: 2", "...3", ""})
+  void valuesWithoutANameAreNotDroppedFromTheCovariates(String heading) throws IOException {
+    covariateTable = "IID,PC,%s,Q\n11,5,,1\n12,3,,1\n15,1,,2\n19,9,,7\n".formatted(heading);
+    assertThat(covariateNames()).containsExactly("PC", "Q");
+    covariateTable = covariateTable.replace("3,,1", "3,0.5,1");
+    assertFails("/covar.tsv", "column 3 has values but no name");
+  }
+
+  @Test
+  void norAreThoseAfterTheLastName() {
+    covariateTable = "IID,PC,\n11,5,\n12,3,0.5\n15,1,\n19,9,\n";
+    assertFails("/covar.tsv, line 3", "Name every column");
+  }
 }

@@ -9,8 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.api.BadInputException;
-import roost.testing.KnownBug;
 
 class GroupingTest extends TableFixture {
   @ParameterizedTest
@@ -28,17 +26,6 @@ class GroupingTest extends TableFixture {
     covariates = List.of("X");
     columns("Y 1 2 3 5", "X " + cells);
     assertFails(line + ": X is", "separate thousands");
-  }
-
-  @Test
-  @KnownBug("Thousands are read as decimals if every number has a point and three digits")
-  void gramsWithAPointInEveryNumberAreNotReadAsKilograms() throws IOException {
-    columns("Y 3.450 2.980 4.105 3.012");
-    try {
-      assertThat(values(read(), 0)).containsExactly(3450, 2980, 4105, 3012);
-    } catch (BadInputException refusal) {
-      assertThat(refusal).hasMessageContaining("thousands");
-    }
   }
 
   @Test
