@@ -97,6 +97,6 @@ an election thread that stalls for over a second just before it takes office, wh
 - A second restore skipped the same million ids as the first, if no worker that answered had a block from between them. An absent
   worker's block could then meet its id again. The gap now varies by up to another million, which makes that unlikely, not impossible:
   it takes two restores, `--anyway`, all of a group's holders absent, and about one chance in a million for each of its new blocks. [Eras](ids.md) have closed this.
-- A record with ALT `.` and END, or with `<*>` beside a real ALT, is read as one site, though some callers mean a reference block. A contig
+- A record with ALT `.` and END, or with `<*>` beside a real ALT, was read as one site, though some callers mean a reference block ([now refused](bugs/block-beside-real-alt.md)). A contig
   whose name starts with `#` is legal, and its records are skipped as comments.
 - `cat` of BGZF files, cut exactly after an inner end-of-file block, looks whole to any reader.

@@ -48,6 +48,10 @@ final class NotText {
           new Kind("a Hadoop SequenceFile", "5345510[4-6]"),
           new Kind("an Avro file", "4f626a01"),
           new Kind("a Parquet file", "5041523115"),
+          // A text may start with these three letters, but has no control character soon after.
+          new Kind("an ORC file", "4f5243(..){0,32}(0[0-8]|1[0-9a])"),
+          new Kind("an Arrow or Feather file", "4152524f573100|4645413100|ffffffff.{6}00"),
+          new Kind("an Excel workbook or other Office file", "d0cf11e0a1b11ae1"),
           new Kind("a BAM file", "42414d01"),
           new Kind("a BCF file", "4243460[24]"),
           new Kind("a CRAM file", "4352414d0[1-4]"));

@@ -191,4 +191,21 @@ class CompressionTest {
     byte[] file = HexFormat.of().parseHex("28b52ffd00a8110000610a");
     assertRefused(file, "window", "--whole-file");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4f52431100000a061204, ORC",
+    "d0cf11e0a1b11ae1, Excel",
+    "4152524f57310000, Arrow",
+    "ffffffff780000001000, Arrow",
+    "4645413100000000, Feather"
+  })
+  void refusesTablesInBinaryFormats(String start, String name) {
+    assertRefused(Arrays.copyOf(HexFormat.of().parseHex(start), 300), name);
+  }
+
+  @Test
+  void textMayStartLikeOrc() throws IOException {
+    assertThat(lines("ORC1\t7\n".getBytes(UTF_8), 100)).containsExactly("ORC1\t7");
+  }
 }

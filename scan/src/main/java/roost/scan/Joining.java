@@ -2,7 +2,6 @@ package roost.scan;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,19 +24,27 @@ import roost.scan.text.Names;
 final class Joining {
   private final NavigableMap<Alleles, List<Listing>> variants;
   private final NavigableMap<Alleles, List<Listing>> noAlts = new TreeMap<>();
+  private final Map<Alleles, Set<Long>> failed;
   private final SampleLists lists;
   private final Function<List<Listing>, Listing> unite;
+
+  /** Provisional records without ALT whose only allele proved to be an ALT, by the true REF. */
+  private final NavigableMap<Alleles, List<Listing>> homozygous = new TreeMap<>();
+
   private int flipped;
 
   /**
    * @param variants is changed in place
+   * @param failed the batches that list a variant in a record which was left out
    * @param unite makes one record of those without ALT that one file has
    */
   Joining(
       NavigableMap<Alleles, List<Listing>> variants,
+      Map<Alleles, Set<Long>> failed,
       SampleLists lists,
       Function<List<Listing>, Listing> unite) {
     this.variants = variants;
+    this.failed = failed;
     this.lists = lists;
     this.unite = unite;
   }
@@ -61,18 +68,19 @@ final class Joining {
             alone.put(noAlt, records);
           }
         });
-    for (List<Listing> listings : variants.values()) {
-      for (long origin : originsOf(listings)) {
-        addUnlisted(echoes.getOrDefault(origin, List.of()), listings, false);
+    for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
+      for (long origin : originsOf(variant.getValue())) {
+        addUnlisted(echoes.getOrDefault(origin, List.of()), variant.getKey(), false);
       }
     }
+    homozygous.forEach(this::shareOut);
     variants.putAll(alone);
     return flipped;
   }
 
   /**
    * Provisional records join the opposite variant if another batch vouches for it, and none for
-   * theirs.
+   * theirs. But a batch that lists an indel both ways round has two variants.
    */
   private void turnRoundIfSwapped(Alleles alleles) {
     if (!vouchingFor(alleles).isEmpty()) {
@@ -80,7 +88,8 @@ final class Joining {
     }
     Alleles opposite = alleles.turnedRound();
     List<Listing> own = variants.getOrDefault(alleles, new ArrayList<>());
-    for (Listing listing : takeVouchedFor(opposite, own)) {
+    Set<Long> staying = alleles.isIndel() ? batchesListing(opposite) : Set.of();
+    for (Listing listing : takeVouchedFor(opposite, own, staying)) {
       variants.computeIfAbsent(opposite, _ -> new ArrayList<>()).add(listing.turnedRound());
       flipped++;
     }
@@ -108,25 +117,30 @@ final class Joining {
       return;
     }
     Alleles opposite = opposites.getFirst();
-    List<Listing> turning = takeVouchedFor(opposite, records);
-    addUnlisted(turning, variants.getOrDefault(opposite, List.of()), true);
+    List<Listing> turning = takeVouchedFor(opposite, records, Set.of());
+    addUnlisted(turning, opposite, true);
+    homozygous
+        .computeIfAbsent(Alleles.withNoAlt(opposite.ref()), _ -> new ArrayList<>())
+        .addAll(turning);
     flipped += turning.size();
   }
 
   /** Removes and returns the records for which a batch other than their own vouches. */
-  private List<Listing> takeVouchedFor(Alleles alleles, List<Listing> records) {
+  private List<Listing> takeVouchedFor(Alleles alleles, List<Listing> records, Set<Long> staying) {
     Set<Long> vouching = vouchingFor(alleles);
     Predicate<Listing> byAnother =
-        record -> vouching.size() > (vouching.contains(batchOf(record)) ? 1 : 0);
+        record ->
+            !staying.contains(batchOf(record))
+                && vouching.size() > (vouching.contains(batchOf(record)) ? 1 : 0);
     List<Listing> taken = records.stream().filter(byAnother).toList();
     records.removeIf(byAnother);
     return taken;
   }
 
-  /** A record without ALT vouches for its REF, but one base fits an indel either way round. */
+  /** A record without ALT vouches for its REF, but that fits an indel either way round. */
   private Set<Long> vouchingFor(Alleles alleles) {
     Set<Long> batches = vouchingAmong(variants.getOrDefault(alleles, List.of()));
-    if (!alleles.alt().startsWith(alleles.ref())) {
+    if (!alleles.isIndel()) {
       batches.addAll(
           vouchingAmong(noAlts.getOrDefault(Alleles.withNoAlt(alleles.ref()), List.of())));
     }
@@ -151,11 +165,10 @@ final class Joining {
   private boolean shareOut(Alleles noAlt, List<Listing> records) {
     boolean certain = !vouchingAmong(records).isEmpty();
     boolean found = false;
-    for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
-      if (hasRefOf(noAlt, variant.getKey())
-          || (certain && isPaddedRefOf(noAlt, variant.getKey()))) {
+    for (Alleles variant : variants.keySet()) {
+      if (hasRefOf(noAlt, variant) || (certain && isPaddedRefOf(noAlt, variant))) {
         found = true;
-        addUnlisted(records, variant.getValue(), false);
+        addUnlisted(records, variant, false);
       }
     }
     return found;
@@ -174,8 +187,9 @@ final class Joining {
   }
 
   /** Adds records without ALT to a variant's, if their batch has none there yet. */
-  private void addUnlisted(List<Listing> records, List<Listing> variant, boolean turned) {
-    Set<Long> listed = variant.stream().map(this::batchOf).collect(toSet());
+  private void addUnlisted(List<Listing> records, Alleles alleles, boolean turned) {
+    List<Listing> variant = variants.getOrDefault(alleles, List.of());
+    Set<Long> listed = batchesListing(alleles);
     records.stream()
         .filter(record -> !listed.contains(batchOf(record)))
         .collect(groupingBy(Listing::file, TreeMap::new, toList()))
@@ -183,6 +197,12 @@ final class Joining {
         .stream()
         .map(unite)
         .forEach(record -> variant.add(turned ? record.turnedRound() : record));
+  }
+
+  private Set<Long> batchesListing(Alleles alleles) {
+    Set<Long> batches = new HashSet<>(failed.getOrDefault(alleles, Set.of()));
+    variants.getOrDefault(alleles, List.of()).forEach(listing -> batches.add(batchOf(listing)));
+    return batches;
   }
 
   private static List<Long> originsOf(List<Listing> listings) {

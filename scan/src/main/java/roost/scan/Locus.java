@@ -45,6 +45,9 @@ final class Locus {
   /** The origins of the variants that were written here, and lie further on. */
   private final Set<Long> traces = new HashSet<>();
 
+  /** The batches that list a variant in a record which failed its FILTER. */
+  private final Map<Alleles, Set<Long>> failed = new HashMap<>();
+
   private final ByteWriter stored = new ByteWriter();
   private final ByteReader in = new ByteReader();
   private ByteWriter smallestId = new ByteWriter();
@@ -65,12 +68,19 @@ final class Locus {
     latest = List.of();
     echoes.clear();
     traces.clear();
+    failed.clear();
   }
 
   void add(Bytes value, FileId file, long headerDigest) {
     long trace = RecordValue.decodeTrace(value, in);
     if (trace != Origin.NONE) {
       traces.add(trace);
+      return;
+    }
+    List<Alleles> withheld = RecordValue.decodeFailed(value, in);
+    if (!withheld.isEmpty()) {
+      long batch = lists.batch(lists.numberOf(headerDigest));
+      withheld.forEach(alleles -> failed.computeIfAbsent(alleles, _ -> new HashSet<>()).add(batch));
       return;
     }
     RecordValue.Layout layout;
@@ -107,7 +117,7 @@ final class Locus {
   NavigableMap<Alleles, List<Listing>> join() {
     flipped = 0;
     if (variants.size() > 1 || !echoes.isEmpty() || !traces.isEmpty()) {
-      flipped = new Joining(variants, lists, this::united).join(echoes, traces);
+      flipped = new Joining(variants, failed, lists, this::united).join(echoes, traces);
     }
     return variants;
   }

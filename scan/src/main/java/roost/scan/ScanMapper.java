@@ -17,9 +17,11 @@ import roost.scan.text.ByteWriter;
 import roost.scan.vcf.BadFile;
 import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.HiddenGenotypes;
 import roost.scan.vcf.ReadCount;
 import roost.scan.vcf.Variant;
 import roost.scan.vcf.VcfFiles;
+import roost.scan.vcf.VcfHeader;
 import roost.scan.vcf.VcfReader;
 
 /**
@@ -47,12 +49,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   @Override
   public void map(Split split, Emitter<Bytes, Bytes> out) throws IOException {
     try {
-      reader.read(
-          split,
-          (header, variant, genotypes, allAlts) -> {
-            out.label(header.digest());
-            emit(variant, genotypes, allAlts, out);
-          });
+      reader.read(split, sinkInto(out));
     } catch (BadFile e) {
       out.post(new Notice.Bad(context.source(), e).encode());
       return;
@@ -66,6 +63,24 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
         context.count(count.counter(), reader.count(count));
       }
     }
+  }
+
+  private VcfReader.Sink sinkInto(Emitter<Bytes, Bytes> out) {
+    return new VcfReader.Sink() {
+      @Override
+      public void accept(
+          VcfHeader header, Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts)
+          throws IOException {
+        out.label(header.digest());
+        emit(variant, genotypes, allAlts, out);
+      }
+
+      @Override
+      public void failed(VcfHeader header, Variant variant) throws IOException {
+        out.label(header.digest());
+        out.emit(keyAt(variant, 0), value.encodeFailed(variant));
+      }
+    };
   }
 
   private void emit(
@@ -103,6 +118,10 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   @Override
   public void skipped(String path, Emitter<Bytes, Bytes> out) throws IOException {
     Optional<String> unread = files.whyLost(path);
+    if (unread.isEmpty() && files.mayHideGenotypes(path)) {
+      unread = HiddenGenotypes.whyLost(context.inputFile(context.source()));
+      context.progress();
+    }
     if (unread.isPresent()) {
       out.post(new Notice.Unread(path, unread.get()).encode());
     }

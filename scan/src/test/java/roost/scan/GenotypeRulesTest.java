@@ -181,11 +181,12 @@ class GenotypeRulesTest extends ScanFixture {
     String calls = " GT 0/0 0/1 0/1 0/0 1/1 1/1";
     records(
         "1 1 . A <NON_REF> . . SVEND=9" + calls,
-        "1 2 . A C,<*> . . END=9" + calls,
+        "1 2 . AT A,<*> . . END=3" + calls,
         "1 3 . A <DEL> . . END=9" + calls,
-        "1 4 . A . . . END=4" + calls);
-    assertThat(rows()).hasSize(5);
-    for (String alt : List.of("<NON_REF>", "<*>", ".")) {
+        "1 4 . A . . . END=4" + calls,
+        "1 5 . A <DEL>,<*> . . END=9" + calls);
+    assertThat(rows()).hasSize(7);
+    for (String alt : List.of("<NON_REF>", "<*>", ".", "C,<*>", "<NON_REF>,C")) {
       records("1 1 . A " + alt + " . . DP=1;END=9" + calls);
       assertFails("a.vcf, line 3", "joint-call");
     }

@@ -122,6 +122,7 @@ final class MemoryJob implements Finisher.Results {
       if (!pipeline.input().accepts(name)) {
         first.count(TaskContext.FILES_SKIPPED, 1);
         first.source = new FileId(index, 0);
+        inputs.put(first.source, MemorySplit.whole("/in/" + name, requireNonNull(files.get(name))));
         first.mapper.skipped(name, first);
         continue;
       }

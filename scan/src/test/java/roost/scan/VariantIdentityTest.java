@@ -219,11 +219,34 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @Test
-  void aRecordWithNoAltVouchesForADeletionOfItsRef() throws IOException {
+  void aRecordWithNoAltTurnsNoIndelRound() throws IOException {
     batchA("1 1 . AT . . . ." + REFERENCE);
     batchB("1 1 . A AT . . PR GT 0/0 0/1 1/1");
-    assertThat(firstColumns(7)).containsExactly("1 1 . AT A A 6");
-    assertThat(results()).isEqualTo(resultsOf("0/0 0/0 0/0 1/1 0/1 0/0"));
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT . . 3");
+  }
+
+  @Test
+  void anInsertionIsNotTheDeletionThatItsBatchHasToo() throws IOException {
+    batchA("1 1 . AT A . . ." + A_CALLS);
+    batchB("1 1 . A AT . . PR GT 0/1 0/0 0/0", "1 1 . AT A . . PR" + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 6");
+    flags += " --pass-only";
+    batchB("1 1 . A AT . . PR GT 0/1 0/0 0/0", "1 1 . AT A . LowQual PR" + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "A G . LowQual ., A",
+    "A G . LowQual ., AT",
+    "'AT A,GT . LowQual .', AT",
+    "G A . LowQual PR, A"
+  })
+  void aFailedRecordStillListsItsVariant(String failed, String noAlt) throws IOException {
+    flags += " --pass-only";
+    batchA("1 1 . A G,C . PASS . GT 0/2 0/1 0/1");
+    batchB("1 1 . " + failed + B_CALLS, "1 1 . " + noAlt + " . . PASS ." + REFERENCE);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A C C 6", "1 1 . A G G 3");
   }
 
   @Test
@@ -254,5 +277,41 @@ class VariantIdentityTest extends ScanFixture {
     batchB("1 10 ." + site + 310 + B_CALLS);
     assertThat(rows().stream().map(row -> row.get(2) + " " + row.get(Scans.OBS_CT)))
         .containsExactly("short 6", "long 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "<INS> . . END=10;INSLEN=6020 | <INS> . . END=10;INSLEN=310 | <INS> . . SVLEN=310",
+        "<DEL> . . END=90;INSLEN=7 | <DEL> . . END=90;INSLEN=0 | <DEL> . . END=90",
+        "<CNV> . . END=90;CN=4 | <CNV> . . END=90;CN=3 | <CNV> . . SVLEN=80;CN=3.0",
+        "<CNV:TR> . . SVLEN=30;RUC=40 | <CNV:TR> . . SVLEN=30;RUC=12 | <CNV:TR> . . END=40;RUC=12.0",
+        "<CNV:TR> . . RUS=CTG;RUC=9 | <CNV:TR> . . RUS=CAG;RUC=9 | <CNV:TR> . . RN=1;RUC=9;RUS=cag"
+      })
+  void symbolicAllelesDifferByWhatTheyHold(String other, String one, String same)
+      throws IOException {
+    batchA("1 10 other N " + other + A_CALLS, "1 10 one N " + one + A_CALLS);
+    batchB("1 10 . N " + same + B_CALLS);
+    assertThat(rows().stream().map(row -> row.get(2) + " " + row.get(Scans.OBS_CT)))
+        .containsExactly("one 6", "other 3");
+  }
+
+  @Test
+  void eachAltHasItsShareOfTheRepeats() throws IOException {
+    batchA("1 10 . N <CNV:TR>,<CNV:TR> . . RN=2,1;RUS=CAG,CA,CAG;RUC=4,7,9 GT 0/2 0/1 0/1");
+    batchB("1 10 . N <CNV:TR> . . RUS=CAG;RUC=9" + B_CALLS);
+    assertThat(rows().stream().map(row -> row.get(Scans.OBS_CT))).containsExactly("6", "3");
+    batchB("1 10 . N <CNV:TR> . . RN=1;RUC=9,12" + B_CALLS);
+    assertFails("RUC has 2 values");
+  }
+
+  @Test
+  void aProvisionalBatchWithOneAlleleLacksTheSitesOthers() throws IOException {
+    batchA("1 1 . A G,T . . . GT 0/2 0/1 2/2");
+    batchB("1 1 . G . . . PR GT 0/0 ./. 0/0");
+    List<String> joined = results();
+    assertThat(joined.subList(0, 1)).isEqualTo(resultsOf("0/0 0/1 0/0 1/1 ./. 1/1"));
+    assertThat(joined.subList(1, 2)).isEqualTo(resultsOf("0/1 0/0 1/1 0/0 ./. 0/0"));
   }
 }

@@ -10,25 +10,32 @@ import roost.scan.vcf.Variant;
  *
  * @param end see {@link Variant#end}
  * @param inserted see {@link Variant#inserted}
+ * @param content see {@link Variant#content}
  */
-public record Alleles(String ref, String alt, long end, long inserted)
+public record Alleles(String ref, String alt, long end, long inserted, String content)
     implements Comparable<Alleles> {
   private static final Comparator<Alleles> ORDER =
       Comparator.comparing(Alleles::ref)
           .thenComparing(Alleles::alt)
           .thenComparingLong(Alleles::end)
-          .thenComparingLong(Alleles::inserted);
+          .thenComparingLong(Alleles::inserted)
+          .thenComparing(Alleles::content);
 
   public static Alleles withNoAlt(String ref) {
-    return new Alleles(ref, ".", Variant.NO_END, 0);
+    return new Alleles(ref, ".", Variant.NO_END, 0, "");
   }
 
   public boolean hasNoAlt() {
     return alt.equals(".");
   }
 
+  /** Whether one allele starts with the other. Turned round, that is another sound variant. */
+  public boolean isIndel() {
+    return alt.startsWith(ref) || ref.startsWith(alt);
+  }
+
   public Alleles turnedRound() {
-    return new Alleles(/* ref= */ alt, /* alt= */ ref, end, inserted);
+    return new Alleles(/* ref= */ alt, /* alt= */ ref, end, inserted, content);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package roost.scan.shuffle;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
@@ -18,7 +19,7 @@ import roost.scan.vcf.Variant;
  *
  * <ol>
  *   <li>A byte of flags, which also holds the alleles if each is one base, or ALT is a dot.
- *   <li>Other alleles, their end and their inserted bases, spelled out.
+ *   <li>Other alleles, their end, their inserted bases and their content, spelled out.
  *   <li>The {@link Origin}, if the record is not as it was written.
  *   <li>The {@link VariantId ID}.
  *   <li>For a provisional record with several ALTs, the copies of any of them, after their size.
@@ -26,7 +27,7 @@ import roost.scan.vcf.Variant;
  * </ol>
  *
  * <p>A variant that shortening has moved also leaves a trace where it was written: a byte and its
- * origin.
+ * origin. Of a record that failed its FILTER there is only a byte and the alleles, spelled out.
  */
 public final class RecordValue {
   private static final String BASES = "ACGT";
@@ -45,6 +46,8 @@ public final class RecordValue {
   /** No record has these flags, since alleles that are spelled out have no code. */
   private static final int TRACE = SPELLED_OUT | 1;
 
+  private static final int FAILED = SPELLED_OUT | 2;
+
   /** By two bits for each of REF and ALT. An ALT that repeats REF stands for a dot. */
   private static final Alleles[] SINGLE_BASES = new Alleles[SPELLED_OUT];
 
@@ -54,7 +57,7 @@ public final class RecordValue {
         code -> {
           String ref = String.valueOf(BASES.charAt(code >> 2));
           String alt = String.valueOf(BASES.charAt(code & 3));
-          return new Alleles(ref, alt.equals(ref) ? "." : alt, Variant.NO_END, 0);
+          return new Alleles(ref, alt.equals(ref) ? "." : alt, Variant.NO_END, 0, "");
         });
   }
 
@@ -88,6 +91,12 @@ public final class RecordValue {
     return out.clear().put(TRACE).putLong(Origin.of(variant.writtenRef())).view();
   }
 
+  public Bytes encodeFailed(Variant variant) {
+    out.clear().put(FAILED | (variant.isProvisional() ? PROVISIONAL : 0));
+    spellOut(variant.ref(), variant);
+    return out.view();
+  }
+
   private Bytes encode(
       Variant variant, Bytes ref, long origin, Genotypes genotypes, @Nullable Genotypes allAlts) {
     int code = codeOf(ref, variant.alt());
@@ -98,9 +107,7 @@ public final class RecordValue {
                 | (allAlts == null ? 0 : HAS_ALL_ALTS)
                 | (origin == Origin.NONE ? 0 : HAS_ORIGIN));
     if (code == SPELLED_OUT) {
-      putAllele(ref);
-      putAllele(variant.alt());
-      out.putVarint(variant.end()).putVarint(variant.inserted());
+      spellOut(ref, variant);
     }
     if (origin != Origin.NONE) {
       out.putLong(origin);
@@ -126,6 +133,13 @@ public final class RecordValue {
     return refCode < 0 || altCode < 0 || refCode == altCode ? SPELLED_OUT : refCode << 2 | altCode;
   }
 
+  private void spellOut(Bytes ref, Variant variant) {
+    putAllele(ref);
+    putAllele(variant.alt());
+    out.putVarint(variant.end()).putVarint(variant.inserted());
+    out.putSized(Names.bytes(variant.content()));
+  }
+
   /** In VCF a base's case means nothing, and that of a name does. */
   private void putAllele(Bytes allele) {
     int mask = Variant.isBases(allele) ? ~LOWER_CASE : ~0;
@@ -140,12 +154,20 @@ public final class RecordValue {
     return in.open(value).get() == TRACE ? in.getLong() : Origin.NONE;
   }
 
+  /** The variants that a failed record may be of, or none if the value is something else. */
+  public static List<Alleles> decodeFailed(Bytes value, ByteReader in) {
+    int flags = in.open(value).get();
+    if ((flags & ~PROVISIONAL) != FAILED) {
+      return List.of();
+    }
+    Alleles alleles = getAlleles(in);
+    return flags == FAILED ? List.of(alleles) : List.of(alleles, alleles.turnedRound());
+  }
+
   public static Layout decode(Bytes value, ByteReader in) {
     int flags = in.open(value).get();
     Alleles alleles =
-        (flags & SPELLED_OUT) == 0
-            ? SINGLE_BASES[flags & (SPELLED_OUT - 1)]
-            : new Alleles(getAllele(in), getAllele(in), in.getVarint(), in.getVarint());
+        (flags & SPELLED_OUT) == 0 ? SINGLE_BASES[flags & (SPELLED_OUT - 1)] : getAlleles(in);
     long origin = (flags & HAS_ORIGIN) == 0 ? Origin.NONE : in.getLong();
     int idAt = in.position() - value.offset();
     VariantId.skip(in);
@@ -155,8 +177,12 @@ public final class RecordValue {
         alleles, (flags & PROVISIONAL) != 0, origin, idAt, turnedAt + allAltsBytes, turnedAt);
   }
 
-  private static String getAllele(ByteReader in) {
-    Bytes allele = in.getSized(new Bytes());
-    return Names.raw(allele.array(), allele.offset(), allele.offset() + allele.length());
+  private static Alleles getAlleles(ByteReader in) {
+    return new Alleles(getText(in), getText(in), in.getVarint(), in.getVarint(), getText(in));
+  }
+
+  private static String getText(ByteReader in) {
+    Bytes text = in.getSized(new Bytes());
+    return Names.raw(text.array(), text.offset(), text.offset() + text.length());
   }
 }

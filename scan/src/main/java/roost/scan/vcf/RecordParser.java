@@ -47,6 +47,9 @@ final class RecordParser {
     }
     if (options.passOnly() && !site.passesFilter()) {
       counts.add(ReadCount.FAILED_RECORDS, 1);
+      for (int alt = 1; alt <= site.alts() && !site.hasNoAlt(); alt++) {
+        sink.failed(header, site.nextAlt());
+      }
     } else {
       filter.judge(header);
       passOn(sink);

@@ -1,5 +1,7 @@
 package roost.scan.vcf;
 
+import java.util.List;
+import java.util.Set;
 import roost.api.Bytes;
 import roost.formats.ByteSearch;
 import roost.scan.text.Contigs;
@@ -9,6 +11,7 @@ import roost.scan.text.Names;
 final class Site {
   private static final long MAX_POSITION = (1L << 40) - 1;
   private static final int ABSENT = -1;
+  private static final Set<String> ANY_OTHER_ALLELE = Set.of("<NON_REF>", "<*>");
 
   private static final int CHROM = 0;
   private static final int POS = 1;
@@ -88,6 +91,7 @@ final class Site {
     variant.position = position;
     variant.end = Variant.NO_END;
     variant.inserted = 0;
+    variant.content = "";
     if (text[from] == '<') {
       measureSymbolic(altsGiven);
     }
@@ -102,7 +106,11 @@ final class Site {
   private void measureSymbolic(int alt) throws MalformedLine {
     long end = infoNumber("END", alt);
     long length = infoNumber("SVLEN", alt);
-    long refEnd = position + variant.ref().length() - 1;
+    long insertion = infoNumber("INSLEN", alt);
+    long refEnd = refEnd();
+    if (length == ABSENT && insertion > 0 && isInsertion()) {
+      length = insertion;
+    }
     // The END of several ALTs is only the furthest one's.
     boolean ownEnd = end != ABSENT && alts == 1;
     if (length == ABSENT) {
@@ -113,6 +121,28 @@ final class Site {
     } else {
       variant.end = ownEnd ? end : position + length;
     }
+    variant.content =
+        (insertion > 0 && insertion != variant.inserted ? " INSLEN=" + insertion : "")
+            + new Repeats(altNames(), this::infoValues).describe(alt);
+  }
+
+  private long refEnd() {
+    return position + ends[REF] - ends[ID] - 2;
+  }
+
+  private List<String> altNames() {
+    return values(ends[REF] + 1, ends[ALT]);
+  }
+
+  private List<String> infoValues(String key) {
+    int keyEnd = infoKey(key);
+    return keyEnd == ABSENT || text[keyEnd] != '='
+        ? List.of()
+        : values(keyEnd + 1, Fields.partEnd(text, keyEnd + 1, infoTextEnd(), ';'));
+  }
+
+  private List<String> values(int from, int end) {
+    return List.of(Names.raw(text, from, end).split(",", -1));
   }
 
   private boolean isInsertion() {
@@ -163,11 +193,15 @@ final class Site {
 
   /** Whether ALT and END make this a gVCF record that stands for a stretch of reference calls. */
   boolean isReferenceBlock() throws MalformedLine {
-    int from = ends[REF] + 1;
-    return (hasNoAlt()
-            || Fields.is(text, from, ends[ALT], "<NON_REF>")
-            || Fields.is(text, from, ends[ALT], "<*>"))
-        && infoNumber("END", 0) > position;
+    if (hasNoAlt()) {
+      return infoNumber("END", 0) > position;
+    }
+    if (Fields.partEnd(text, ends[REF] + 1, ends[ALT], '<') == ends[ALT]) {
+      return false;
+    }
+    // Beside alleles of bases, which end where REF does, only a block can reach further.
+    return altNames().stream().filter(alt -> alt.contains("<")).allMatch(ANY_OTHER_ALLELE::contains)
+        && infoNumber("END", 0) > (alts == 1 ? position : refEnd());
   }
 
   boolean mayBeHaploid() {

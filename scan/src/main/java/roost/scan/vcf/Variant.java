@@ -18,6 +18,7 @@ public final class Variant {
   long position;
   long end;
   long inserted;
+  String content = "";
   boolean provisional;
 
   public Bytes contig() {
@@ -48,6 +49,11 @@ public final class Variant {
   /** How many bases a symbolic insertion has, or 0. */
   public long inserted() {
     return inserted;
+  }
+
+  /** What else INFO says that a symbolic allele holds, such as its repeats. Mostly empty. */
+  public String content() {
+    return content;
   }
 
   /** REF before it was shortened. */

@@ -18,7 +18,7 @@ public final class VcfFiles implements InputFormat<Split> {
 
   private static final List<String> READ = List.of(".vcf", ".vcf.gz", ".vcf.bgz");
   private static final String GENOTYPES =
-      "\\.(bcf|bgen|pgen|vcf)(\\.(gz|bgz|gzip|bgzf|bgzip|zst|zstd|bz2|xz|lz4|lzma|zip|7z|br|z|deflate|snappy))*";
+      "\\.(bcf|bgen|pgen|vcf)(\\.(gz|bgz|gzip|bgzf|bgzip|zst|zstd|bz2|xz|lz4|lzma|zip|7z|br|z|deflate|snappy|tar|tgz|tbz2|txz|rar))*";
 
   private static final Pattern GENOTYPE_FILE = Pattern.compile("(?i)" + GENOTYPES + "$");
 
@@ -28,10 +28,14 @@ public final class VcfFiles implements InputFormat<Split> {
   /** Numbered with no suffix, called a part, or compressed with nothing to say what it holds. */
   private static final Pattern SHARD =
       Pattern.compile(
-          "(?i)(part|shard|chunk)[-_.]?([mr]-)?\\d.*|[^.]*\\d[^.]*|[^.]*(\\.\\d+)?\\.(gz|bgz|bgzf|zst|bz2|xz)");
+          "(?i)(part|shard|chunk)[-_.]?([mr]-)?(\\d.*|[a-z]{2,3})|[^.]*\\d[^.]*|[^.]*(\\.\\d+)?\\.(gz|bgz|bgzf|zst|bz2|xz)");
 
   private static final Pattern INDEX_OR_SUM =
       Pattern.compile("(?i)\\.(tbi|csi|gzi|idx|crc|md5|sha\\d+)$|^(md5|sha\\d+)sums?$");
+
+  /** What an editor or a copy leaves beside a file, and PLINK's list of sites. */
+  private static final Pattern LEFTOVER =
+      Pattern.compile("(?i)(~|\\.(te?mp|bak|old|orig|part|partial|filepart|pvar(\\.zst)?))$");
 
   /** A star, a question mark, a class in brackets, or any other character. */
   private static final Pattern GLOB_PART = Pattern.compile("(?s)\\[([!^]?)([^\\[\\]]+)]|.");
@@ -102,6 +106,12 @@ public final class VcfFiles implements InputFormat<Split> {
         && !INDEX_OR_SUM.matcher(name).find()
         && isWanted(path)
         && !accepts(path);
+  }
+
+  /** For a file that is not accepted: whether only its content can tell that it may be skipped. */
+  public boolean mayHideGenotypes(String path) {
+    String name = path.substring(path.lastIndexOf('/') + 1);
+    return isWanted(path) && !INDEX_OR_SUM.matcher(name).find() && !LEFTOVER.matcher(name).find();
   }
 
   public static boolean isNamedLikeGenotypes(String path) {

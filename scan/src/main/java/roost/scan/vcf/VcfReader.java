@@ -24,6 +24,9 @@ public final class VcfReader implements AutoCloseable {
      */
     void accept(VcfHeader header, Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts)
         throws IOException;
+
+    /** Takes one ALT of a record that failed its FILTER. */
+    default void failed(VcfHeader header, Variant variant) throws IOException {}
   }
 
   private final LineChunks chunks = LineChunks.borrow();

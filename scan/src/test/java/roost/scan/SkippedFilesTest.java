@@ -1,0 +1,86 @@
+package roost.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Genotypes are not skipped for the name of their file. */
+class SkippedFilesTest extends ScanFixture {
+  private static final byte[] BATCH = vcf("D E F", record(1, "GT 0/0 1/1 1/1")).getBytes(UTF_8);
+
+  @BeforeEach
+  void firstBatch() {
+    file("a.vcf", vcf("A B C", record(1, "GT 0/0 0/1 0/1")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"batch2", "batch2.txt", "batch2.gz", "batch2.vcf.gz.aa", "batch2.gvcf"})
+  void aVcfIsKnownByItsContent(String name) throws IOException {
+    assertRefusedUnlessExcluded(name, BATCH);
+    assertRefusedUnlessExcluded(name, gzip(BATCH));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"batch2.vcf.tar.gz", "batch2.vcf.tgz", "batch2.vcf.gz/part-ab"})
+  void aNameMayShowWhatTheContentHides(String name) throws IOException {
+    assertRefusedUnlessExcluded(name, new byte[] {1, 2, 3});
+  }
+
+  @Test
+  void anArchiveIsKnownByItsMembers() throws IOException {
+    assertRefusedUnlessExcluded("batch2.zip", zip("site/b.vcf.gz"));
+    byte[] tar = new byte[1024];
+    System.arraycopy("b.vcf.gz".getBytes(UTF_8), 0, tar, 0, 8);
+    System.arraycopy("ustar".getBytes(UTF_8), 0, tar, 257, 5);
+    assertRefusedUnlessExcluded("batch2.tar.gz", gzip(tar));
+  }
+
+  @Test
+  void otherFilesAndLeftoversAreOnlyCounted() throws IOException {
+    files.put("notes.zip", zip("notes.txt"));
+    files.put("cut.gz", new byte[] {0x1f, (byte) 0x8b, 8});
+    file("run.log", "wrote b.vcf.gz with ##fileformat=VCFv4.2\n");
+    file("empty", "");
+    for (String name : List.of("a.vcf.bak", "a.vcf~", "a.vcf.tmp", "_old/b", "sites.pvar")) {
+      files.put(name, BATCH);
+    }
+    assertThat(counted("Files skipped")).isEqualTo(9);
+  }
+
+  private void assertRefusedUnlessExcluded(String name, byte[] content) throws IOException {
+    files.put(name, content);
+    flags = "--pheno-name Y";
+    assertFails(name, "would be lost");
+    flags += " --exclude batch2*";
+    assertThat(rows()).hasSize(1);
+    files.remove(name);
+  }
+
+  private static byte[] gzip(byte[] bytes) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(file)) {
+      out.write(bytes);
+    }
+    return file.toByteArray();
+  }
+
+  private static byte[] zip(String member) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (ZipOutputStream out = new ZipOutputStream(file)) {
+      out.putNextEntry(new ZipEntry(member));
+      out.write(BATCH);
+    }
+    return file.toByteArray();
+  }
+}
