@@ -314,4 +314,19 @@ class VariantIdentityTest extends ScanFixture {
     assertThat(joined.subList(0, 1)).isEqualTo(resultsOf("0/0 0/1 0/0 1/1 ./. 1/1"));
     assertThat(joined.subList(1, 2)).isEqualTo(resultsOf("0/1 0/0 1/1 0/0 ./. 0/0"));
   }
+
+  @Test
+  void aPrWithAValueIsNotPlinksFlag() throws IOException {
+    batchA("1 1 . A C . . ." + A_CALLS);
+    batchB("1 1 . C A . . PR=0.3" + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A C C 3", "1 1 . C A A 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"X, 0X", "Y, 0Y", "MT, 0M"})
+  void plinksPaddedLettersAreTheSameContigs(String plain, String padded) throws IOException {
+    batchA(plain + " 1 . A C . . ." + A_CALLS);
+    batchB(padded + " 1 . A C . . ." + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly(plain + " 1 . A C C 6");
+  }
 }

@@ -45,7 +45,7 @@ public final class Contigs {
       int number = 10 * (first - '0') + last - '0';
       return number >= 1 && number <= MT ? number : OTHER;
     }
-    return switch (length == 2
+    return switch (first != '0'
         ? (first | LOWER_CASE) << 8 | last | LOWER_CASE
         : last | LOWER_CASE) {
       case 'x' -> X;

@@ -50,7 +50,8 @@ final class Site {
     alts = Fields.parts(text, ends[REF] + 1, ends[ALT], ',');
     altsGiven = 0;
     altEnd = ends[REF];
-    variant.provisional = infoKey("PR") != ABSENT;
+    int flag = infoKey("PR");
+    variant.provisional = flag != ABSENT && text[flag] != '=';
   }
 
   /** Such a name would pass for a contig of its own. In UTF-8 they start with these two bytes. */
