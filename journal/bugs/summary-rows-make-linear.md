@@ -6,6 +6,8 @@ Found by an independent model tester (`clients1`).
 
 **Cause.** Only the last row was looked at, for four words.
 
-**Fix.** Every id is, for more labels. Short ones such as N and Max could be samples, so they count only among ids with digits. A label that is on neither list still passes.
+**Fix.** Once the maps have shown which rows have genotypes, a phenotype that passed for a measurement takes its kind from those rows (`MatchedTable`). Codes that the whole column has keep their meaning: with `--binary`, 0 must stay missing where no case has genotypes.
 
-**Test.** `TableTextTest.refusesABadShape`. **Cost.** A sample with such a name must be renamed.
+A first fix refused longer lists of labels. `Prevalence` still passed, and a sample named `SEM` was refused. The lists are gone.
+
+**Test.** `RowsWithoutGenotypesTest`, `SampleIdsTest.aSampleMayBeNamedLikeAStatistic`. **Cost.** A totals row is counted among the samples in the table only, and is no longer an error. A score that it hides is refused only after the maps.

@@ -46,8 +46,9 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
 
   ScanReducer(TaskContext context, ScanOptions options) throws IOException {
     this.context = context;
-    table = options.readTable(context);
-    SampleLists lists = SampleLists.of(context, table, options.table().path());
+    MatchedTable matched = MatchedTable.of(context, options);
+    table = matched.table();
+    SampleLists lists = matched.lists();
     classes =
         context.shared(SampleClasses.class, () -> new SampleClasses(lists.rows(), usableRows()));
     Study study =

@@ -34,8 +34,9 @@ final class ScanSummary {
   private ScanSummary(TaskContext context, ScanOptions options, Finisher.Results results)
       throws IOException {
     this.options = options;
-    table = options.readTable(context);
-    lists = SampleLists.of(context, table, options.table().path());
+    MatchedTable matched = MatchedTable.of(context, options);
+    table = matched.table();
+    lists = matched.lists();
     counters = new TreeMap<>(results.counters());
     tally = new RowTally(table.phenotypes().size());
     text = new SummaryText(context);

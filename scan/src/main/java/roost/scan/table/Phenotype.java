@@ -18,8 +18,14 @@ public final class Phenotype {
     CASE_CONTROL
   }
 
-  private final String name;
+  /** So many values tell a measurement from a code. */
+  private static final int MANY_VALUES = 4;
 
+  private static final Set<Double> AMBIGUOUS = Set.of(0.0, 1.0, 2.0);
+
+  private final Column column;
+  private final String name;
+  private final Set<Double> codes;
   private final Values values;
   private final Kind kind;
   private final double caseCode;
@@ -28,12 +34,17 @@ public final class Phenotype {
   private final int rank;
   private final List<String> notes = new ArrayList<>();
 
-  Phenotype(Column column, Covariates covariates, ZeroOneTwo zeroOneTwo) throws BadInputException {
+  /**
+   * @param deciding the rows whose values say what kind it is
+   */
+  Phenotype(Column column, Covariates covariates, ZeroOneTwo zeroOneTwo, IntPredicate deciding)
+      throws BadInputException {
     column.check();
+    this.column = column;
     name = column.name();
     values = column.values();
-    Set<Double> codes = firstDistinct(values);
-    boolean ambiguous = codes.equals(Set.of(0.0, 1.0, 2.0));
+    codes = firstDistinct(values, deciding);
+    boolean ambiguous = codes.equals(AMBIGUOUS);
     if (ambiguous && zeroOneTwo == ZeroOneTwo.UNKNOWN) {
       throw error(
           column,
@@ -46,7 +57,7 @@ public final class Phenotype {
       notes.add(
           "Warning: --linear and --binary apply only to a phenotype with the values 0, 1 and 2");
     }
-    if (!caseControl && !ambiguous && codes.size() < 4 && values.size() > codes.size()) {
+    if (!caseControl && !ambiguous && codes.size() < MANY_VALUES && values.size() > codes.size()) {
       notes.add(
           "Warning: its only values are %s, which are tested as measurements. Case/control takes 1 and 2, or 0 and 1, with NA for missing"
               .formatted(new TreeSet<>(codes)));
@@ -69,12 +80,27 @@ public final class Phenotype {
     notes.addAll(adjustment.notes());
   }
 
-  /** Four are enough to tell a measurement from a code. */
-  private static Set<Double> firstDistinct(Values values) {
+  /**
+   * Whether it passes for a measurement only by its other rows, such as a spreadsheet's mean. Codes
+   * that the whole column has keep their meaning, whichever of them these rows lack.
+   */
+  boolean isRecodedAmong(IntPredicate rows) {
+    if (kind == Kind.CASE_CONTROL || codes.equals(AMBIGUOUS)) {
+      return false;
+    }
+    Set<Double> own = firstDistinct(values, rows);
+    return own.size() > 1 && own.size() < MANY_VALUES && !own.equals(codes);
+  }
+
+  Column column() {
+    return column;
+  }
+
+  private static Set<Double> firstDistinct(Values values, IntPredicate rows) {
     Set<Double> distinct = new HashSet<>();
     double last = Double.NaN;
-    for (int row = 0; row < values.size() && distinct.size() < 4; row++) {
-      double value = values.get(row);
+    for (int row = 0; row < values.size() && distinct.size() < MANY_VALUES; row++) {
+      double value = rows.test(row) ? values.get(row) : Double.NaN;
       if (value != last && !Double.isNaN(value)) {
         distinct.add(value);
         last = value;

@@ -1,7 +1,6 @@
 package roost.scan.table;
 
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -75,15 +74,6 @@ final class SampleIds {
   /** Whether the ids could be the row names of pandas or R, which survive sorting and filtering. */
   boolean mayBeRowNumbers() {
     return IntStream.range(0, size()).allMatch(row -> ROW_NUMBER.matcher(id(row)).matches());
-  }
-
-  /** The first id that labels a total, a mean or the like. */
-  Optional<String> summaryRow() {
-    boolean numbered = Spelling.hasDigit(id(size() / 2)) || Spelling.hasDigit(id(0));
-    return IntStream.range(0, size())
-        .mapToObj(this::id)
-        .filter(id -> Spelling.isSummary(id, numbered))
-        .findFirst();
   }
 
   int rowOfIid(String id) {

@@ -170,13 +170,6 @@ final class Sheet {
     if (ids.size() == 0) {
       throw file.error("it has a header but no rows");
     }
-    String label = ids.summaryRow().orElse(null);
-    if (label != null) {
-      // Its values would turn a case/control phenotype into a linear one.
-      throw file.error(
-          "its row '%s' sums up the others and is no sample. Remove it"
-              .formatted(Spelling.shown(label)));
-    }
     if (header.namesIds()) {
       return;
     }

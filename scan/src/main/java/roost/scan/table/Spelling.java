@@ -26,23 +26,11 @@ final class Spelling {
 
   private static final Pattern WHOLE_NUMBER_WITH_ZEROS = Pattern.compile("^(-?\\d+)\\.0+$");
 
-  private static final String STATISTIC =
-      "(sub)?totals?|sums?|averages?|avg|means?|medians?|st(d|andard)?[. _]*dev(iation|\\.[sp])?"
-          + "|standard error|variance|minimum|maximum|count|summe|gesamt(ergebnis)?|mittelwert|moyenne";
-
-  /** Such as Mean, Mean (SD) or North Total. */
-  private static final Pattern SUMMARY =
-      Pattern.compile("(?i)(.* )?(%s)[.:]?( .*)?".formatted(STATISTIC));
-
-  /** These could also be a name, or initials. */
-  private static final Pattern SHORT_SUMMARY =
-      Pattern.compile("(?i)(n|s\\.?d|std|se|sem|var|min|max|range|iqr|all|overall|\\d\\d%)[.:]?");
-
   /** What pandas, R and spreadsheets call a column that has no name of its own. */
-  private static final Pattern NO_NAME = Pattern.compile("|Unnamed: \\d+|\\.\\.\\.\\d+");
+  private static final Pattern NO_NAME = Pattern.compile("|Unnamed: \\d+(\\.\\d+)*|\\.\\.\\.\\d+");
 
   private static final Pattern ROW_NUMBERS =
-      Pattern.compile("X|(?i:index|level_0|row([ ._]?(names?|id|num(ber)?))?)");
+      Pattern.compile("X(\\.\\d+)?|(?i:index|level_0|row([ ._]?(names?|id|num(ber)?))?)");
 
   private Spelling() {}
 
@@ -61,16 +49,6 @@ final class Spelling {
 
   static boolean isMarkOfNoValue(String text) {
     return NO_VALUE.matcher(text).matches();
-  }
-
-  /**
-   * Whether an id is the label of a row that sums up the others.
-   *
-   * @param amongNumbered whether the samples' ids have digits, so that a short word stands out
-   */
-  static boolean isSummary(String id, boolean amongNumbered) {
-    return (amongNumbered && id.length() <= 8 && SHORT_SUMMARY.matcher(id).matches())
-        || ((!hasDigit(id) || id.contains(" ")) && SUMMARY.matcher(id).matches());
   }
 
   static boolean hasDigit(String text) {

@@ -7,10 +7,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,8 @@ public final class Table {
 
   private record Untestable(String name, String reason) implements Outcome {}
 
+  private final TableOptions options;
+  private final TableFile file;
   private final SampleIds ids;
   private final List<Header> headers = new ArrayList<>();
   private final Covariates covariates;
@@ -54,8 +58,9 @@ public final class Table {
   }
 
   private Table(List<Path> files, TableOptions options, ValueStore store) throws IOException {
+    this.options = options;
     Choice choice = new Choice(options, skipped, store);
-    TableFile file = new TableFile(options.path(), files.getFirst());
+    file = new TableFile(options.path(), files.getFirst());
     Sheet sheet;
     UnaryOperator<Values> byTableRow;
     if (options.paths().size() == 1) {
@@ -88,8 +93,32 @@ public final class Table {
     checkAll(choice.covariates(), options.allPhenotypes() ? List.of() : choice.phenotypes());
     covariates = new Covariates(choice.covariates(), ids.size(), byTableRow);
     notes.addAll(covariates.describeLevels());
-    addPhenotypes(file, choice.phenotypes(), options);
+    addPhenotypes(
+        choice.phenotypes().parallelStream().map(column -> tryPhenotype(column, _ -> true)));
     noteDoubtfulPoints(Stream.concat(choice.phenotypes().stream(), choice.covariates().stream()));
+  }
+
+  private Table(Table whole, BitSet genotyped) throws BadInputException {
+    options = whole.options;
+    file = whole.file;
+    ids = whole.ids;
+    headers.addAll(whole.headers);
+    covariates = whole.covariates;
+    skipped.putAll(whole.skipped);
+    counts.putAll(whole.counts);
+    notes.addAll(whole.notes);
+    addPhenotypes(
+        whole.phenotypes.parallelStream()
+            .map(
+                phenotype ->
+                    phenotype.isRecodedAmong(genotyped::get)
+                        ? tryPhenotype(phenotype.column(), genotyped::get)
+                        : new Testable(phenotype)));
+  }
+
+  /** The same table, in which no row without genotypes makes a phenotype a measurement. */
+  public Table among(BitSet genotyped) throws BadInputException {
+    return new Table(this, genotyped);
   }
 
   private void noteDoubtfulPoints(Stream<Column> columns) {
@@ -155,10 +184,8 @@ public final class Table {
     }
   }
 
-  private void addPhenotypes(TableFile file, List<Column> columns, TableOptions options)
-      throws BadInputException {
-    for (Outcome outcome :
-        columns.parallelStream().map(column -> tryPhenotype(column, options)).toList()) {
+  private void addPhenotypes(Stream<Outcome> outcomes) throws BadInputException {
+    for (Outcome outcome : outcomes.toList()) {
       switch (outcome) {
         case Testable(Phenotype phenotype) -> phenotypes.add(phenotype);
         case Untestable(String name, String reason) -> skipped.put(name, reason);
@@ -170,21 +197,23 @@ public final class Table {
       }
       return;
     }
-    List<String> reasons = new ArrayList<>();
-    skipped.forEach((name, reason) -> reasons.add("Skipped %s: %s".formatted(name, reason)));
     if (phenotypes.isEmpty()) {
       throw new BadInputException(
           "%s: no column can be tested as a phenotype.\n%s"
-              .formatted(file.name(), listed(reasons))
+              .formatted(file.name(), listed(whySkipped().toList()))
               .strip());
     }
     counts.put("Phenotypes skipped", (long) skipped.size());
-    notes.addAll(reasons);
   }
 
-  private Outcome tryPhenotype(Column column, TableOptions options) {
+  private Stream<String> whySkipped() {
+    return skipped.entrySet().stream()
+        .map(column -> "Skipped %s: %s".formatted(column.getKey(), column.getValue()));
+  }
+
+  private Outcome tryPhenotype(Column column, IntPredicate deciding) {
     try {
-      return new Testable(new Phenotype(column, covariates, options.zeroOneTwo()));
+      return new Testable(new Phenotype(column, covariates, options.zeroOneTwo(), deciding));
     } catch (BadInputException e) {
       return new Untestable(column.name(), String.valueOf(e.getMessage()));
     }
@@ -241,6 +270,6 @@ public final class Table {
 
   /** Lines for the summary: warnings, each covariate's levels, and the skipped phenotypes. */
   public List<String> notes() {
-    return Collections.unmodifiableList(notes);
+    return Stream.concat(notes.stream(), whySkipped()).toList();
   }
 }

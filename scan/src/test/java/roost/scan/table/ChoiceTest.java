@@ -123,4 +123,10 @@ class ChoiceTest extends TableFixture {
     covariateTable = "IID,PC,\n11,5,\n12,3,0.5\n15,1,\n19,9,\n";
     assertFails("/covar.tsv, line 3", "Name every column");
   }
+
+  @Test
+  void rowNumbersOfATableThatWasSavedTwiceAreNoCovariates() throws IOException {
+    covariateTable = "Unnamed: 0.1,X.1,IID,PC\n0,1,11,5\n1,2,12,3\n2,3,15,1\n3,4,19,9\n";
+    assertThat(covariateNames()).containsExactly("PC");
+  }
 }

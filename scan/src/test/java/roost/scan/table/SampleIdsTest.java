@@ -7,7 +7,6 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import roost.testing.KnownBug;
 
 class SampleIdsTest extends TableFixture {
   @ParameterizedTest
@@ -41,7 +40,6 @@ class SampleIdsTest extends TableFixture {
   }
 
   @Test
-  @KnownBug("A sample whose id reads like a summary's label is refused")
   void aSampleMayBeNamedLikeAStatistic() throws IOException {
     text("IID,Y\nS1,1.5\nSEM,4\nSUM 149,3\nS4,2\nS5,7\n");
     assertThat(ids(read())).contains("SEM", "SUM 149");

@@ -19,10 +19,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.api.BadInputException;
 import roost.formats.Bgzf;
 import roost.scan.text.Names;
-import roost.testing.KnownBug;
 
 /** From a file's bytes to its cells. */
 class TableTextTest extends TableFixture {
@@ -134,25 +132,10 @@ class TableTextTest extends TableFixture {
         Arguments.of("Study of 2026,\nIID,Y\nA,1\n", "must be the first row"),
         Arguments.of("Y,name\n1,A\n2,B\n", "Y holds the samples' ids"),
         Arguments.of(",eid,Y\n0,2,1\n1,0,2\n2,1,5\n", "holds row numbers"),
-        Arguments.of("IID,Y\nA,1\nB,2\nTotal,3\n", "its row 'Total'"),
-        Arguments.of("IID,Y\nA,1\nB,2\nMean,1.5\nSD,0.7\n", "its row 'Mean'"),
-        Arguments.of("IID,Y\nS1,1\nSite 1 Total,1\nS2,2\n", "its row 'Site 1 Total'"),
-        Arguments.of("IID,Y\nS1,1\nS2,2\nN,2\n", "its row 'N'"),
         Arguments.of(",eid,Y\n7,2,1\n1,0,2\n3,1,5\n", "holds row numbers"),
         Arguments.of("X,eid,Y\n7,2,1\n1,0,2\n3,1,5\n", "holds row numbers"),
         Arguments.of("IID,Y\n", "no rows"),
         Arguments.of("", "empty"));
-  }
-
-  @Test
-  @KnownBug("A summary row with an unlisted label makes a case/control phenotype linear")
-  void aSummaryRowWithAnyLabelLeavesAPhenotypeCaseControl() throws IOException {
-    text("IID,Y\nS1,0\nS2,1\nS3,0\nS4,0\nPrevalence,0.25\n");
-    try {
-      assertThat(phenotype().kind()).isNotEqualTo(Phenotype.Kind.LINEAR);
-    } catch (BadInputException refusal) {
-      assertThat(refusal).hasMessageContaining("Prevalence");
-    }
   }
 
   @ParameterizedTest

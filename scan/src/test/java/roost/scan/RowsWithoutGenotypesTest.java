@@ -1,0 +1,57 @@
+package roost.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table's rows that sum up the others have no genotypes, whatever their label. */
+class RowsWithoutGenotypesTest extends ScanFixture {
+  private static final String SCORES = "IID Y\nA 0\nB 1\nC 2\nD 1\nE 2\nF 1\n";
+
+  @BeforeEach
+  void genotypes() {
+    records(record(1, "GT 0/0 0/1 0/1 0/0 1/1 1/1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Prevalence,0.5,41", "Total,3,246", "Mean,0.5,41\nSD,0.55,9", "Site 1 Total,3,9"})
+  void aSummaryLeavesAPhenotypeCaseControl(String summary) throws IOException {
+    flags += " --covar-name AGE";
+    table = "IID,Y,AGE\nA,0,31\nB,1,52\nC,0,47\nD,1,36\nE,1,29\nF,0,51\n";
+    String clean = run().table("");
+    table += summary + "\n";
+    assertThat(run().table("")).contains("Z_STAT").isEqualTo(clean);
+    assertThat(counted("Cases")).isEqualTo(3);
+    assertThat(counted("Samples in the table only")).isEqualTo(summary.lines().count());
+  }
+
+  @Test
+  void aSummaryDoesNotHideThatZeroMayBeMissing() throws IOException {
+    table = SCORES + "Schnitt 1.17\n";
+    assertFails("exactly the values 0, 1 and 2");
+    flags += " --binary";
+    String withSummary = run().table("");
+    table = SCORES;
+    assertThat(withSummary).contains("Z_STAT").isEqualTo(run().table(""));
+  }
+
+  @Test
+  void allPhenotypesSkipsWhatOnlyASummaryMadeTestable() throws IOException {
+    flags = "--all-phenotypes";
+    table = "IID Y Z\nA 1.5 0\nB 2 1\nC 4 2\nD 3 1\nE 7 2\nF 5 1\nSchnitt 3.75 1.17\n";
+    assertThat(run().summary()).contains("Skipped Z");
+    assertThat(counted("Phenotypes skipped")).isEqualTo(1);
+  }
+
+  @Test
+  void zeroStaysMissingWhereNoCaseHasGenotypes() {
+    flags += " --binary";
+    table = "IID Y\nA 0\nB 1\nC 0\nD 1\nE 1\nF 1\nG 2\n";
+    assertFails("Every row of Y is NA");
+  }
+}
