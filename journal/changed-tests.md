@@ -114,6 +114,7 @@ Each was read, not run, by a model that had not written it, unless noted.
 | Test | Verdict |
 |---|---|
 | `LostChangesTest`, `MetaNodeTest`, `AdmissionTest`, `TableTextTest`, `LinearRowsTest` | Stricter |
+| `DailyUseTest` and `ScanExclusionTest` (`*.bcf` must match a file), `GenotypeRulesTest` (`C,<*>` with a far END is a block), `VariantIdentityTest` (`AT .` turns no indel round), `LogisticOracle` (no terms for certain samples), `GroupingTest` (the expected failure on `3.450` went, as a stated limit), `TableTextTest` (its refusals of summary rows became `RowsWithoutGenotypesTest`, which demands the clean table's bytes) | Not yet checked |
 | `DiskSetTest`, `OwnersModelTest`, `StalledLogTest`, `GenotypeRulesTest`, `ShortNumbersTest`, `BadFilesTest`, `ChoosingTest`, `IdMemoryTest` | As strict for the new rules |
 | `SameBytesTest`, `CaseControlJudge` | Weaker, and then [made strict again](bugs/weakened-statistics-tests.md) |
 | `PlacementTest.repeatedOutagesDoNotPileUpGroups` | Weaker: rapid flapping was no longer covered. [Restored](#a-second-check) |
@@ -121,12 +122,6 @@ Each was read, not run, by a model that had not written it, unless noted.
 | `LogOptionsTest` | Weaker: its old cases bypassed the queue before the file. [Restored](#a-second-check) |
 | `ImportTest.itResumesAfterACancel...` and the fault runner's `ImportUser`: their wait for a first file allows for a target that [isn't made yet](bugs/import-leaves-empty-target.md) | As strict. Only the wait changed |
 | `SecurityTest`'s two cases of a task's credential now use that of a real job, and demand the reason of each refusal. The shuffle's `TestJob` names its job in a search, and one case of `KeptShuffleTest` tells the source of restarted workers' new addresses, as a scheduler does | Stricter, and as strict |
-| `LogOptionsTest` | Slightly weaker: its old cases bypass the queue before the file |
-| `ImportTest.itResumesAfterACancel...` and the fault runner's `ImportUser`: their wait for a first file allows for a target that [isn't made yet](bugs/import-leaves-empty-target.md) | Not yet checked |
-| `JobCourseTest` (the case of too many notes went with that limit), `GatherTest`, `PlannerTest`, the simulations' fixtures | Not yet checked |
-| `DailyUseTest` and `ScanExclusionTest` (`*.bcf` must match a file), `GenotypeRulesTest` (`C,<*>` with a far END is a block), `VariantIdentityTest` (`AT .` turns no indel round), `LogisticOracle` (no terms for certain samples), `GroupingTest` (the expected failure on `3.450` went, as a stated limit), `TableTextTest` (its refusals of summary rows became `RowsWithoutGenotypesTest`, which demands the clean table's bytes) | Not yet checked |
-| `OperatorTest`: a contradicted member must now also leave the others serving, and two recoveries wait for a choice where the later one won. `DivergenceTest` went with the wall clock | Not yet checked |
-| `SecurityTest`'s two cases of a task's credential now use that of a real job, and demand the reason of each refusal. The shuffle's `TestJob` names its job in a search, and one case of `KeptShuffleTest` tells the source of restarted workers' new addresses, as a scheduler does | Not yet checked |
 
 ## Changes that came with the fixes for space
 A model that did not write the changes read them. Both are stricter.
