@@ -18,13 +18,16 @@ forgotten them under `bash -c`. That case is open.
 **What the fix broke.** Another model tester (`answers2`) showed that a failed stage went unnoticed at the end of a function, an `eval` or a piped loop, where
 `pipefail` had caught it, and that `functrace` fired a function's own `RETURN` trap early. A `RETURN` and a `CHLD` trap now cover the first, and a command's own
 `RETURN` trap turns `functrace` off. A `CHLD` trap for every command failed: bash 5.2 misreads a `$(...)` while one is due. A third (`clients3`) showed that it also disturbs `wait`.
-So it is now set only at an `eval` or a `case`, until the next `wait`, and never in a command with a substitution. Loops and `if`s are put in braces by aliases, where bash runs the exit trap.
+So it is now set only in subshells and at an `eval`, until that shell's next `wait`, and never in a command with a substitution.
+
+**A fix that was undone.** Aliases put loops and `if`s in braces, where bash runs the exit trap. That closed the piped loops, but a fourth tester (`limits4`) showed that it also brought to life the aliases
+of a sourced file: `mv -i` ate the task's input, and the job succeeded. Changing a command is worse than missing its failure.
 
 **Still open,** with what was tried:
 
 - `a | b &`. Run as a script, bash keeps the stages' statuses for `jobs -l`, but `wait` drops them before a `CHLD` trap sees them, and finished jobs then stay in `jobs | wc -l`, which changes commands that count them.
-- The end of an `eval` or a piped `case` beside a `$(...)`. No alias can append to `eval`, a function in its place breaks `eval set --` and `eval local`, and `esac` can't be aliased.
-- Subshells after a `RETURN` trap, and a subshell that is only a pipeline of subshells: no trap runs in them.
+- The end of an `eval` or of a piped loop, `if` or `case`, beside a `$(...)`, or straight after `wait`, when bash calls the `CHLD` trap too early. A function in `eval`'s place breaks `eval set --` and `eval local`.
+- Functions and subshells after a `RETURN` trap, and a subshell that is only a pipeline of compound commands: no trap runs in them.
 - A last stage inside a function, loop or group whose own status is tested (`clients3`: `stream-last-stage-unnoticed`). Bash turns `ERR` off there, as it did for the release, and no other trap can tell a tested status from an untested one.
 
 Rewriting the command with a parser of bash would cover the first three, except inside `eval`. It was not tried.

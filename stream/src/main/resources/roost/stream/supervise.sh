@@ -12,7 +12,7 @@ trap 'kill -KILL -- "-${roost_group:-$!}"; exit 143' TERM
 
 set -m # The command gets a process group of its own.
 # Shipped programs come first, but only for the command.
-PATH=$PWD:$PATH "$BASH" -c $'eval "$1"; shift\n'"$roost_command" "$0" "$roost_watch" "$@" &
+PATH=$PWD:$PATH "$BASH" -c "eval \"\$1\"; shift; $roost_command" "$0" "$roost_watch" "$@" &
 roost_group=$!
 set +m
 roost_input=$(readlink "/proc/$$/fd/0") roost_output=$(readlink "/proc/$$/fd/1")

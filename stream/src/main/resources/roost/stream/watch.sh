@@ -16,16 +16,17 @@ roost_check_early_stages() {
   elif [[ $roost_shell != "$BASHPID" ]]; then
     trap : EXIT
   fi
-  # Only CHLD comes after the last pipeline of an eval or a piped case. It disturbs wait, and bash 5.2
-  # misreads a $(...) while it is due.
+  # Only CHLD comes after the last pipeline of an eval or of a piped loop. It disturbs wait, and
+  # bash 5.2 misreads a $(...) while it is due.
   [[ $BASH_COMMAND != *[\$\<\>]\(* ]] || roost_substitutes=1
-  if [[ $roost_watches_children && ($roost_substitutes || $BASH_COMMAND == wait*) ]]; then
-    trap - CHLD
-    roost_watches_children=
-  elif [[ ! $roost_substitutes && ($BASH_COMMAND == eval\ * || $BASH_COMMAND == case\ *) ]]; then
-    trap 'roost_check_early_stages "${PIPESTATUS[@]}" "$_"' CHLD
-    roost_watches_children=1
+  if [[ $roost_substitutes || " $BASH_COMMAND " == *\ wait\ * ]]; then
+    [[ $roost_hears_children != "$BASHPID" ]] || trap - CHLD
+    roost_hears_children=
+  elif [[ ($BASHPID != "$$" && ${roost_shell#unsure} != "$BASHPID") || " $BASH_COMMAND" == *\ eval\ * ]]; then
+    trap "$roost_check" CHLD
+    roost_hears_children=$BASHPID
   fi
+  roost_earlier=$roost_statuses roost_statuses=${*:1:$#-1}
   # functrace would hand the command's own RETURN trap down to the functions that it calls.
   if [[ $BASH_COMMAND == trap\ *RETURN* ]]; then
     set +o functrace
@@ -40,21 +41,20 @@ roost_check_early_stages() {
 
 # Bash calls it only for a status that the command doesn't test itself.
 roost_check_last_stage() {
-  # These two leave PIPESTATUS as an earlier pipeline set it.
-  [[ $# -gt 2 && $BASH_COMMAND != '[['* && $BASH_COMMAND != '(('* ]] || return 0
+  (($# > 3)) || return 0
+  # These two leave PIPESTATUS as an earlier pipeline set it: $1 is that of the command before.
+  [[ ($BASH_COMMAND != '[['* && $BASH_COMMAND != '(('*) || $1 != "${*:2:$#-2}" ]] || return 0
   set -- "${@: -2:1}"
   (($1 == 0 || $1 == 141)) || roost_fail "$1"
 }
 
-roost_shell='' roost_substitutes='' roost_watches_children=''
+roost_check='roost_check_early_stages "${PIPESTATUS[@]}" "$_"'
+roost_shell='' roost_substitutes='' roost_hears_children='' roost_statuses='' roost_earlier=''
 [[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
-# A piped loop or if runs no exit trap, unless it stands in braces.
-shopt -s expand_aliases
-alias for='{ for' while='{ while' until='{ until' select='{ select' done='done; }' if='{ if' fi='fi; }'
 set -o errtrace -o functrace
-trap 'roost_check_last_stage "${PIPESTATUS[@]}" "$_"' ERR
+trap 'roost_check_last_stage "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR
 # A function's status replaces those of its last pipeline.
-trap 'roost_check_early_stages "${PIPESTATUS[@]}" "$_"' RETURN
+trap "$roost_check" RETURN
 # The check is skipped where it has nothing to do, since a loop may run millions of commands.
-trap 'case ${PIPESTATUS[1]-}$BASHPID:${BASH_COMMAND/*\(*/t} in "$roost_shell":[!tcew]* | "$roost_shell":echo*) ;;
-  *) roost_check_early_stages "${PIPESTATUS[@]}" "$_" ;; esac' DEBUG
+trap 'case ${PIPESTATUS[1]-}$BASHPID:$BASH_COMMAND in *\(* | *eval* | *wait* | *trap*) '"$roost_check"' ;;
+  "$roost_shell":*) ;; *) '"$roost_check"' ;; esac' DEBUG

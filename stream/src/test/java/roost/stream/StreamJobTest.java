@@ -169,6 +169,7 @@ class StreamJobTest {
         "for i in 1 2 3; do sleep 0.0$i & done; seq 3 | cat; wait; echo $?",
         "a=(if done); case done in if) ;; done) for done in ${a[@]}; do { echo $done; } done; esac",
         "f() if true; then (echo in) fi; export -f f; bash -c f; set -e; for i in 1; do ! :; done; f",
+        "alias echo='echo aliased'\nfor i in 1; { echo $LINENO; }",
         "set -o posix; eval :; sleep 0.1 & sleep 0.5 & wait $!; echo $?",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
@@ -194,10 +195,10 @@ class StreamJobTest {
         "f() { false | cat; }; f",
         "f() { false | cat; }; x=$(f)",
         "for i in 1; do false | cat; done | sort",
-        "for i in $(seq 1); do false | cat; done | sort",
-        "if [ $((1 + 1)) = 2 ]; then false | cat; fi | sort",
-        "for i in $(seq 1); do false | cat; done & wait",
+        "for i in 1; do false | cat; done & wait",
         "case a in a) false | cat ;; esac | sort",
+        "if [[ a ]]; then { :; } | { false; }; fi; true",
+        "LC_ALL=C eval 'false | cat'",
         "eval 'false | cat'",
         "f() { false | cat; }; f $(echo x)",
         "echo 'false | cat' >script; . ./script",
@@ -220,9 +221,16 @@ class StreamJobTest {
   }
 
   @Test
-  @KnownBug("no trap can follow an eval's last pipeline in a command that has a $(...)")
-  void aFailedStageAtTheEndOfAnEvalFailsTheAttempt() {
-    assertThatThrownBy(() -> task.map(mapOnly("eval $(echo false) '| cat'")))
+  @KnownBug("no trap can follow a piped loop's last pipeline in a command that has a $(...)")
+  void aFailedStageAtTheEndOfAPipedLoopFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("for i in $(seq 1); do false | cat; done | sort")))
+        .hasMessageContaining("status");
+  }
+
+  @Test
+  @KnownBug("straight after wait, bash calls the CHLD trap before it has a pipeline's statuses")
+  void soDoesOneInAPipedCaseAfterWait() {
+    assertThatThrownBy(() -> task.map(mapOnly("wait; case a in a) false | cat ;; esac | sort")))
         .hasMessageContaining("status");
   }
 
