@@ -72,6 +72,7 @@ public final class Main {
         try (Workload workload = new Workload(cli, history, home.resolve("inputs"), seed)) {
           workload.start();
           workload.startImports(home.resolve("source"));
+          workload.startLongWrites(cluster.deaths());
           nemesis.run(workload, faults, rounds);
           workload.stopAndAudit();
           workload.removeAll();

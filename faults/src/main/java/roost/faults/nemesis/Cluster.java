@@ -17,6 +17,7 @@ import roost.client.RoostClient;
 import roost.faults.history.Op.Outcome;
 import roost.faults.history.Result;
 import roost.faults.workload.Cli;
+import roost.faults.workload.Deaths;
 import roost.wire.methods.MemberMethods;
 import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Empty;
@@ -91,6 +92,10 @@ public final class Cluster implements AutoCloseable {
 
   List<Machine> workers() {
     return all.stream().filter(machine -> !machine.isMeta()).toList();
+  }
+
+  public Deaths deaths() {
+    return new KilledWorkers(this);
   }
 
   Optional<Machine> leader() {

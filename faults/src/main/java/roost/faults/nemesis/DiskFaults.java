@@ -147,6 +147,8 @@ final class DiskFaults {
     List<Machine> victims = stage.pick(stage.cluster().workers(), 2);
     stage.awaitMoment();
     int blocks = flip(stage, victims, BLOCKS, new HashSet<>());
+    // No reader could meet the damage in an open write, and so have it mended.
+    stage.workload().abandonLongWrites();
     int chunks = flip(stage, stage.cluster().workers(), CACHE, new HashSet<>());
     int references = flip(stage, stage.cluster().workers(), REFERENCES, new HashSet<>());
     int kept = flip(stage, stage.cluster().workers(), KEPT, new HashSet<>());

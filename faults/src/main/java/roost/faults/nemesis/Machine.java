@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import roost.faults.workload.Deaths.Death;
 
 /** One node, with a network namespace, a disk and a wall clock of its own. */
 final class Machine {
@@ -31,6 +33,7 @@ final class Machine {
   private @Nullable Disk spare;
   private List<Disk> inUse;
   private @Nullable Process process;
+  private volatile @Nullable Death death;
 
   Machine(String name, String rack, String ip, List<String> command, Path disks, Path logs)
       throws IOException, InterruptedException {
@@ -90,6 +93,7 @@ final class Machine {
     builder.environment().put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
     builder.environment().put("NO_FAKE_STAT", "1");
+    death = null;
     process = builder.redirectOutput(Redirect.appendTo(log.toFile())).start();
   }
 
@@ -103,7 +107,13 @@ final class Machine {
     if (process != null) {
       process.destroyForcibly().waitFor();
       process = null;
+      death = new Death(name, System.nanoTime());
     }
+  }
+
+  /** Present from a kill until the next start. */
+  Optional<Death> death() {
+    return Optional.ofNullable(death);
   }
 
   /** Signals every process on the machine. A second round gets those that forked in the first. */

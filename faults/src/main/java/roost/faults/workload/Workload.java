@@ -21,6 +21,7 @@ import roost.faults.history.Result;
 public final class Workload implements AutoCloseable {
   private static final int FILE_USERS = 8;
   private static final int JOB_USERS = 2;
+  private static final int LONG_WRITERS = 6;
   private static final Duration LAST_CALLS = Duration.ofMinutes(2);
 
   private interface Step {
@@ -37,6 +38,7 @@ public final class Workload implements AutoCloseable {
   private final Map<JobKind, String> expected = new EnumMap<>(JobKind.class);
   private final Session own;
   private final Inputs inputs;
+  private @Nullable LongWrites longWrites;
   private volatile boolean stopping;
 
   /** Loads the jobs' input, and runs each job once. No fault may strike until this returns. */
@@ -85,6 +87,22 @@ public final class Workload implements AutoCloseable {
   /** Adds a client that imports a new local folder, which the workers must see too. */
   public void startImports(Path source) throws IOException {
     repeat(new ImportUser(connect(null), source, new Random(random.nextLong()))::step);
+  }
+
+  /** Adds clients whose writes stay open for a long time. */
+  public void startLongWrites(Deaths deaths) throws IOException {
+    LongWrites writes = new LongWrites(deaths, () -> stopping);
+    longWrites = writes;
+    for (int i = 0; i < LONG_WRITERS; i++) {
+      Session session = connect(null);
+      repeat(i % 3 == 0 ? () -> writes.pipe(session) : () -> writes.commitAtADeath(session));
+    }
+  }
+
+  public void abandonLongWrites() {
+    if (longWrites != null) {
+      longWrites.abandon();
+    }
   }
 
   /**
@@ -147,6 +165,9 @@ public final class Workload implements AutoCloseable {
       user.join(Duration.ofNanos(deadline - System.nanoTime()));
     }
     new Audit(own).run();
+    if (longWrites != null) {
+      longWrites.audit(own);
+    }
   }
 
   public void removeAll() {
