@@ -23,6 +23,8 @@ write, and fail it in a cluster of three. Moving whatever a broken pipeline had 
 **Left.** A holder that dies in the last 3 s before a close, and is not in the pipeline of that moment, can't be told from one that dies just after it.
 
 **Tests.** `LongWriteTest` on real processes, `OpenWritesTest` and `StrandedWriteTest`. The simulation has writes that stay open for a minute, and checks at each commit that no holder is long dead.
+So has the fault runner, where `faults/defects/close-on-dead-holders.patch` plants the bug. Its first form missed that in three deaths: those closes still had bytes to send, and repair sealed their blocks first.
+Some of its writers now sync early, and commit as soon as the leader knows of a death. That caught it at the first.
 
 **Cost.** An open write sends again what it had on a worker that is silent for over 3 s, and a task runs again if that happens between its end and its record. Commits wait about 1 s after an election,
 or 5 s if a holder is dead. A close just after a broken pipeline waits up to 5 s. With three machines, a close fails while one is silent, as a new write does.
