@@ -151,6 +151,13 @@ A model that did not write the change read every line that these tests have lost
 | The shuffle's `KeptShuffleTest` | Stricter: a leftover folder fails it again |
 | `JobsTest`, `JobHistoryTest`, `LivenessTest`, `RelocationTest`, `AdoptionTest`, `ShuffleEndsTest`, `SchedulerHostTest`, the scheduler's `KeptShuffleTest` and `SpaceTest`, `FullDiskTest`, `JobLogTest`, `StreamJobTest`, `CompressionTest`, `SecurityTest`, `DiskFileTest`, `DetourTest`, `TaskAgentTest`, `SupervisorTest`, `StagingCacheTest`, `RunnerProcessesTest`, and the other fakes | New signatures and added cases. As strict |
 
+## Changes that came with runners' own folders
+Not yet checked.
+
+| Test | Change |
+|---|---|
+| `SecurityTest` | The known bug of a writable `tasks` folder is now a test that nothing written there arrives, and the daemon holds a socket, not a pipe in `/tmp`. `TaskAgentTest`'s case of a task's leftovers moved there and to `RunnerProcessesTest` |
+
 ## Changes that came with standbys
 Not yet checked.
 

@@ -44,7 +44,7 @@ What we found on the way:
 
 Local clusters keep real process ids and a writable home. Their one user owns the secret anyway, and debugs jobs there.
 
-Still open: a daemon lives as long as its runner, not its task, and jobs on one worker are not kept from each other.
+Still open: a daemon lives as long as its runner, not its task, and a job can [damage the disks' budget](bugs/runners-wrote-in-each-others-folders.md).
 
 ## What fuzzing found
 

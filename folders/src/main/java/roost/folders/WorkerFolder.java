@@ -49,13 +49,14 @@ public record WorkerFolder(List<Path> disks) {
     return disk.resolve("scratch");
   }
 
-  /** The only part of a worker's folder that its runners may write to. */
+  /** Holds the runners' folders. */
   public static Path tasks(Path disk) {
     return scratch(disk).resolve("tasks");
   }
 
-  public static Path runnerJar(Path disk, long runner) {
-    return tasks(disk).resolve(runner + ".jar");
+  /** All that a runner may write to, on each disk. */
+  public List<Path> ofRunner(long runner) {
+    return disks.stream().map(disk -> tasks(disk).resolve(Long.toString(runner))).toList();
   }
 
   /** The scratch folder on one of the disks. Consecutive keys take turns among them. */

@@ -37,6 +37,7 @@ final class JobClasses {
   /** The staged jar goes with its job, so the loader gets a copy, which goes with the runner. */
   private synchronized JobLoader jarLoader(Path staged) throws IOException {
     if (jarLoader == null) {
+      Files.createDirectories(ownJar.resolveSibling(""));
       Files.copy(staged, ownJar, StandardCopyOption.REPLACE_EXISTING);
       Files.setLastModifiedTime(ownJar, Files.getLastModifiedTime(staged));
       copiedAt = Files.getLastModifiedTime(ownJar);

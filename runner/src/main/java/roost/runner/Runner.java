@@ -14,10 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import roost.folders.Room;
-import roost.folders.WorkerFolder;
 import roost.runner.attempt.Attempt;
-import roost.runner.attempt.Machine;
-import roost.runner.attempt.RunningJob;
 import roost.runner.task.Tasks;
 import roost.wire.methods.RunnerMethods;
 import roost.wire.proto.AttemptEnded;
@@ -45,11 +42,11 @@ final class Runner {
   private final Host host;
   private final Runnable halt;
   private final JobClasses classes;
-  private final Map<Long, RunningJob> jobs = new HashMap<>();
-  private final Map<Long, Machine> machinesByJob = new HashMap<>();
+  private final Map<Long, Guest> jobs = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
   private final Map<Long, Attempt> preparing = new ConcurrentHashMap<>();
   private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
+  private long jobsWelcomed;
 
   private record Ending(AttemptEnded event, boolean outOfMemory) {}
 
@@ -57,9 +54,7 @@ final class Runner {
     this.id = id;
     this.host = host;
     this.halt = halt;
-    List<Path> places =
-        host.folder().disks().stream().map(disk -> WorkerFolder.runnerJar(disk, id)).toList();
-    classes = new JobClasses(Room.inTurn(places, id));
+    classes = new JobClasses(Room.inTurn(onEachDisk("job.jar"), id));
   }
 
   /** Takes orders until the session breaks. */
@@ -96,33 +91,38 @@ final class Runner {
         }
       }
       case FORGET_JOB -> {
-        jobs.remove(order.getForgetJob());
+        Optional.ofNullable(jobs.remove(order.getForgetJob()))
+            .ifPresent(job -> Thread.ofPlatform().daemon().name("clear-up").start(job::leave));
         Optional.ofNullable(preparing.get(order.getForgetJob())).ifPresent(Attempt::kill);
         attempts.values().stream()
             .filter(attempt -> attempt.id().getJob() == order.getForgetJob())
             .forEach(Attempt::kill);
-        Optional.ofNullable(machinesByJob.remove(order.getForgetJob())).ifPresent(Machine::close);
       }
       case KIND_NOT_SET -> {}
     }
   }
 
   private void setUp(RunnerJob setup) {
-    jobs.computeIfAbsent(setup.getJob().getId(), _ -> new RunningJob(setup, classes::load))
-        .update(setup);
-    machinesByJob.computeIfAbsent(setup.getJob().getId(), _ -> host.machineFor(setup));
+    jobs.computeIfAbsent(setup.getJob().getId(), _ -> welcome(setup)).update(setup);
   }
 
-  private Attempt newAttempt(Launch launch) {
-    long job = launch.getAttempt().getJob();
-    return new Attempt(
-        Objects.requireNonNull(machinesByJob.get(job), "An order came before its job"),
-        Objects.requireNonNull(jobs.get(job)),
-        launch);
+  /** A job may come back while its last folders are still being removed. */
+  private Guest welcome(RunnerJob setup) {
+    String name = setup.getJob().getId() + "-" + ++jobsWelcomed;
+    return new Guest(setup, host.machineFor(setup), onEachDisk(name), classes::load);
+  }
+
+  private List<Path> onEachDisk(String name) {
+    return host.folder().ofRunner(id).stream().map(folder -> folder.resolve(name)).toList();
+  }
+
+  private Guest job(long id) {
+    return Objects.requireNonNull(jobs.get(id), "An order came before its job");
   }
 
   private void start(Launch launch) {
-    Attempt attempt = newAttempt(launch);
+    Guest job = job(launch.getAttempt().getJob());
+    Attempt attempt = job.newAttempt(launch);
     attempts.put(attempt.id(), attempt);
     Thread.ofPlatform()
         .daemon()
@@ -132,6 +132,7 @@ final class Runner {
             () -> {
               AttemptEnded ended = classes.verified(attempt.run(Tasks::run), attempt.job().setup());
               attempts.remove(attempt.id());
+              job.attemptEnded();
               endings.add(new Ending(ended, attempt.ranOutOfMemory()));
             });
   }
@@ -139,7 +140,8 @@ final class Runner {
   /** Nobody hears how it ends: a task that needs the same values would fail in the same way. */
   private void prepare(long id) {
     AttemptId.Builder check = AttemptId.newBuilder().setJob(id).setPhase(Phase.SAMPLE);
-    Attempt attempt = newAttempt(Launch.newBuilder().setAttempt(check).build());
+    Guest job = job(id);
+    Attempt attempt = job.newAttempt(Launch.newBuilder().setAttempt(check).build());
     preparing.put(id, attempt);
     Thread.ofPlatform()
         .daemon()
@@ -148,6 +150,7 @@ final class Runner {
             () -> {
               attempt.run(Tasks::check);
               preparing.remove(id, attempt);
+              job.attemptEnded();
             });
   }
 

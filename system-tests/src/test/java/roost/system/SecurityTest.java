@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.client.ClientConfig;
+import roost.folders.WorkerFolder;
 import roost.runner.imports.ImportJob;
 import roost.scan.ScanJob;
 import roost.system.TestCluster.Outcome;
@@ -305,9 +306,47 @@ class SecurityTest {
   }
 
   @Test
-  @KnownBug("jobs on one worker are not kept from each other's files")
-  void aJobCannotWriteBesideItsOwnWorkingFolder() {
-    assertThat(job("if test -w \"${PWD%/tasks/*}/tasks\"; then echo writable; fi")).isEmpty();
+  void aJobReachesNoOtherRunnersFolder() throws IOException {
+    String script =
+        """
+        tasks=${PWD%/tasks/*}/tasks
+        ls "$tasks" | wc -l
+        touch "$tasks/planted"
+        """;
+
+    assertThat(job(script)).as("runners' folders in sight").isEqualTo("1\n");
+
+    for (String worker : List.of("w1", "w2", "w3")) {
+      Path tasks = WorkerFolder.tasks(cluster.nodeFolders().resolve(worker));
+      assertThat(tasks).isNotEmptyDirectory().isDirectoryNotContaining("glob:**/planted");
+    }
+  }
+
+  @Test
+  void aJobsTemporaryFoldersAreItsRunnersOwn() {
+    String name = scratch.getFileName() + "-planted";
+
+    assertThat(job("touch {/tmp,/var/tmp,/dev/shm}/" + name + " && echo made")).isEqualTo("made\n");
+
+    for (String folder : List.of("/tmp", "/var/tmp", "/dev/shm")) {
+      assertThat(Path.of(folder, name)).doesNotExist();
+    }
+  }
+
+  @Test
+  void whateverATaskLeavesBesideItsFolderGoesWithTheJob() throws InterruptedException {
+    Path left = Path.of(job("cd ../..; mkdir left; touch left/file; chmod 0 left; pwd").strip());
+
+    while (Files.exists(left)) {
+      Thread.sleep(100);
+    }
+    assertThat(left.getParent()).as("the runner's folder").exists();
+  }
+
+  @Test
+  @KnownBug("a runner takes its turns at the disks by writing to the worker's budget")
+  void aJobCannotWriteToTheDisksBudget() {
+    assertThat(job("find /dev/shm -name 'roost-devices-*' -writable")).isEmpty();
   }
 
   @Test
@@ -335,20 +374,30 @@ class SecurityTest {
 
   @Test
   void aDaemonEndsWithItsRunner() throws Exception {
-    Path pipe = scratch.resolve("pipe");
-    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    // The pipe ends only when every process that has it open is gone.
-    FutureTask<String> ended = new FutureTask<>(() -> Files.readString(pipe));
+    ServerSocket once = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    String address = once.getInetAddress().getHostAddress() + "/" + once.getLocalPort();
+    // The connection ends only when every process that has it open is gone.
+    FutureTask<String> ended =
+        new FutureTask<>(
+            () -> {
+              Socket accepted;
+              try (once) {
+                accepted = once.accept();
+              }
+              try (accepted) {
+                return new String(accepted.getInputStream().readAllBytes(), ISO_8859_1);
+              }
+            });
     Thread.ofPlatform().daemon().start(ended);
 
     job(
         """
-        if mkdir %s.once; then
-          setsid --fork sh -c 'echo started; touch ready; exec sleep 1000' >%<s <&- 2>&- 200<&-
+        if setsid --fork sh -c 'echo started; touch ready; exec sleep 1000' >/dev/tcp/%s <&- 2>&- 200<&-
+        then
           until [[ -e ready ]]; do sleep 0.01; done
           kill -KILL $PPID
         fi"""
-            .formatted(pipe));
+            .formatted(address));
 
     assertThat(ended.get()).isEqualTo("started\n");
   }

@@ -121,7 +121,10 @@ public final class WorkerNode implements AutoCloseable {
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
     RunnerProcesses runners =
         new RunnerProcesses(
-            config.confinement().around(config.runnerCommand(), folder),
+            (own, code) ->
+                config
+                    .confinement()
+                    .around(config.runnerCommand(), folder, budgets.path(), own, code),
             config.memory().runnersBytes(),
             () -> runnerConfig(config, self, folder, budgets),
             server);
@@ -132,7 +135,6 @@ public final class WorkerNode implements AutoCloseable {
     TaskAgent agent =
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),
-            folder.disks().stream().map(WorkerFolder::tasks).toList(),
             shuffle,
             cache,
             (file, locations, position, into) ->

@@ -47,7 +47,7 @@ final class Agent implements SchedulerLink.Party {
     this.identity = identity;
     node = meta.node;
     link = new SchedulerLink(meta.service, node, this);
-    supervisor = new Supervisor(agents.slots, () -> new FakeRunner(this, ++runners), this::ended);
+    supervisor = new Supervisor(agents.slots, _ -> new FakeRunner(this, ++runners), this::ended);
     node.every(SECOND, this::tick);
     node.every(Home.STEP, () -> jobs.values().forEach(job -> job.home.step()));
   }

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.JobShuffle;
 import roost.wire.proto.Attach;
@@ -35,9 +34,6 @@ final class HostedJob {
   /** Of its staged files, on any disk. */
   private final Path folder;
 
-  /** Apart from the staged files, since the worker must create nothing where tasks can write. */
-  private final List<Path> tasksFolders;
-
   final JobShuffle shuffle;
   final Outcomes outcomes = new Outcomes();
   volatile JobSetup setup;
@@ -52,11 +48,10 @@ final class HostedJob {
   private final AtomicLong crossRackReferenceBytes = new AtomicLong();
   private int stagings;
 
-  HostedJob(JobSetup setup, Path folder, List<Path> tasksFolders, JobShuffle shuffle) {
+  HostedJob(JobSetup setup, Path folder, JobShuffle shuffle) {
     this.id = setup.getJob().getId();
     this.setup = setup;
     this.folder = folder;
-    this.tasksFolders = tasksFolders;
     this.shuffle = shuffle;
   }
 
@@ -118,7 +113,7 @@ final class HostedJob {
   }
 
   List<Path> folders(StagingCache cache) {
-    return Stream.concat(cache.placesOf(folder).stream(), tasksFolders.stream()).toList();
+    return cache.placesOf(folder);
   }
 
   boolean reducesOn(String worker) {
@@ -142,8 +137,7 @@ final class HostedJob {
             .setMaps(setup.getMaps())
             .setReduces(setup.getReduces())
             .setBatchBytes(shuffle.batchBytes())
-            .setStagedFolder(files.folder().path().toString())
-            .addAllScratchFolders(tasksFolders.stream().map(Path::toString).toList());
+            .setStagedFolder(files.folder().path().toString());
     return new RunnableJob(description.build(), files.code());
   }
 

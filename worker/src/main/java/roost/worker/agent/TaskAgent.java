@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +48,6 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   private static final int MOST_LISTED_MAPS = 400_000;
 
   private final Attach identity;
-  private final List<Path> tasksFolders;
   private final Shuffle shuffle;
   private final StagingCache cache;
   private final SharedReader reader;
@@ -64,19 +63,18 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
   /** {@code identity} holds the worker, its incarnation and its slots. */
   public TaskAgent(
       Attach identity,
-      List<Path> tasksFolders,
       Shuffle shuffle,
       StagingCache cache,
       SharedReader reader,
       JobAccess access,
-      Function<Runner.Listener, Runner> runners) {
+      BiFunction<Runner.Listener, Runner.Code, Runner> runners) {
     this.identity = identity;
-    this.tasksFolders = tasksFolders;
     this.shuffle = shuffle;
     this.cache = cache;
     this.reader = reader;
     this.access = access;
-    supervisor = new Supervisor(identity.getSlots(), () -> runners.apply(this), this::onEnded);
+    supervisor =
+        new Supervisor(identity.getSlots(), code -> runners.apply(this, code), this::onEnded);
   }
 
   @Override
@@ -146,12 +144,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
     if (job == null) {
       long id = setup.getJob().getId();
       String name = id + "-" + ++jobsHosted;
-      job =
-          new HostedJob(
-              setup,
-              Path.of("jobs", name),
-              tasksFolders.stream().map(folder -> folder.resolve(name)).toList(),
-              shuffle.open(id, reporter::send));
+      job = new HostedJob(setup, Path.of("jobs", name), shuffle.open(id, reporter::send));
       jobs.put(id, job);
     }
     job.setup = setup;

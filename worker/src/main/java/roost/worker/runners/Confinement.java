@@ -15,13 +15,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import roost.folders.Room;
 import roost.folders.WorkerFolder;
 
 /**
  * Keeps jobs' code from the node's secrets and from the worker, with Linux namespaces that need no
- * privilege. A runner can read the worker's blocks, and write only to its tasks' folders there.
+ * privilege. A runner can read the worker's blocks, and write only to its own folders there.
  *
  * @param secrets folders that runners don't see
  * @param installation folders of Roost and its JDK
@@ -31,13 +33,17 @@ public record Confinement(
     Level level, List<Path> secrets, List<Path> installation, @Nullable Path uplinkFile) {
 
   private static final int LOOK_UP_SECONDS = 5;
-  private static final List<String> TEMPORARY = List.of("/tmp", "/var/tmp", "/dev/shm");
+  private static final String SHARED_MEMORY = "/dev/shm";
+  private static final List<String> TEMPORARY = List.of("/tmp", "/var/tmp", SHARED_MEMORY);
+
+  /** A cover that takes a few writes, so that a runner with no folder there meets a full disk. */
+  private static final String NEARLY_FULL = "size=64k";
 
   /** A user's own service manager listens here, and starts whatever it is asked to. */
   private static final Path SESSIONS = Path.of("/run/user");
 
   public enum Level {
-    /** Also hides other processes, and makes all but temporary folders read-only. */
+    /** Also hides other processes, and makes all other folders read-only or private. */
     FULL,
     /** Hides the secrets, and makes Roost's own folders read-only. */
     FILES,
@@ -82,24 +88,53 @@ public record Confinement(
     }
   }
 
-  /** The command line that runs {@code runner} confined. */
-  public List<String> around(List<String> runner, WorkerFolder worker) throws IOException {
+  /**
+   * The command line that runs {@code runner} confined.
+   *
+   * @param own the runner's folders, on those disks that had room for one
+   */
+  public List<String> around(
+      List<String> runner, WorkerFolder worker, Path budgetFile, List<Path> own, Runner.Code code)
+      throws IOException {
     Map<Path, String> rules = commonRules(level);
+    // An import's source may lie in the machine's temporary folders.
+    if (level == Level.FULL && code == Runner.Code.AN_ANALYSTS) {
+      replaceTemporaryFolders(rules, worker, own);
+    }
     for (Path folder : installation) {
       rules.put(real(folder), "read-only");
     }
     for (Path disk : worker.disks()) {
       rules.put(real(disk), "read-only");
-      // A full disk may lack the folder, and tasks then do without that disk.
       if (Files.isDirectory(WorkerFolder.tasks(disk))) {
-        rules.put(real(WorkerFolder.tasks(disk)), "writable");
+        rules.put(real(WorkerFolder.tasks(disk)), NEARLY_FULL);
       }
     }
+    for (Path folder : own) {
+      rules.put(real(folder), "writable");
+    }
+    rules.put(real(budgetFile), "writable");
     if (uplinkFile != null) {
       rules.put(real(uplinkFile), "writable");
     }
     secrets.forEach(folder -> rules.put(folder, "hidden"));
     return wrap(level, rules, runner);
+  }
+
+  private void replaceTemporaryFolders(Map<Path, String> rules, WorkerFolder worker, List<Path> own)
+      throws IOException {
+    Path onDisk = own.isEmpty() ? null : Room.inTurn(own, own.hashCode()).resolve("tmp");
+    String rule = onDisk != null && onDisk.toFile().mkdir() ? "from=" + real(onDisk) : NEARLY_FULL;
+    for (String folder : TEMPORARY) {
+      rules.put(real(Path.of(folder)), folder.equals(SHARED_MEMORY) ? "size=50%" : rule);
+    }
+    for (Path given :
+        Stream.concat(worker.disks().stream(), Stream.ofNullable(uplinkFile)).toList()) {
+      Path path = given.toAbsolutePath().normalize();
+      if (TEMPORARY.stream().anyMatch(path::startsWith) && !path.equals(real(path))) {
+        rules.put(path, "link=" + real(path));
+      }
+    }
   }
 
   /** Sorted, so that parents come first. */

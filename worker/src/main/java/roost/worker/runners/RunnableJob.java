@@ -5,7 +5,6 @@ import roost.wire.proto.RunnerJob;
 /**
  * A job whose files are staged.
  *
- * @param description each runner gets a folder of its own inside each scratch folder
  * @param code what it runs, and for whom unless that is {@link #BUILT_IN}. Equal ones share runners
  */
 public record RunnableJob(RunnerJob description, String code) {

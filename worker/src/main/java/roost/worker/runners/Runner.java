@@ -5,6 +5,12 @@ import roost.wire.proto.WorkerEvent;
 
 /** A process that runs attempts. No method waits. */
 public interface Runner {
+  /** Whose code a runner is started for. */
+  enum Code {
+    ROOSTS,
+    AN_ANALYSTS
+  }
+
   long id();
 
   /** Whether it has come up. Orders may be sent before. */
@@ -15,6 +21,11 @@ public interface Runner {
 
   /** Whether something was mounted or unmounted since its start that it may not see. */
   default boolean missesMounts() {
+    return false;
+  }
+
+  /** Whether a disk that was too full for its folder has room now. */
+  default boolean missesADisk() {
     return false;
   }
 

@@ -7,8 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
-import roost.wire.proto.RunnerJob;
+import java.util.function.Function;
 import roost.wire.proto.RunnerOrder;
 
 /**
@@ -42,11 +41,11 @@ final class RunnerPool {
     }
   }
 
-  private final Supplier<Runner> starter;
+  private final Function<Runner.Code, Runner> starter;
   private final Map<Runner, Use> runners = new LinkedHashMap<>();
   private int secondsSinceWarmStart = SECONDS_BETWEEN_WARM_STARTS;
 
-  RunnerPool(Supplier<Runner> starter) {
+  RunnerPool(Function<Runner.Code, Runner> starter) {
     this.starter = starter;
   }
 
@@ -73,6 +72,10 @@ final class RunnerPool {
     if (!use.code.equals(job.code())) {
       return false;
     }
+    if (runner.missesADisk()) {
+      use.outdated = true;
+      return false;
+    }
     if (use.jobs.containsKey(job.id())) {
       return true;
     }
@@ -82,11 +85,7 @@ final class RunnerPool {
 
   private static void describe(RunnableJob job, Runner runner, Use use) {
     if (!job.equals(use.jobs.put(job.id(), job))) {
-      RunnerJob.Builder description = job.description().toBuilder().clearScratchFolders();
-      for (String folder : job.description().getScratchFoldersList()) {
-        description.addScratchFolders(folder + "/" + runner.id());
-      }
-      runner.send(RunnerOrder.newBuilder().setJob(description).build());
+      runner.send(RunnerOrder.newBuilder().setJob(job.description()).build());
     }
   }
 
@@ -184,7 +183,9 @@ final class RunnerPool {
   }
 
   private Map.Entry<Runner, Use> start(String code) {
-    Map.Entry<Runner, Use> started = Map.entry(starter.get(), new Use(code));
+    Runner.Code whose =
+        code.equals(RunnableJob.BUILT_IN) ? Runner.Code.ROOSTS : Runner.Code.AN_ANALYSTS;
+    Map.Entry<Runner, Use> started = Map.entry(starter.apply(whose), new Use(code));
     runners.put(started.getKey(), started.getValue());
     return started;
   }

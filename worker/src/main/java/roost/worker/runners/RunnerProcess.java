@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
@@ -21,6 +22,7 @@ import roost.wire.proto.RunnerConfig;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.Exchange;
+import roost.worker.staging.FileThreads;
 
 /**
  * A runner JVM, in a process group of its own.
@@ -43,6 +45,7 @@ final class RunnerProcess implements Runner {
   private static final int TAIL_BYTES = 4096;
 
   private final RunnerConfig config;
+  private final RunnerFolders folders;
   private final long runnersBytes;
   private final Listener listener;
   private final Outbox<RunnerOrder> orders = new Outbox<>(RunnerOrder.getDefaultInstance());
@@ -53,9 +56,11 @@ final class RunnerProcess implements Runner {
   private volatile Footprint programs = Footprint.NONE;
   private volatile boolean measured;
   private volatile boolean heard;
+  private volatile boolean missesADisk;
   private volatile byte[] tail = {};
 
-  RunnerProcess(RunnerConfig config, long runnersBytes, Listener listener) {
+  RunnerProcess(RunnerConfig config, RunnerFolders folders, long runnersBytes, Listener listener) {
+    this.folders = folders;
     this.runnersBytes = runnersBytes;
     this.config = config;
     this.listener = listener;
@@ -84,6 +89,11 @@ final class RunnerProcess implements Runner {
   }
 
   @Override
+  public boolean missesADisk() {
+    return missesADisk;
+  }
+
+  @Override
   public void send(RunnerOrder order) {
     orders.add(order);
   }
@@ -94,11 +104,11 @@ final class RunnerProcess implements Runner {
   }
 
   /** Starts the process, and returns once it is gone and the listener knows. */
-  void live(List<String> command) {
+  void live(IOSupplier<List<String>> command) {
     List<String> guarded = new ArrayList<>(GUARD);
-    guarded.addAll(command);
     String cause;
     try {
+      guarded.addAll(command.get());
       cause = supervise(new ProcessBuilder(guarded).redirectErrorStream(true).start());
     } catch (IOException | InterruptedException e) {
       cause = "could not be run (" + e + ")";
@@ -112,8 +122,7 @@ final class RunnerProcess implements Runner {
     Thread drainer =
         Thread.ofPlatform().daemon().name("runner-output").start(() -> keepTail(process));
     var _ = process.onExit().thenRun(() -> ending.complete(exitCause(process)));
-    var _ =
-        attached.thenRunAsync(() -> followPrograms(process.toHandle()), Thread::startVirtualThread);
+    var _ = attached.thenRunAsync(() -> follow(process.toHandle()), FileThreads::start);
     String cause;
     List<ProcessHandle> family;
     try (var input = process.getOutputStream()) {
@@ -155,10 +164,12 @@ final class RunnerProcess implements Runner {
     }
   }
 
-  private void followPrograms(ProcessHandle runner) {
+  private void follow(ProcessHandle runner) {
     footprint = Footprint.of(runner);
-    while (!ending.isDone()) {
-      LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos());
+    for (LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos());
+        !ending.isDone();
+        LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos())) {
+      missesADisk = folders.canMakeMore();
       if (measured) {
         measured = false;
         programs = Footprint.of(runner).without(footprint);

@@ -1,5 +1,6 @@
 package roost.worker.runners;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +21,17 @@ import roost.wire.rpc.RpcServer;
 
 /** Starts runner JVMs, and joins each to the session that it opens. */
 public final class RunnerProcesses implements AutoCloseable {
-  private final List<String> command;
+  /** Makes the command line of a runner that has these folders. */
+  public interface Commands {
+    List<String> of(List<Path> folders, Runner.Code code) throws IOException;
+  }
+
+  private final Commands commands;
   private final long memoryBytes;
   private final Supplier<RunnerConfig> templates;
   private final Map<Long, RunnerProcess> live = new ConcurrentHashMap<>();
-  private final ExecutorService lives = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService lives =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("runner").factory());
 
   /** Starts from the clock, so that a dying runner of an earlier start matches no id. */
   private final AtomicLong ids = new AtomicLong(System.currentTimeMillis());
@@ -33,27 +40,28 @@ public final class RunnerProcesses implements AutoCloseable {
    * @param memoryBytes for all runners together
    */
   public RunnerProcesses(
-      List<String> command, long memoryBytes, Supplier<RunnerConfig> templates, RpcServer server) {
-    this.command = command;
+      Commands commands, long memoryBytes, Supplier<RunnerConfig> templates, RpcServer server) {
+    this.commands = commands;
     this.memoryBytes = memoryBytes;
     this.templates = templates;
     server.streamWithCaller(
         RunnerMethods.ATTACH, caller -> (request, session) -> attach(request, caller, session));
   }
 
-  public Runner start(Runner.Listener listener) {
+  public Runner start(Runner.Listener listener, Runner.Code code) {
     long id = ids.incrementAndGet();
     RunnerConfig template = templates.get();
+    WorkerFolder worker = new WorkerFolder(template.getDisksList().stream().map(Path::of).toList());
+    RunnerFolders folders = new RunnerFolders(worker.ofRunner(id));
     RunnerProcess runner =
-        new RunnerProcess(template.toBuilder().setRunner(id).build(), memoryBytes, listener);
+        new RunnerProcess(
+            template.toBuilder().setRunner(id).build(), folders, memoryBytes, listener);
     live.put(id, runner);
     lives.execute(
         () -> {
-          runner.live(command);
+          runner.live(() -> commands.of(folders.make(), code));
           live.remove(id);
-          for (String disk : template.getDisksList()) {
-            WorkerFolder.runnerJar(Path.of(disk), id).toFile().delete();
-          }
+          folders.remove();
         });
     return runner;
   }

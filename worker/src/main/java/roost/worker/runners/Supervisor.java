@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -82,7 +82,7 @@ public final class Supervisor {
   private long turns;
   private boolean overMemory;
 
-  public Supervisor(int slots, Supplier<Runner> starter, Consumer<AttemptEnded> ends) {
+  public Supervisor(int slots, Function<Runner.Code, Runner> starter, Consumer<AttemptEnded> ends) {
     this.slots = slots;
     this.pool = new RunnerPool(starter);
     this.ends = ends;

@@ -1,6 +1,8 @@
 # shellcheck shell=bash
 # Runs as root of new user and mount namespaces, changes what they show, and starts a runner there.
 # Arguments: pairs of a rule and a path, parents first; then --, and the runner's command.
+# The rules: hidden, read-only, writable; from=FOLDER and size=BYTES, which put that folder or an
+# empty one in memory there, writable; and link=TARGET, which restores a link that was covered.
 set -eu
 # A working folder would stay reachable under whatever covers it.
 cd /
@@ -12,7 +14,8 @@ declare -A rules sources
 paths=()
 while [[ $1 != -- ]]; do
   if [[ $1 == hidden || -r $2 ]]; then
-    exec {source}<"$2"
+    [[ $1 == from=* ]] && from=${1#from=} || from=$2
+    exec {source}<"$from"
     paths+=("$2") rules[$2]=$1 sources[$2]=$source
   fi
   shift 2
@@ -20,17 +23,22 @@ done
 shift
 
 for path in "${paths[@]}"; do
-  source=${sources[$path]}
-  if [[ ${rules[$path]} == hidden ]]; then
-    mount --no-mtab --types tmpfs --options size=64k hidden "$path"
+  source=${sources[$path]} rule=${rules[$path]}
+  if [[ -e $path ]]; then
+    :
+  elif [[ $rule == link=* ]]; then
+    mkdir --parents "${path%/*}" && ln --symbolic --force --no-target-directory "${rule#link=}" "$path"
+  elif [[ -d /proc/self/fd/$source ]]; then
+    mkdir --parents "$path"
   else
-    if [[ -d /proc/self/fd/$source ]]; then
-      [[ -e $path ]] || mkdir --parents "$path"
-    else
-      [[ -e $path ]] || install -D /dev/null "$path"
-    fi
-    mount --no-mtab --no-canonicalize --rbind "/proc/self/fd/$source" "$path"
+    install -D /dev/null "$path"
   fi
+  case $rule in
+    link=*) ;;
+    hidden) mount --no-mtab --types tmpfs --options size=64k hidden "$path" ;;
+    size=*) mount --no-mtab --types tmpfs --options "$rule" private "$path" ;;
+    *) mount --no-mtab --no-canonicalize --rbind "/proc/self/fd/$source" "$path" ;;
+  esac
   exec {source}<&-
 done
 
@@ -42,7 +50,7 @@ if (($$ == 1)); then
 fi
 for path in "${paths[@]}"; do
   # A mount that has been covered is out of reach.
-  [[ ${rules[$path]:-} == writable ]] || mount --no-mtab --options remount,bind,ro "$path" 2>/dev/null ||
+  [[ ${rules[$path]:-} =~ ^(writable|from=|size=) ]] || mount --no-mtab --options remount,bind,ro "$path" 2>/dev/null ||
     ! mountpoint --quiet "$path" || { echo "Cannot make $path read-only" >&2 && exit 1; }
 done
 

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -42,7 +41,6 @@ import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobStanding;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
-import roost.wire.proto.RunnerJob;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerEvent;
@@ -97,7 +95,6 @@ class TaskAgentTest {
     agent =
         new TaskAgent(
             Attach.newBuilder().setSlots(2).build(),
-            List.of(folder.resolve("tasks"), folder.resolve("more-tasks")),
             new Shuffle(
                 WorkerInfo.getDefaultInstance(),
                 new WorkerFolder(folder),
@@ -110,7 +107,7 @@ class TaskAgentTest {
             new JobAccess(
                 new Security("secret", Tls.ON, List.of("gone")),
                 new MetaClient(rpc, List.of(scheduler.address()))),
-            _ -> runner);
+            (_, _) -> runner);
     link = new SchedulerLink(rpc, List.of(paused.address(), scheduler.address()), agent);
     accept(3);
   }
@@ -221,26 +218,6 @@ class TaskAgentTest {
 
     assertThat(agent.blocksToKeep()).isEmpty();
     assertThat(folder.resolve("jobs")).isEmptyDirectory();
-  }
-
-  @Test
-  void whateverATaskLeavesInItsFolderGoesWithTheJob() throws Exception {
-    setUpAndLaunch(0);
-    RunnerJob job = runnerOrder(RunnerOrder::hasJob).getJob();
-    Path locked = Files.createDirectories(Path.of(job.getScratchFolders(0), "locked"));
-    Files.createFile(locked.resolve("file"));
-    Files.setPosixFilePermissions(locked, Set.of());
-    Path replaced = Path.of(job.getScratchFolders(1)).getParent();
-    Files.createDirectories(replaced.getParent());
-    Files.createFile(replaced);
-    succeed(0);
-
-    order(SchedulerOrder.newBuilder().setForgetJob(JOB));
-    runnerOrder(RunnerOrder::hasForgetJob);
-    agent.removeFolders();
-
-    assertThat(folder.resolve("tasks")).isEmptyDirectory();
-    assertThat(folder.resolve("more-tasks")).isEmptyDirectory();
   }
 
   @Test

@@ -10,6 +10,7 @@ final class FakeRunner implements Runner {
   boolean attached = true;
   boolean killed;
   boolean missesMounts;
+  boolean missesADisk;
   double memoryShare;
   private final long id;
 
@@ -37,6 +38,11 @@ final class FakeRunner implements Runner {
   @Override
   public double memoryShare() {
     return memoryShare;
+  }
+
+  @Override
+  public boolean missesADisk() {
+    return missesADisk;
   }
 
   @Override

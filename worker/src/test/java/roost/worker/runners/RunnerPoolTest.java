@@ -11,7 +11,7 @@ class RunnerPoolTest {
   private final List<FakeRunner> runners = new ArrayList<>();
   private final RunnerPool pool =
       new RunnerPool(
-          () -> {
+          _ -> {
             runners.add(new FakeRunner(runners.size()));
             return runners.getLast();
           });
@@ -49,6 +49,18 @@ class RunnerPoolTest {
 
     assertThat(taken).isNotSameAs(warm);
     assertThat(runners).extracting(runner -> runner.killed).containsExactly(true, false);
+  }
+
+  @Test
+  void aJobLeavesARunnerThatStartedOnAFullDiskOnceThereIsRoom() {
+    RunnableJob job = new RunnableJob(RunnerJob.getDefaultInstance(), "jar");
+    pool.giveBack(pool.take(job, false));
+    FakeRunner cramped = runners.getFirst();
+    cramped.missesADisk = true;
+
+    assertThat(pool.take(job, false)).isNotSameAs(cramped);
+    tickAWhile();
+    assertThat(cramped.killed).isTrue();
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.WorkerFolder;
 import roost.wire.proto.RunnerConfig;
 import roost.wire.proto.WorkerEvent;
 import roost.wire.rpc.RpcServer;
@@ -25,6 +26,7 @@ class RunnerProcessesTest implements Runner.Listener {
   private RpcServer server;
   private RunnerProcesses processes;
   private Path pipe;
+  @TempDir Path disk;
 
   @BeforeEach
   void makePipe(@TempDir Path folder) throws Exception {
@@ -77,10 +79,26 @@ class RunnerProcessesTest implements Runner.Listener {
     }
   }
 
+  @Test
+  void whateverARunnerLeavesInItsFolderGoesWithIt() throws Exception {
+    start("cd \"$0\" && mkdir locked && touch locked/file && chmod 0 locked && echo made");
+    assertThat(exit.get()).endsWith("made\n");
+
+    processes.close();
+
+    assertThat(WorkerFolder.tasks(disk)).isEmptyDirectory();
+  }
+
   private Runner start(String script) {
-    RunnerConfig config = RunnerConfig.newBuilder().setSecret(SECRET).build();
-    processes = new RunnerProcesses(List.of("sh", "-c", script), 1 << 30, () -> config, server);
-    return processes.start(this);
+    RunnerConfig config =
+        RunnerConfig.newBuilder().setSecret(SECRET).addDisks(disk.toString()).build();
+    processes =
+        new RunnerProcesses(
+            (own, _) -> List.of("sh", "-c", script, own.getFirst().toString()),
+            1 << 30,
+            () -> config,
+            server);
+    return processes.start(this, Runner.Code.ROOSTS);
   }
 
   @Override

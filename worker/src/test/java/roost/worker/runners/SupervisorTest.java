@@ -21,7 +21,7 @@ class SupervisorTest {
 
   private final List<FakeRunner> runners = new ArrayList<>();
   private final List<AttemptEnded> ends = new ArrayList<>();
-  private final Supervisor supervisor = new Supervisor(2, this::startRunner, ends::add);
+  private final Supervisor supervisor = new Supervisor(2, _ -> startRunner(), ends::add);
 
   @Test
   void launchesWaitForStagingAndThenForSlots() {
