@@ -8,10 +8,7 @@ package roost.scan.stats;
 final class Firth {
   private static final int MAX_ROUNDS = 2000;
 
-  /** The squared length of all further steps together, in standard errors. */
-  private static final double CONVERGED = 1e-5;
-
-  /** A step this short is near the peak even if the last was no longer. */
+  /** A step's squared length in standard errors. Longer ones may only be slowing past a saddle. */
   private static final double STILL = 1e-12;
 
   /** In log odds. A level of two samples gives a symmetry that would hold the fit at a saddle. */
@@ -40,7 +37,6 @@ final class Firth {
   void fit(Result result) {
     result.beta = 0;
     nudge();
-    double before = Double.POSITIVE_INFINITY;
     for (int round = 0; round < MAX_ROUNDS; round++) {
       double variance = weigh();
       result.standardError = 1 / Math.sqrt(variance);
@@ -54,15 +50,11 @@ final class Firth {
       for (int i = 0; i < step.length; i++) {
         step[i] *= scale;
       }
-      // Steps shrink by a steady factor, which is near 1 where the likelihood is flat.
-      double shrinking = 1 - Math.sqrt(length / before);
-      boolean near = round > 0 && shrinking > 0 && length < CONVERGED * shrinking * shrinking;
-      if ((near || length < STILL) && model.hardlyMoves(step)) {
+      if (length < STILL && model.hardlyMoves(step)) {
         result.beta += scale * betaStep;
         return;
       }
       result.beta += model.climb(step, length, this::slope) * scale * betaStep;
-      before = length;
     }
   }
 

@@ -36,6 +36,11 @@ class RandomDesignsTest {
   }
 
   @Test
+  void firthsFitDoesNotStopWhereItsStepsOnlyShrinkForAWhile() throws IOException {
+    assertRowsMatch(600_466, 400);
+  }
+
+  @Test
   void tinyDosagesInASmallStudy() throws IOException {
     assertRowsMatch(601_959, 400);
     assertRowsMatch(605_006, 400);
