@@ -1,5 +1,7 @@
 package roost.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,13 +18,15 @@ import roost.api.Split;
 
 /** A local copy of an input file, for a command that takes it whole. */
 record InputCopy(Path path, long size, FileTime written, long checksum) {
+  private static final int MOST_NAME_BYTES = 255;
+
   /**
    * Keeps the file's name, from which tools tell its format. Its folder is its own, so that an
    * index made beside it is not found by the next file of that name.
    */
   static InputCopy of(Split split, Path workFolder) throws IOException {
     Path folder = Files.createTempDirectory(workFolder, ".roost-input");
-    Path path = folder.resolve(split.path().substring(split.path().lastIndexOf('/') + 1));
+    Path path = folder.resolve(localName(split.path()));
     byte[] buffer = new byte[Math.clamp(split.fileSize(), 1, 1 << 18)];
     CRC32C crc = new CRC32C();
     try (OutputStream file = new CheckedOutputStream(Files.newOutputStream(path), crc)) {
@@ -33,6 +37,15 @@ record InputCopy(Path path, long size, FileTime written, long checksum) {
     // A time in the past, so that any write shows.
     Files.setLastModifiedTime(path, FileTime.from(Instant.now().minusSeconds(60)));
     return new InputCopy(path, split.fileSize(), Files.getLastModifiedTime(path), crc.getValue());
+  }
+
+  /** Of a name that is too long for a local disk, the end, since it has the suffix. */
+  private static String localName(String path) {
+    String name = path.substring(path.lastIndexOf('/') + 1);
+    while (name.getBytes(UTF_8).length > MOST_NAME_BYTES) {
+      name = name.substring(name.offsetByCodePoints(0, 1));
+    }
+    return name;
   }
 
   /** The command may change or remove it. If it did neither, other bytes are the disk's work. */

@@ -12,7 +12,9 @@ import roost.api.TaskContext;
 
 /** Takes counters and status from a command's stderr, logs the rest, and keeps its last lines. */
 final class StderrReader {
-  private static final int MOST_LINE_BYTES = 1000;
+  /** Enough for a counter with the longest name, in any script. */
+  private static final int MOST_LINE_BYTES = 2000;
+
   private static final int TAIL_CHARS = 3000;
   private static final String STATUS = "reporter:status:";
   private static final Pattern COUNTER =
@@ -39,23 +41,26 @@ final class StderrReader {
         if (end == filled) {
           break;
         }
-        take(new String(buffer, start, end - start, UTF_8));
+        take(new String(buffer, start, end - start, UTF_8), buffer[end] != '\n');
         start = buffer[end] == '\n' ? end + 1 : end;
       }
       filled -= start;
       System.arraycopy(buffer, start, buffer, 0, filled);
     }
     if (filled > 0) {
-      take(new String(buffer, 0, filled, UTF_8));
+      take(new String(buffer, 0, filled, UTF_8), false);
     }
   }
 
-  private void take(String line) {
+  private void take(String line, boolean cut) throws IOException {
     if (line.startsWith(STATUS)) {
       context.status(line.substring(STATUS.length()).strip());
       return;
     }
-    if (line.startsWith("reporter:")) {
+    if (line.startsWith("reporter:counter:")) {
+      if (cut) {
+        throw new IOException("A counter's line is over " + MOST_LINE_BYTES + " bytes long");
+      }
       Matcher counter = COUNTER.matcher(line);
       if (counter.matches()) {
         String name = counter.group(1).strip() + "." + counter.group(2).strip();

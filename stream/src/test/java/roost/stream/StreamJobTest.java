@@ -73,6 +73,28 @@ class StreamJobTest {
   }
 
   @Test
+  void aLongCounterIsCounted() throws IOException {
+    String name = "遺".repeat(490);
+    task.map(mapOnly("printf 'reporter:counter:g,%s,2\\n' $(printf '\\u907a%.0s' {1..490}) >&2"));
+    assertThat(task.counters).isEqualTo(Map.of("g." + name, 2L));
+  }
+
+  @Test
+  void aCounterThatIsTooLongIsNotDropped() {
+    assertThatThrownBy(() -> task.map(mapOnly("printf 'reporter:counter:g,%03000d,2\\n' 0 >&2")))
+        .hasMessageContaining("counter's line");
+  }
+
+  @Test
+  void aWholeFileWithALongNameKeepsItsSuffix() throws IOException {
+    task.files.clear();
+    task.files.put("/in/" + "n".repeat(1000) + ".gz", "text");
+    String mapper = "echo ${1##*.} $(cat)";
+    assertThat(task.map(new StreamSpec(mapper, "", "", Feed.WHOLE_FILES, true, List.of())))
+        .isEqualTo("gz text\n");
+  }
+
+  @Test
   void referencesAndTheEnvironmentAreThere() throws IOException {
     Path script = scratch.resolve("tool");
     Files.writeString(

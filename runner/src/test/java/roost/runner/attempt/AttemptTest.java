@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -233,6 +234,13 @@ class AttemptTest {
         .containsExactly(
             Counter.newBuilder().setName("files read").setValue(1).build(),
             Counter.newBuilder().setName("files skipped").setValue(1).build());
+  }
+
+  @Test
+  void aMapHasAThousandCountersBesideRoostsOwn() {
+    Attempt.Work count =
+        (a, _) -> IntStream.range(0, 1000).forEach(i -> a.context().count("c" + i, 1));
+    assertThat(attempt(split("/_in/a", 0)).run(count).getResult().getCountersList()).hasSize(1002);
   }
 
   @Test
