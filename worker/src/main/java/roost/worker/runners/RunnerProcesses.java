@@ -18,6 +18,7 @@ import roost.wire.proto.RunnerAttach;
 import roost.wire.proto.RunnerConfig;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.RpcServer;
+import roost.worker.staging.FileThreads;
 
 /** Starts runner JVMs, and joins each to the session that it opens. */
 public final class RunnerProcesses implements AutoCloseable {
@@ -30,8 +31,7 @@ public final class RunnerProcesses implements AutoCloseable {
   private final long memoryBytes;
   private final Supplier<RunnerConfig> templates;
   private final Map<Long, RunnerProcess> live = new ConcurrentHashMap<>();
-  private final ExecutorService lives =
-      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("runner").factory());
+  private final ExecutorService lives = Executors.newThreadPerTaskExecutor(FileThreads.FACTORY);
 
   /** Starts from the clock, so that a dying runner of an earlier start matches no id. */
   private final AtomicLong ids = new AtomicLong(System.currentTimeMillis());

@@ -7,7 +7,8 @@ import java.util.concurrent.ThreadFactory;
  * and a few of those stop every connection of the worker.
  */
 public final class FileThreads {
-  static final ThreadFactory FACTORY = Thread.ofPlatform().daemon().name("files-", 0).factory();
+  public static final ThreadFactory FACTORY =
+      Thread.ofPlatform().daemon().name("files-", 0).factory();
 
   private FileThreads() {}
 

@@ -27,6 +27,7 @@ class RunnerProcessesTest implements Runner.Listener {
   private RunnerProcesses processes;
   private Path pipe;
   @TempDir Path disk;
+  private volatile Thread endedOn;
 
   @BeforeEach
   void makePipe(@TempDir Path folder) throws Exception {
@@ -89,6 +90,14 @@ class RunnerProcessesTest implements Runner.Listener {
     assertThat(WorkerFolder.tasks(disk)).isEmptyDirectory();
   }
 
+  @Test
+  void theThreadThatDeletesARunnersJarHoldsNoCarrierIfTheDiskHangs() throws Exception {
+    start("exit");
+    exit.get();
+
+    assertThat(endedOn.isVirtual()).isFalse();
+  }
+
   private Runner start(String script) {
     RunnerConfig config =
         RunnerConfig.newBuilder().setSecret(SECRET).addDisks(disk.toString()).build();
@@ -106,6 +115,7 @@ class RunnerProcessesTest implements Runner.Listener {
 
   @Override
   public void onExit(Runner runner, String cause, String output) {
+    endedOn = Thread.currentThread();
     exit.complete(cause + "\n" + output);
   }
 }
