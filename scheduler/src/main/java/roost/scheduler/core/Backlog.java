@@ -22,6 +22,9 @@ final class Backlog {
   private static final List<String> ANYWHERE = List.of();
   private static final String NO_ONE = "";
 
+  /** A fourth machine is worth less to a failing map than a local read. */
+  private static final int ENOUGH_MACHINES = 3;
+
   private record Filing(HolderQueue queue, String holder) {}
 
   private static final class Share {
@@ -159,12 +162,18 @@ final class Backlog {
     if (task.avoided.isEmpty()) {
       return holders;
     }
-    // A fourth machine is worth less to a map than a local read.
-    boolean bound = task.input != null && !holders.isEmpty();
-    if ((bound ? roster.findAll(holders) : roster.inService()).stream().noneMatch(task::suits)) {
-      task.avoided.clear();
+    List<Worker> live = roster.findAll(holders);
+    if (live.stream().anyMatch(task::suits)) {
+      return holders;
     }
-    return task.avoided.containsAll(holders) ? ANYWHERE : holders;
+    boolean stored = task.input != null && !holders.isEmpty();
+    boolean bound =
+        stored && (live.isEmpty() || (live.size() >= ENOUGH_MACHINES && !task.lackedRunner));
+    if (bound || roster.inService().stream().noneMatch(task::suits)) {
+      task.avoided.clear();
+      return holders;
+    }
+    return stored || task.avoided.containsAll(holders) ? ANYWHERE : holders;
   }
 
   /** Files the tasks again whose groups have moved. */

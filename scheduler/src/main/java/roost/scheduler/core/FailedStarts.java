@@ -3,7 +3,6 @@ package roost.scheduler.core;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -30,19 +29,15 @@ final class FailedStarts {
     failing.add(failed.worker);
     return inARow >= FEWEST
         && now - since >= SHORTEST_NANOS
-        && hasNowhereElse(job, failed.task)
+        && hasNowhereElse(job)
         && job.tasks.stages.stream()
             .flatMap(stage -> stage.running().stream())
             .allMatch(attempt -> failing.contains(attempt.worker));
   }
 
-  /** Sound workers may be busy with another job. */
-  private boolean hasNowhereElse(Job job, Task task) {
-    List<String> holders = task.input == null ? List.of() : job.placeOf(task);
-    List<Worker> choices =
-        holders.isEmpty()
-            ? job.crew.inService()
-            : holders.stream().map(job.crew::find).filter(Objects::nonNull).toList();
+  /** Sound workers may be busy with another job. Any of them can read a map's input. */
+  private boolean hasNowhereElse(Job job) {
+    List<Worker> choices = job.crew.inService();
     return choices.stream().filter(failing::contains).count() >= Math.min(FEWEST, choices.size());
   }
 }

@@ -85,6 +85,7 @@ final class Outcomes {
         attempt.stage.backOff(attempt, Reports.messageOf(ended));
       }
       case RUNNER -> {
+        task.lackedRunner = true;
         if (job.failedStarts.addIsHopeless(job, attempt, now)) {
           job.fail(ErrorCode.INTERNAL, Reports.noRunner(attempt, ended));
         } else {

@@ -25,6 +25,9 @@ final class Task {
   /** Names of workers on which it failed, and which it keeps off while it has a choice. */
   final Set<String> avoided = new TreeSet<>();
 
+  /** A worker could not start a runner for it, so any sound one is better than a holder. */
+  boolean lackedRunner;
+
   /** Kept output that it adopted was damaged. More may be, and one rerun must be enough. */
   boolean adoptsNothing;
 
