@@ -39,6 +39,18 @@ class SickMemberTest {
   }
 
   @Test
+  void anIdleMemberWhoseDiskTakesNoWriteDoesNotCount() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1).startAll()) {
+      TestNode idle = group.leader();
+
+      Trees.delete(group.folder(idle.name).resolve("scratch"));
+
+      group.awaitTrue("it notices", () -> idle.status().getWaitingFor().contains("its disk"));
+      assertThat(idle.status().getCaughtUp()).isFalse();
+    }
+  }
+
+  @Test
   void aMemberStopsWhenAReadMeetsDamageAndDoesNotStartAgain() throws IOException {
     try (TestGroup group = new TestGroup(root, 1).startAll()) {
       fillATable(group);

@@ -37,6 +37,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   private static final long NOT_LEADING = -1;
 
   private final MemberFolder folder;
+  private final DiskPulse disk;
   private final Replica replica;
   private final Peers peers;
   private final Standing standing;
@@ -80,6 +81,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
       folder.close();
       throw e;
     }
+    disk = DiskPulse.of(folder.scratch());
     peers = new Peers(config, rpc, replica::roster);
     standing = new Standing(config.name(), ByteBuffer.wrap(Nonces.next()).getLong());
     engine = new Engine(folder, replica, peers, standing, limits, new Events());
@@ -109,6 +111,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.stream(
         MemberMethods.SNAPSHOT, new SnapshotReceiver(peers, gate, folder.scratch())::receive);
     server.stream(MemberMethods.BACKUP, (_, exchange) -> StatePages.send(this, exchange));
+    disk.start(() -> closed);
     repeat("admission", this::tend);
     repeat("leadership", this::announce);
     repeat("proposer", () -> proposer.logQueued(TICK));
@@ -173,8 +176,11 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     }
   }
 
+  /** One that could not log the next entry has not caught up, though it may lack none. */
   public MemberStatus status() throws IOException {
-    return driver.status();
+    MemberStatus.Builder status = driver.status().toBuilder();
+    disk.trouble(System.nanoTime()).ifPresent(why -> status.setCaughtUp(false).setWaitingFor(why));
+    return status.build();
   }
 
   @Override
