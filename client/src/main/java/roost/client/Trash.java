@@ -95,6 +95,7 @@ public final class Trash {
     Purge.Builder purge =
         Purge.newBuilder().setPath(RoostPaths.normalize(path)).setRecursive(recursive);
     boolean changed = false;
+    String doubtful = "";
     do {
       Purged purged;
       try {
@@ -109,8 +110,19 @@ public final class Trash {
                 .formatted(path, purged.getRefusal()));
       }
       changed |= purged.getAny();
+      doubtful = doubtful.isEmpty() ? purged.getDoubtful() : doubtful;
       purge.setFromId(purged.getNextId());
     } while (purge.getFromId() != 0);
+    if (!doubtful.isEmpty()) {
+      throw new RoostException(
+          ErrorCode.INTERNAL,
+          """
+          %s is gone, but the trash keeps %s, which may be from there: it was removed before the \
+          upgrade, and its folder has since been moved or removed. Purge it by that path, or \
+          restore it. Then repeat this command\
+          """
+              .formatted(path, doubtful));
+    }
     if (!changed) {
       throw new RoostException(
           ErrorCode.NOT_FOUND, path + " does not exist, and is not in the trash");

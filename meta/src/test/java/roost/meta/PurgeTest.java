@@ -117,6 +117,24 @@ class PurgeTest {
   }
 
   @Test
+  void anEarlierReleasesRemovalIsReportedOnceItsFolderCannotBeTold() throws IOException {
+    log.format = 3;
+    log.put("/in/b7/withdrawn", "/in/stays");
+    discard("/in/stays", "/in/b7/withdrawn");
+    log.format = MetaState.FORMAT;
+    assertThat(doubtOfPurging("/other")).isEmpty();
+
+    log.run(move("/in/b7", "/cohort/7"));
+    assertThat(doubtOfPurging("/cohort/7")).isEqualTo("/in/b7/withdrawn");
+    log.put("/in/b7/namesake");
+    assertThat(doubtOfPurging("/cohort/7")).isEqualTo("/in/b7/withdrawn");
+
+    assertThat(doubtOfPurging("/in/b7/withdrawn")).isEmpty();
+    assertThat(doubtOfPurging("/cohort/7")).isEmpty();
+    assertThat(inTrash()).containsExactly("/in/stays");
+  }
+
+  @Test
   void anothersRemovalStaysAndIsReported() throws IOException {
     log.run(by("bob", createFiles(log.file("/x", 1))));
     discard("/x");
@@ -190,6 +208,10 @@ class PurgeTest {
     for (String path : paths) {
       log.run(by("admin", toTrash(path)));
     }
+  }
+
+  private String doubtOfPurging(String path) throws RoostException {
+    return log.run(purge(path)).getPurged().getDoubtful();
   }
 
   private List<String> inTrash() throws RoostException {

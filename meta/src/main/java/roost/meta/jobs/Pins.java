@@ -101,7 +101,7 @@ public final class Pins {
       names.requirePurgeable(path, path, recursive);
     }
     TrashSearch found = TrashSearch.of(store, path, recursive, request.getFromId());
-    Purged.Builder purged = Purged.newBuilder();
+    Purged.Builder purged = Purged.newBuilder().setDoubtful(found.doubtful());
     try {
       for (RemovedPart part : found.parts()) {
         trash.requirePurgeable(part, recursive);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import roost.consensus.View;
+import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
 import roost.wire.RoostException;
 import roost.wire.proto.RemovedPart;
@@ -12,9 +13,10 @@ import roost.wire.proto.RemovedPart;
 /**
  * One log entry's share of the search for what a purge of a path takes from the trash.
  *
+ * @param doubtful the path of an earlier release's removal that may be from there too, or empty
  * @param nextId where the search goes on, or 0 if it has seen all
  */
-public record TrashSearch(List<RemovedPart> parts, long nextId) {
+public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId) {
   /** In look-ups. It covers a trash of thousands of removals. */
   private static final int MOST_WORK = 50_000;
 
@@ -28,23 +30,47 @@ public record TrashSearch(List<RemovedPart> parts, long nextId) {
     Tree tree = Tree.current(view, Trash.FOLDER);
     Lineage lineage = new Lineage(view, path);
     List<RemovedPart> parts = new ArrayList<>();
+    String doubtful = "";
     long work = 0;
     try (Children all = tree.children(Trash.FOLDER, Trash.name(fromId).getBytes(UTF_8))) {
       for (Children.Child child = all.next(); child != null; child = all.next()) {
         long id = Trash.id(child.name);
         if (work + lineage.foldersSeen() > MOST_WORK) {
-          return new TrashSearch(parts, id);
+          return new TrashSearch(parts, doubtful, id);
         }
         Removal removal = child.link.parse().getRemoval();
         work += 1 + removal.getPath().length() / PATH_CHARS_PER_LOOK_UP;
+        FilePath was = FilePath.parse(removal.getPath());
+        boolean mayMatch = recursive || path.names().contains(was.name());
+        if (doubtful.isEmpty() && !removal.hasFolder() && mayMatch && !was.isAtOrBelow(path)) {
+          work += was.names().size();
+          doubtful = hasStayedSince(view, was.parent(), id) ? "" : removal.getPath();
+        }
         for (FilePath part : lineage.partsOf(removal, recursive)) {
           work += (long) WORK_PER_NAME * part.names().size();
-          if (tree.find(Trash.place(id, FilePath.parse(removal.getPath()), part)) != null) {
+          if (tree.find(Trash.place(id, was, part)) != null) {
             parts.add(RemovedPart.newBuilder().setId(id).setPath(part.toString()).build());
           }
         }
       }
     }
-    return new TrashSearch(parts, 0);
+    return new TrashSearch(parts, doubtful, 0);
+  }
+
+  /**
+   * Earlier releases kept only a removal's path. That tells its folder only while each name on the
+   * way is older than the removal. Otherwise the folder may be anywhere now.
+   */
+  private static boolean hasStayedSince(View view, FilePath folder, long index) {
+    Tree tree = Tree.current(view);
+    long parent = Tree.ROOT;
+    for (String name : folder.names()) {
+      Link link = tree.storedChild(parent, name);
+      if (link == null || link.getBorn() > index) {
+        return false;
+      }
+      parent = link.getFolder();
+    }
+    return true;
   }
 }

@@ -1,0 +1,15 @@
+# After the upgrade, a purge of a moved folder left the old release's removals
+
+Found by an independent model tester (`operator3`: `purge-misses-old-trash`).
+
+**How it showed.** Under `939f4c9` a file was removed and its folder moved. After the upgrade `rm -r --purge` of the folder exited 0, and `restore` brought the file back.
+
+**Cause.** Format 3 keeps only a removal's path, not its folder.
+
+**Fix.** The path still tells the folder if every name on it is older than the removal. Otherwise nothing stored does, so the purge does the rest, names the removal and exits 1.
+
+**Rejected.** Purging all such removals would destroy other folders' files. Folder ids don't tell a folder's age, so they can't rule a folder out.
+
+**Test.** `PurgeTest.anEarlierReleasesRemovalIsReportedOnceItsFolderCannotBeTold`.
+
+**Cost.** For up to a day after the upgrade, unrelated recursive purges exit 1 too, until those removals are purged or restored.
