@@ -39,8 +39,24 @@ class MountPointsTest {
     assertThat(cluster.leader.workers().getWorkersList()).hasSize(4);
   }
 
+  @Test
+  void aBareMountPointIsRefusedBesideADiskThatHasJoined() throws IOException {
+    RegisterWorker.Builder request =
+        RegisterWorker.newBuilder()
+            .setClusterId(MetaState.cluster(cluster.log.store).getId())
+            .putMounts("/other/roost", "/other")
+            .putMounts("/data/roost", "/")
+            .addNewFolders("/data/roost");
+    assertRefused(ErrorCode.INVALID, "Nothing is mounted", () -> register(request));
+
+    register(request.putMounts("/data/roost", "/data"));
+  }
+
   private void register(String folder, String mount) throws RoostException {
-    RegisterWorker.Builder request = RegisterWorker.newBuilder().putMounts(folder, mount);
+    register(RegisterWorker.newBuilder().putMounts(folder, mount));
+  }
+
+  private void register(RegisterWorker.Builder request) throws RoostException {
     request.getWorkerBuilder().setName("w").setRack("r1").setMachine("w").setAddress("w");
     cluster.log.run(Command.newBuilder().setRegisterWorker(request));
   }

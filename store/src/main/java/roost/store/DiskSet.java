@@ -95,6 +95,9 @@ public final class DiskSet implements Closeable {
   RegisterWorker.Builder registration() {
     RegisterWorker.Builder request = RegisterWorker.newBuilder().setClusterId(clusterId());
     mounts.forEach((folder, mount) -> request.putMounts(folder.toString(), mount));
+    claims.stream()
+        .filter(claim -> claim.identity().clusterId().isEmpty())
+        .forEach(claim -> request.addNewFolders(claim.root().toString()));
     return request;
   }
 

@@ -3,6 +3,7 @@ package roost.meta.blocks;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
@@ -40,9 +41,7 @@ public final class Registrations {
     WorkerRecord before =
         Objects.requireNonNullElse(
             topology.findWorker(worker.getName()), WorkerRecord.getDefaultInstance());
-    if (request.getClusterId().isEmpty()) {
-      requireMounted(request, topology.mountsOf(worker.getName()));
-    }
+    requireMounted(request, topology.mountsOf(worker.getName()));
     groups.update(
         before.toBuilder()
             .clearMounts()
@@ -60,10 +59,14 @@ public final class Registrations {
         .build();
   }
 
-  /** A worker whose folders all look new can't itself tell new disks from bare mount points. */
+  /** A worker can't tell a new disk from a bare mount point that its other disks never saw used. */
   private static void requireMounted(RegisterWorker request, Map<String, String> before)
       throws RoostException {
-    for (String folder : new TreeSet<>(request.getMountsMap().keySet())) {
+    Set<String> unjoined = new TreeSet<>(request.getMountsMap().keySet());
+    if (!request.getClusterId().isEmpty()) {
+      unjoined.retainAll(request.getNewFoldersList());
+    }
+    for (String folder : unjoined) {
       String old = before.getOrDefault(folder, "/");
       if (!old.equals("/") && !(request.getMountsOrThrow(folder) + "/").startsWith(old + "/")) {
         throw new RoostException(
