@@ -10,6 +10,7 @@ import static roost.wire.proto.ErrorCode.UNAVAILABLE;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import roost.meta.blocks.Drains;
 import roost.meta.liveness.Forgetting;
 import roost.meta.stored.GroupRecord;
 import roost.wire.proto.Drain;
@@ -17,6 +18,7 @@ import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Upkeep;
+import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
 
 /** Taking workers out of a cluster, for a moment or for good. */
@@ -51,6 +53,18 @@ class DrainTest {
 
     assertThat(rack).allMatch(name -> drain(cluster, name).getDone());
     assertThat(rack).allMatch(name -> cluster.groupsOf(name).isEmpty());
+  }
+
+  @Test
+  void noLiveWorkerIsLetGoBetweenLostChangesAndTheResume() {
+    WorkerList.Builder workers = WorkerList.newBuilder();
+    workers.addWorkersBuilder().getDrainBuilder().setDone(true);
+    workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
+
+    Drain drain = Drains.heldUpBy(Long.MAX_VALUE, workers.build()).getWorkers(0).getDrain();
+
+    assertThat(drain.getDone()).isFalse();
+    assertThat(drain.getBlocker()).contains("meta resume");
   }
 
   @Test

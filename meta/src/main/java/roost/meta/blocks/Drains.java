@@ -40,20 +40,27 @@ public final class Drains {
 
   /**
    * A job that began before a drain may keep map output and reducers on the worker, so the drain is
-   * not done until that job ends. Later jobs never use the worker.
+   * not done until that job ends. Later jobs never use the worker. Nor is it done before a resume,
+   * since the worker may hold copies that the log has lost track of.
    */
   public static WorkerList heldUpBy(long oldestJob, WorkerList workers) {
     WorkerList.Builder list = workers.toBuilder();
     for (WorkerState.Builder state : list.getWorkersBuilderList()) {
       Drain drain = state.getDrain();
-      if (drain.getDone() && oldestJob < drain.getSince() && !state.getWorker().getSilent()) {
-        state
-            .getDrainBuilder()
-            .setDone(false)
-            .setBlocker("job " + oldestJob + " began before the drain, and may have work here");
+      if (!drain.getDone() || state.getWorker().getSilent()) {
+        continue;
+      }
+      if (!workers.getDeletionObstacle().isEmpty()) {
+        holdUp(state, "it may have the only copies of moved data. Run `roost meta resume`");
+      } else if (oldestJob < drain.getSince()) {
+        holdUp(state, "job " + oldestJob + " began before the drain, and may have work here");
       }
     }
     return list.build();
+  }
+
+  private static void holdUp(WorkerState.Builder worker, String blocker) {
+    worker.getDrainBuilder().setDone(false).setBlocker(blocker);
   }
 
   private static void adjust(GroupRecord group, String worker, boolean draining, Groups groups) {

@@ -27,6 +27,9 @@ public final class GroupPlanner {
   /** Changes arrive through heartbeats, so this is only a safety net. */
   static final Duration QUIET_PERIOD = Duration.ofMinutes(30);
 
+  /** No heartbeat tells a former member that a hold on deletion has ended. */
+  static final Duration WHILE_HELD = Duration.ofSeconds(20);
+
   /** In place of an offset: every range of the block is suspect. */
   static final long ANYWHERE = -1;
 
@@ -103,7 +106,8 @@ public final class GroupPlanner {
             punches.add(new Punch(block, due));
           }
         });
-    long lookAgainAt = now + QUIET_PERIOD.toNanos();
+    boolean held = !member && !sightings.isEmpty() && delay > QUIET_PERIOD.toNanos();
+    long lookAgainAt = now + (held ? WHILE_HELD : QUIET_PERIOD).toNanos();
     for (Sighting sighting : sightings.values()) {
       lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
     }

@@ -3,6 +3,7 @@ package roost.store.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,12 @@ class GroupPlannerTest {
     manifest.setEpoch(4);
     assertThat(plan(DELAY).deletes()).isEmpty();
     assertThat(plan(2 * DELAY).deletes()).containsExactly(BLOCK);
+  }
+
+  @Test
+  void aFormerMemberSoonLearnsThatDeletionHasResumed() throws RoostException {
+    manifest.setLocation(heldBy("other")).setDeleteDelayMillis(Duration.ofDays(365).toMillis());
+    assertThat(plan(0).lookAgainAt()).isEqualTo(GroupPlanner.WHILE_HELD.toNanos());
   }
 
   @Test
