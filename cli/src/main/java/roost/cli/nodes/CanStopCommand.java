@@ -16,8 +16,10 @@ import roost.wire.Census;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerNames;
 
 /** {@code roost can-stop}. */
@@ -79,6 +81,10 @@ public final class CanStopCommand implements Callable<Integer> {
     List<String> reasons = new ArrayList<>();
     try {
       reasons.addAll(meta.call(MetaMethods.CAN_STOP, workers.build()).getReasonsList());
+      if (reasons.isEmpty()) {
+        WorkerList all = meta.call(MetaMethods.WORKERS, Empty.getDefaultInstance());
+        reasons.addAll(Knocks.unanswered(all, nodes, meta.rpc()));
+      }
     } catch (RoostException e) {
       if (e.code() != ErrorCode.UNAVAILABLE) {
         throw e;

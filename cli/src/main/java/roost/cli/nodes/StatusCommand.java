@@ -18,7 +18,6 @@ import roost.cli.Terminal;
 import roost.client.ClientConfig;
 import roost.web.WebAddresses;
 import roost.wire.Census;
-import roost.wire.proto.Drain;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerList;
@@ -117,27 +116,41 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static Row workerRow(WorkerState worker) {
     WorkerInfo info = worker.getWorker();
-    if (worker.hasDrain()) {
-      Drain drain = worker.getDrain();
-      String state = drain.getDone() ? DRAINED : info.getSilent() ? SILENT : DRAINING;
-      String remark = DrainCommand.describe(drain);
-      return new Row(info.getName(), info.getRack(), info.getAddress(), state, remark);
+    return new Row(
+        info.getName(), info.getRack(), info.getAddress(), stateOf(worker), remarkOn(worker));
+  }
+
+  static String stateOf(WorkerState worker) {
+    if (worker.getDrain().getDone()) {
+      return DRAINED;
     }
-    if (info.getSilent()) {
-      String remark = "if it is gone for good: roost drain " + info.getName();
-      return new Row(info.getName(), info.getRack(), info.getAddress(), SILENT, remark);
+    if (worker.getWorker().getSilent()) {
+      return SILENT;
     }
     if (worker.getHung()) {
-      return new Row(
-          info.getName(), info.getRack(), info.getAddress(), HUNG, "a disk does not answer");
+      return HUNG;
     }
-    String space =
-        "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
-            + (worker.getUnsteady() ? "; keeps coming and going" : "")
-            + (info.getCutOff() ? "; cut off from other workers" : "")
-            + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());
-    String state = info.getCutOff() ? CUT_OFF : worker.getCaughtUp() ? READY : CATCHING_UP;
-    return new Row(info.getName(), info.getRack(), info.getAddress(), state, space);
+    if (worker.getWorker().getCutOff()) {
+      return CUT_OFF;
+    }
+    return worker.hasDrain() ? DRAINING : worker.getCaughtUp() ? READY : CATCHING_UP;
+  }
+
+  private static String remarkOn(WorkerState worker) {
+    WorkerInfo info = worker.getWorker();
+    if (worker.hasDrain()) {
+      return DrainCommand.describe(worker.getDrain());
+    }
+    if (info.getSilent()) {
+      return "if it is gone for good: roost drain " + info.getName();
+    }
+    if (worker.getHung()) {
+      return "a disk does not answer";
+    }
+    return "%,d MiB free".formatted(worker.getFreeBytes() >> 20)
+        + (worker.getUnsteady() ? "; keeps coming and going" : "")
+        + (info.getCutOff() ? "; cut off from other workers" : "")
+        + worker.getLostDisksList().stream().map(disk -> "; lost " + disk).collect(joining());
   }
 
   private static JsonObject json(Row row) {
