@@ -34,6 +34,18 @@ class CutsTest {
   }
 
   @Test
+  void aClosedPortIsFoundThoughNobodyHasAReasonToCallIt() throws RoostException {
+    TestCluster cluster = new TestCluster(5, 6, 1);
+    cluster.write("r2w2");
+    cluster.run(20);
+    cluster.cut = (_, to) -> to.equals("r2w2");
+    cluster.run(8);
+
+    assertThat(cluster.leader.cutOff()).containsExactly("r2w2");
+    assertThat(cluster.isHealthy()).isFalse();
+  }
+
+  @Test
   void jobsDoWithoutAHungWorkerUnlessMostAreHung() throws RoostException {
     TestCluster cluster = new TestCluster(3, 3, 1);
     cluster.workers.get("r2w2").hung = true;

@@ -17,6 +17,7 @@ import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Forgetting;
 import roost.meta.liveness.Leases;
+import roost.meta.liveness.LinkChecks;
 import roost.meta.liveness.OpenWrites;
 import roost.meta.liveness.Roster;
 import roost.meta.liveness.Roster.Status;
@@ -52,9 +53,6 @@ public final class Controller {
   /** A heartbeat's period and some slack. After it, placement makes do with those who reported. */
   private static final long GATHER_MILLIS = 1500;
 
-  /** For each report while any link is lost, so that the whole cut is known within seconds. */
-  private static final int LINKS_TO_CHECK = 2;
-
   /** For workers to learn of garbage, and to report their space once it is freed. */
   private static final Duration TIME_TO_RECONCILE = Duration.ofSeconds(30);
 
@@ -64,9 +62,9 @@ public final class Controller {
   private final Topology topology;
   private final Settings settings;
   private final LongSupplier monotonicMillis;
-  private final RandomGenerator random;
   private final Roster roster;
   private final Copies copies;
+  private final LinkChecks links;
   private final Leases leases;
   private final OpenWrites writes;
   private final CommitCheck commits;
@@ -78,11 +76,11 @@ public final class Controller {
     this.topology = topology;
     this.settings = settings;
     this.monotonicMillis = monotonicMillis;
-    this.random = random;
     roster =
         new Roster(
             topology, 2 * settings.blockSize, settings.repairDelay, monotonicMillis.getAsLong());
     copies = new Copies(topology, roster);
+    links = new LinkChecks(topology, roster, random);
     leases = new Leases(topology, settings.deleteDelay);
     writes = new OpenWrites(topology, roster, leases.length());
     commits = new CommitCheck(topology, roster);
@@ -111,15 +109,7 @@ public final class Controller {
     beat.getOpenBlocksList().stream()
         .filter(block -> commits.refuses(block) || leadsAcrossACut(block))
         .forEach(reply::addSealedBlocks);
-    if (!roster.cutOff().isEmpty()) {
-      List<WorkerInfo> all = List.copyOf(topology.workers());
-      random
-          .ints(LINKS_TO_CHECK, 0, all.size())
-          .mapToObj(all::get)
-          .filter(other -> !other.getName().equals(beat.getWorker()))
-          .forEach(other -> reply.addToCheck(other.getAddress()));
-    }
-    return reply.build();
+    return reply.addAllToCheck(links.next(beat.getWorker())).build();
   }
 
   /** Its head should lend it no more, as if it were sealed. */
