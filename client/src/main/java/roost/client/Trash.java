@@ -118,8 +118,8 @@ public final class Trash {
           ErrorCode.INTERNAL,
           """
           %s is gone, but the trash keeps %s, which may be from there: it was removed before the \
-          upgrade, and its folder has since been moved or removed. Purge it by that path, or \
-          restore it. Then repeat this command\
+          upgrade, and its folder has since been moved or removed. If so, purge it by that path. \
+          Check the other removals of that time too, with `roost trash`\
           """
               .formatted(path, doubtful));
     }

@@ -119,18 +119,21 @@ class PurgeTest {
   @Test
   void anEarlierReleasesRemovalIsReportedOnceItsFolderCannotBeTold() throws IOException {
     log.format = 3;
-    log.put("/in/b7/withdrawn", "/in/stays");
+    log.put("/in/stays", "/old/sub/a", "/in/b7/withdrawn", "/in/b8/a", "/in/b9/a");
     discard("/in/stays", "/in/b7/withdrawn");
-    log.format = MetaState.FORMAT;
-    assertThat(doubtOfPurging("/other")).isEmpty();
-
     log.run(move("/in/b7", "/cohort/7"));
-    assertThat(doubtOfPurging("/cohort/7")).isEqualTo("/in/b7/withdrawn");
-    log.put("/in/b7/namesake");
-    assertThat(doubtOfPurging("/cohort/7")).isEqualTo("/in/b7/withdrawn");
+    log.format = MetaState.FORMAT;
+    log.put("/new/sub/a", "/in/b7/namesake");
+    log.run(move("/in/b8", "/deep/down/8"));
+    log.run(move("/in/b9", "/removed/9"));
+    discard("/removed");
 
-    assertThat(doubtOfPurging("/in/b7/withdrawn")).isEmpty();
-    assertThat(doubtOfPurging("/cohort/7")).isEmpty();
+    assertThat(doubtOfPurging("/old") + doubtOfPurging("/new")).isEmpty();
+    for (String path : List.of("/cohort/7/withdrawn", "/deep", "/removed")) {
+      assertThat(doubtOfPurging(path)).as(path).isEqualTo("/in/b7/withdrawn");
+    }
+
+    assertThat(doubtOfPurging("/in/b7/withdrawn") + doubtOfPurging("/cohort/7")).isEmpty();
     assertThat(inTrash()).containsExactly("/in/stays");
   }
 

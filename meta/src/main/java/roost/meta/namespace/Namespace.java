@@ -188,6 +188,9 @@ public final class Namespace {
   public long newHiddenFolder() {
     byte[] last = store.get(Table.FOLDER_IDS.key());
     long id = 1 + (last == null ? Tree.ROOT : ByteBuffer.wrap(last).getLong());
+    if (!actor.legacy()) {
+      OldFolders.endAt(store, id - 1);
+    }
     store.put(Table.FOLDER_IDS.key(), ByteBuffer.allocate(Long.BYTES).putLong(id).array());
     return id;
   }

@@ -31,6 +31,8 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
     Lineage lineage = new Lineage(view, path);
     List<RemovedPart> parts = new ArrayList<>();
     String doubtful = "";
+    OldFolders stray = null;
+    List<Link> relatedFolders = new ArrayList<>();
     long work = 0;
     try (Children all = tree.children(Trash.FOLDER, Trash.name(fromId).getBytes(UTF_8))) {
       for (Children.Child child = all.next(); child != null; child = all.next()) {
@@ -38,15 +40,24 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
         if (work + lineage.foldersSeen() > MOST_WORK) {
           return new TrashSearch(parts, doubtful, id);
         }
-        Removal removal = child.link.parse().getRemoval();
+        Link link = child.link.parse();
+        Removal removal = link.getRemoval();
         work += 1 + removal.getPath().length() / PATH_CHARS_PER_LOOK_UP;
         FilePath was = FilePath.parse(removal.getPath());
         boolean mayMatch = recursive || path.names().contains(was.name());
-        if (doubtful.isEmpty() && !removal.hasFolder() && mayMatch && !was.isAtOrBelow(path)) {
+        if (stray == null && !removal.hasFolder() && mayMatch && !was.isAtOrBelow(path)) {
           work += was.names().size();
-          doubtful = hasStayedSince(view, was.parent(), id) ? "" : removal.getPath();
+          OldFolders folders = new OldFolders(view, id);
+          if (!folders.hasStayed(was.parent())) {
+            stray = folders;
+            doubtful = removal.getPath();
+          }
         }
-        for (FilePath part : lineage.partsOf(removal, recursive)) {
+        List<FilePath> meant = lineage.partsOf(removal, recursive);
+        if (stray != null && link.hasFolder() && !meant.isEmpty()) {
+          relatedFolders.add(link);
+        }
+        for (FilePath part : meant) {
           work += (long) WORK_PER_NAME * part.names().size();
           if (tree.find(Trash.place(id, was, part)) != null) {
             parts.add(RemovedPart.newBuilder().setId(id).setPath(part.toString()).build());
@@ -54,23 +65,7 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
         }
       }
     }
-    return new TrashSearch(parts, doubtful, 0);
-  }
-
-  /**
-   * Earlier releases kept only a removal's path. That tells its folder only while each name on the
-   * way is older than the removal. Otherwise the folder may be anywhere now.
-   */
-  private static boolean hasStayedSince(View view, FilePath folder, long index) {
-    Tree tree = Tree.current(view);
-    long parent = Tree.ROOT;
-    for (String name : folder.names()) {
-      Link link = tree.storedChild(parent, name);
-      if (link == null || link.getBorn() > index) {
-        return false;
-      }
-      parent = link.getFolder();
-    }
-    return true;
+    boolean cleared = stray == null || (fromId == 0 && !stray.mayHaveComeTo(path, relatedFolders));
+    return new TrashSearch(parts, cleared ? "" : doubtful, 0);
   }
 }
