@@ -146,6 +146,24 @@ class RelocationTest {
         .containsExactlyInAnyOrderElementsOf(group.getHoldersList());
   }
 
+  @Test
+  void soDoHoldersThatWereEmptyWhenAskedSinceWritesGoOn() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    Relocate.Builder relocate = Relocate.newBuilder().setResume(true);
+    for (String worker : cluster.workers.keySet()) {
+      relocate.addInventories(
+          group.getHoldersList().contains(worker)
+              ? Inventory.newBuilder().setWorker(worker)
+              : hasBlock(worker, group, 1, 10));
+    }
+
+    resumeAfterLostChanges(cluster, relocate);
+
+    assertThat(cluster.group(group.getId()).getStandbysList())
+        .containsExactlyInAnyOrderElementsOf(group.getHoldersList());
+  }
+
   private static void resumeAfterLostChanges(TestCluster cluster, Relocate.Builder relocate)
       throws RoostException {
     CopyRanking.rank(relocate);

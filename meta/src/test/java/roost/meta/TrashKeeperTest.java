@@ -22,6 +22,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.Purge;
+import roost.wire.proto.Relocate;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Upkeep;
 
@@ -33,6 +34,7 @@ class TrashKeeperTest {
   private final TestLog log = TestLog.withBlock();
   private TrashKeeper keeper = new TrashKeeper();
   private long inOfficeMillis;
+  private long recovery;
 
   TrashKeeperTest() throws IOException {}
 
@@ -85,6 +87,24 @@ class TrashKeeperTest {
     assertThat(forSpace(5000, true, freed)).containsExactly("/c", "/d");
     assertThat(forSpace(5000, true, 2 * freed)).isEmpty();
     assertThat(keeper.isTaking() || keeper.isFreeing(2 * freed)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nothingIsTakenOrAwaitedWhileWorkersDeleteNothing(boolean recovered) throws IOException {
+    discard("/a", "/b");
+    assertThat(outlook(50, 0)).isEqualTo(Room.Trash.GIVING);
+    recovery = recovered ? 7 : 0;
+    log.upkeep(Upkeep.newBuilder().setChangesLost(!recovered));
+
+    assertThat(outlook(50, 1)).isEqualTo(Room.Trash.NOTHING);
+    assertThat(forSpace(50, true, DAY)).isEmpty();
+
+    log.run(
+        Command.newBuilder()
+            .setRecovery(recovery)
+            .setRelocate(Relocate.newBuilder().setResume(true)));
+    assertThat(forSpace(50, true, DAY + 1)).containsExactly("/b");
   }
 
   @Test
@@ -241,7 +261,8 @@ class TrashKeeperTest {
 
   private List<String> forSpace(long lacking, boolean writing, long millis) throws RoostException {
     return run(
-        keeper.forSpace(log.store, new Shortage(lacking, false, TIME_TO_FREE), writing, millis));
+        keeper.forSpace(
+            log.store, new Shortage(lacking, false, TIME_TO_FREE), writing, recovery, millis));
   }
 
   private List<String> run(Purge purge) throws RoostException {

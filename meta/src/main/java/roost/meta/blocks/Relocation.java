@@ -3,6 +3,7 @@ package roost.meta.blocks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +51,10 @@ public final class Relocation {
   public void apply(Relocate relocate, boolean frozen, long stampMillis) {
     int gap = LEAST_ID_GAP + Math.floorMod(stampMillis, LEAST_ID_GAP);
     Map<Integer, Map<String, StoredGroup>> copies = new HashMap<>();
+    Set<String> answered = new HashSet<>();
     int lastGroup = topology.lastGroupId();
     for (Inventory inventory : relocate.getInventoriesList()) {
+      answered.add(inventory.getWorker());
       for (StoredGroup copy : inventory.getGroupsList()) {
         lastGroup = Math.max(lastGroup, copy.getGroup());
         if (topology.findWorker(inventory.getWorker()) != null) {
@@ -71,7 +74,9 @@ public final class Relocation {
           stays ? known.getHoldersList() : bestHolders(known.getHoldersList(), found);
       // The entries of earlier releases have no horizon, and made no standbys.
       List<String> standbys =
-          relocate.getBlockHorizon() == 0 ? List.of() : standbys(known, holders, found, relocate);
+          relocate.getBlockHorizon() == 0
+              ? List.of()
+              : standbys(known, holders, found, frozen ? answered : Set.of());
       if (relocate.getResume()
           || !holders.equals(known.getHoldersList())
           || !standbys.equals(known.getStandbysList())) {
@@ -90,11 +95,18 @@ public final class Relocation {
     }
   }
 
-  /** The other workers that have live bytes, and the group's own that could not be asked. */
+  /**
+   * The other workers that have live bytes, and the group's own that may have.
+   *
+   * @param current those that can have got nothing since their inventories
+   */
   private static List<String> standbys(
-      GroupRecord group, List<String> holders, Map<String, StoredGroup> found, Relocate relocate) {
+      GroupRecord group,
+      List<String> holders,
+      Map<String, StoredGroup> found,
+      Set<String> current) {
     Set<String> standbys = new TreeSet<>(Topology.members(group));
-    relocate.getInventoriesList().forEach(inventory -> standbys.remove(inventory.getWorker()));
+    standbys.removeAll(current);
     found.keySet().stream()
         .filter(name -> copyOn(name, found).getBytes() > 0)
         .forEach(standbys::add);

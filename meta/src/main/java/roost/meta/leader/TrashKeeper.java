@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import roost.consensus.View;
+import roost.meta.Restoration;
 import roost.meta.jobs.JobRecords;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.TrashGiving;
@@ -75,9 +76,18 @@ public final class TrashKeeper {
    * The next to purge for space. Call it again while {@link #isTaking}.
    *
    * @param writing whether a write has asked for space since the last call
+   * @param recovery the mark of the log's last one, or 0
    */
-  public Purge forSpace(View view, Shortage shortage, boolean writing, long monotonicMillis)
+  public Purge forSpace(
+      View view, Shortage shortage, boolean writing, long recovery, long monotonicMillis)
       throws RoostException {
+    if (Restoration.mayHaveLostChanges(view, recovery)) {
+      // The workers delete nothing, so no purge returns space, and none is worth waiting for.
+      bytesToTake = 0;
+      freedByMillis = monotonicMillis;
+      spentUntilMillis = monotonicMillis + SPENT_MILLIS;
+      return Purge.getDefaultInstance();
+    }
     if (!begun && TrashGiving.isSet(view)) {
       freedByMillis = monotonicMillis + shortage.timeToFree().toMillis();
     }

@@ -92,7 +92,7 @@ final class LeaderService {
         }
         // A leader that is cut off hears no workers, and must not speak for the cluster.
         leadership.confirm();
-        return refusal(e);
+        return refusal(withHold(e));
       }
     }
     if (command.hasSubmitJob()) {
@@ -108,6 +108,17 @@ final class LeaderService {
       complete.getRelocateBuilder().setBlockHorizon(floor.getLeast().getBlock());
     }
     return inTurn(current, complete.setFloor(floor), bulkOf(command));
+  }
+
+  /** Tells a writer that lacks space why none returns. */
+  private RoostException withHold(RoostException refused) throws RoostException {
+    try (View.Snapshot snapshot = log.readLocal()) {
+      return refused.code() == ErrorCode.NO_SPACE
+              && Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())
+          ? new RoostException(
+              refused.code(), refused.getMessage() + ". " + Restoration.WHY_NOTHING_IS_DELETED)
+          : refused;
+    }
   }
 
   private static int bulkOf(Command command) {

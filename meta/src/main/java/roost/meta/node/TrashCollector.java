@@ -42,7 +42,13 @@ final class TrashCollector {
         return false;
       }
       expired = keeper.expired(snapshot);
-      forSpace = keeper.forSpace(snapshot, shortage, writing.getAndSet(false), monotonicMillis);
+      forSpace =
+          keeper.forSpace(
+              snapshot,
+              shortage,
+              writing.getAndSet(false),
+              proposer.log().lastRecovery(),
+              monotonicMillis);
       handover = keeper.handover(snapshot, monotonicMillis);
     }
     if (handover.isPresent()) {
