@@ -22,7 +22,7 @@ A full disk may refuse the folder. The runner then writes into the cover, which 
 
 The files hold only times and counts, so damage costs time or the worker's process, and no result. A job can do as much by filling the memory.
 
-**Tests.** `SecurityTest.aJobReachesNoOtherRunnersFolder`, `aJobsTemporaryFoldersAreItsRunnersOwn` and `whateverATaskLeavesBesideItsFolderGoesWithTheJob`; `RunnerProcessesTest`, `RunnerPoolTest`.
+**Tests.** `SecurityTest.aJobReachesNoOtherRunnersFolder`, `aJobsTemporaryFoldersAreItsRunnersOwnAndGoWithIt` and `whateverATaskLeavesBesideItsFolderGoesWithTheJob`; `RunnerProcessesTest`, `RunnerPoolTest`.
 `aJobCannotWriteToTheDisksBudget` is marked as a known bug.
 
 **Cost.** A few more mounts at a runner's start. A job no longer sees the machine's temporary folders.

@@ -323,13 +323,19 @@ class SecurityTest {
   }
 
   @Test
-  void aJobsTemporaryFoldersAreItsRunnersOwn() {
+  @Timeout(120)
+  void aJobsTemporaryFoldersAreItsRunnersOwnAndGoWithIt() throws InterruptedException {
     String name = scratch.getFileName() + "-planted";
+    String script = "touch {/tmp,/var/tmp,/dev/shm}/%s && find \"$(cd ../../..; pwd)\" -name %s";
 
-    assertThat(job("touch {/tmp,/var/tmp,/dev/shm}/" + name + " && echo made")).isEqualTo("made\n");
+    List<Path> left = job(script.formatted(name, name)).lines().map(Path::of).toList();
 
     for (String folder : List.of("/tmp", "/var/tmp", "/dev/shm")) {
       assertThat(Path.of(folder, name)).doesNotExist();
+    }
+    assertThat(left).as("one in each folder that lies on the worker's disk").hasSize(2);
+    while (left.stream().anyMatch(Files::exists)) {
+      Thread.sleep(100);
     }
   }
 

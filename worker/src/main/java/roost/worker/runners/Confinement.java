@@ -34,7 +34,8 @@ public record Confinement(
 
   private static final int LOOK_UP_SECONDS = 5;
   private static final String SHARED_MEMORY = "/dev/shm";
-  private static final List<String> TEMPORARY = List.of("/tmp", "/var/tmp", SHARED_MEMORY);
+  private static final List<String> TEMPORARY =
+      Stream.concat(RunnerFolders.TEMPORARY.stream(), Stream.of(SHARED_MEMORY)).toList();
 
   /** A cover that takes a few writes, so that a runner with no folder there meets a full disk. */
   private static final String NEARLY_FULL = "size=64k";
@@ -123,17 +124,33 @@ public record Confinement(
 
   private void replaceTemporaryFolders(Map<Path, String> rules, WorkerFolder worker, List<Path> own)
       throws IOException {
-    Path onDisk = own.isEmpty() ? null : Room.inTurn(own, own.hashCode()).resolve("tmp");
-    String rule = onDisk != null && onDisk.toFile().mkdir() ? "from=" + real(onDisk) : NEARLY_FULL;
-    for (String folder : TEMPORARY) {
-      rules.put(real(Path.of(folder)), folder.equals(SHARED_MEMORY) ? "size=50%" : rule);
+    rules.put(real(Path.of(SHARED_MEMORY)), "size=50%");
+    Path home = own.isEmpty() ? null : Room.inTurn(own, own.hashCode());
+    for (String folder : RunnerFolders.TEMPORARY) {
+      Path standIn = home == null ? null : RunnerFolders.standIn(home, folder);
+      rules.put(
+          real(Path.of(folder)),
+          standIn != null && standIn.toFile().mkdir() ? "from=" + real(standIn) : NEARLY_FULL);
     }
     for (Path given :
         Stream.concat(worker.disks().stream(), Stream.ofNullable(uplinkFile)).toList()) {
-      Path path = given.toAbsolutePath().normalize();
-      if (TEMPORARY.stream().anyMatch(path::startsWith) && !path.equals(real(path))) {
-        rules.put(path, "link=" + real(path));
+      restoreCoveredLinks(rules, given.toAbsolutePath());
+    }
+  }
+
+  /** Follows the path as the kernel does, since any link on the way may lie in a covered folder. */
+  private static void restoreCoveredLinks(Map<Path, String> rules, Path path) throws IOException {
+    Path reached = Path.of("/");
+    for (Path name : path) {
+      Path next = reached.resolve(name);
+      if (Files.isSymbolicLink(next) && Files.exists(next)) {
+        if (TEMPORARY.stream().anyMatch(reached::startsWith)) {
+          rules.put(next, "link=" + real(next));
+        } else {
+          restoreCoveredLinks(rules, reached.resolve(Files.readSymbolicLink(next)));
+        }
       }
+      reached = real(next);
     }
   }
 

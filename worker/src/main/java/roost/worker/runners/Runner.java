@@ -29,6 +29,11 @@ public interface Runner {
     return false;
   }
 
+  /** Whether its own temporary folders hold anything, which goes only when it does. */
+  default boolean holdsTemporaryFiles() {
+    return false;
+  }
+
   void send(RunnerOrder order);
 
   /** Ends it, with every process that it started. */

@@ -9,11 +9,14 @@ import org.slf4j.LoggerFactory;
 import roost.folders.Trees;
 
 /**
- * One runner's folders, one on each disk. The worker touches their insides only before the runner
+ * One runner's folders, one on each disk. The worker changes their insides only before the runner
  * starts and after it has gone, since a task could swap any part for a link.
  */
 final class RunnerFolders {
+  static final List<String> TEMPORARY = List.of("/tmp", "/var/tmp");
+
   private static final Logger LOG = LoggerFactory.getLogger(RunnerFolders.class);
+  private static final String JVMS_OWN = "hsperfdata_";
 
   private final List<Path> all;
   private volatile List<Path> lacking = List.of();
@@ -31,6 +34,18 @@ final class RunnerFolders {
 
   boolean canMakeMore() {
     return lacking.stream().anyMatch(RunnerFolders::make);
+  }
+
+  /** What a runner with this folder may see in place of one of the machine's temporary folders. */
+  static Path standIn(Path own, String temporary) {
+    return own.resolve("temporary" + temporary.replace('/', '-'));
+  }
+
+  boolean holdTemporaryFiles() {
+    return all.stream()
+        .flatMap(own -> TEMPORARY.stream().map(temporary -> standIn(own, temporary)))
+        .map(folder -> folder.toFile().list((_, name) -> !name.startsWith(JVMS_OWN)))
+        .anyMatch(names -> names != null && names.length > 0);
   }
 
   private static boolean make(Path folder) {

@@ -33,6 +33,7 @@ final class RunnerPool {
     int attempts;
     boolean exclusive;
     boolean outdated;
+    boolean outlivedAJob;
     int idleSeconds;
     int ageSeconds;
 
@@ -130,6 +131,7 @@ final class RunnerPool {
         (runner, use) -> {
           use.prepared.remove(job);
           if (use.jobs.remove(job) != null) {
+            use.outlivedAJob = true;
             runner.send(RunnerOrder.newBuilder().setForgetJob(job).build());
           }
         });
@@ -140,6 +142,7 @@ final class RunnerPool {
     runners.forEach(
         (runner, use) -> {
           use.idleSeconds += use.attempts == 0 ? 1 : 0;
+          use.outdated |= use.outlivedAJob && runner.holdsTemporaryFiles();
           if (++use.ageSeconds > START_SECONDS && !runner.attached()) {
             runner.kill();
           }

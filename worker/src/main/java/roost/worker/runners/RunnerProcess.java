@@ -57,6 +57,7 @@ final class RunnerProcess implements Runner {
   private volatile boolean measured;
   private volatile boolean heard;
   private volatile boolean missesADisk;
+  private volatile boolean holdsTemporaryFiles;
   private volatile byte[] tail = {};
 
   RunnerProcess(RunnerConfig config, RunnerFolders folders, long runnersBytes, Listener listener) {
@@ -91,6 +92,11 @@ final class RunnerProcess implements Runner {
   @Override
   public boolean missesADisk() {
     return missesADisk;
+  }
+
+  @Override
+  public boolean holdsTemporaryFiles() {
+    return holdsTemporaryFiles;
   }
 
   @Override
@@ -170,6 +176,7 @@ final class RunnerProcess implements Runner {
         !ending.isDone();
         LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos())) {
       missesADisk = folders.canMakeMore();
+      holdsTemporaryFiles = folders.holdTemporaryFiles();
       if (measured) {
         measured = false;
         programs = Footprint.of(runner).without(footprint);

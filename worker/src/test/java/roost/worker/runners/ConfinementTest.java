@@ -1,0 +1,27 @@
+package roost.worker.runners;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import roost.folders.WorkerFolder;
+
+class ConfinementTest {
+  @Test
+  void aLinkInATemporaryFolderIsRestoredWhereverThePathBegan(@TempDir Path temporary)
+      throws IOException {
+    Path disk = Files.createDirectory(temporary.resolve("disk")).toRealPath();
+    Path link = Files.createSymbolicLink(disk.resolveSibling("link"), disk);
+    WorkerFolder worker = new WorkerFolder(Path.of("/proc/self/root" + link));
+
+    List<String> line =
+        new Confinement(Confinement.Level.FULL, List.of(), List.of(), null)
+            .around(List.of("true"), worker, disk, List.of(), Runner.Code.AN_ANALYSTS);
+
+    assertThat(line).containsSequence("link=" + disk, link.toString());
+  }
+}
