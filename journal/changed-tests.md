@@ -124,7 +124,7 @@ Each was read, not run, by a model that had not written it, unless noted.
 | `SecurityTest`'s two cases of a task's credential now use that of a real job, and demand the reason of each refusal. The shuffle's `TestJob` names its job in a search, and one case of `KeptShuffleTest` tells the source of restarted workers' new addresses, as a scheduler does | Stricter, and as strict |
 
 ## Changes that came with the fixes for space
-A model that did not write the changes read them. Both are stricter.
+A model that did not write the changes read them. It found `job-too-big` stricter, `TrashKeeperTest` right for the new design, and `AttemptTest` looser.
 
 | Test | Change |
 |---|---|
@@ -157,9 +157,11 @@ Not yet checked.
 | Test | Change |
 |---|---|
 | `SecurityTest` | The known bug of a writable `tasks` folder is now a test that nothing written there arrives, and the daemon holds a socket, not a pipe in `/tmp`. `TaskAgentTest`'s case of a task's leftovers moved there and to `RunnerProcessesTest` |
+| `SecurityTest`'s case of temporary folders | It also demands one file in each of two folders, and that they go with the job |
+| `StreamJobTest` | The expected failure on a sleeping background process went, since the manual has always said that it is killed |
 
 ## Changes that came with standbys
-Not yet checked.
+A model that did not write the changes read them. The first is as strict. The second is stricter, but no longer leaves a recovered cluster without a resume.
 
 | Test | Change |
 |---|---|

@@ -9,4 +9,4 @@
 **Fix.** That rule is deleted. The fit goes on until a step is under a millionth of a standard error.
 The other two designs, 600065 and 600254, are no misses: their BETA doesn't move under a far stricter limit, and with random starts the test's oracle finds the first one's peak too. It didn't find the second's.
 
-**Test.** `RandomDesignsTest.firthsFitDoesNotStopWhereItsStepsOnlyShrinkForAWhile`. **Cost.** More rounds of Firth's fit in every case/control row.
+**Test.** `RandomDesignsTest.firthsFitDoesNotStopWhereItsStepsOnlyShrinkForAWhile`. **Cost.** More rounds of Firth's fit in every case/control row, not timed apart.

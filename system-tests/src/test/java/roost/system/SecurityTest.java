@@ -326,9 +326,11 @@ class SecurityTest {
   @Timeout(120)
   void aJobsTemporaryFoldersAreItsRunnersOwnAndGoWithIt() throws InterruptedException {
     String name = scratch.getFileName() + "-planted";
-    String script = "touch {/tmp,/var/tmp,/dev/shm}/%s && find \"$(cd ../../..; pwd)\" -name %s";
+    String script =
+        "touch {/tmp,/var/tmp,/dev/shm}/%s && find \"$(cd ../../..; pwd)\" -name %s"
+            .formatted(name, name);
 
-    List<Path> left = job(script.formatted(name, name)).lines().map(Path::of).toList();
+    List<Path> left = job(script).lines().map(Path::of).toList();
 
     for (String folder : List.of("/tmp", "/var/tmp", "/dev/shm")) {
       assertThat(Path.of(folder, name)).doesNotExist();
