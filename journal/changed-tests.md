@@ -128,7 +128,8 @@ A model that did not write the changes read them. It found `job-too-big` stricte
 
 | Test | Change |
 |---|---|
-| `AttemptTest.aFullDiskIsALackOfSpaceWhoeverMeetsIt` | The task's bytes now include the disk's free space, so it demands over 1,000, not exactly that. The exact count moved to `aFullLocalDiskIsALackOfSpace` |
+| `AttemptTest.aFullDiskIsALackOfSpaceWhoeverMeetsIt` | It demanded [a bug](bugs/full-tmp-empties-trash.md): that a write to `/dev/full` counts against a roomy work disk. `anotherDisksWordsCostATryThoughTheWorkFolderIsInUse` demands the opposite. The exact count of bytes moved to `aFullLocalDiskIsALackOfSpace` |
+| `AttemptTest.theRoomThatATaskOutgrewCountsAsItsOwnThoughItHasTidiedUp` | Its disk must now have been seen low. It has taken in the known bug `soDoesOneThatHasRemovedItsFiles`, on the same condition |
 | `job-too-big` | The 5 s for the leader to hear of returned space are gone: no write may fail from the instant at which the disks have room. [The system was fixed](bugs/refused-on-old-figures.md) |
 | `TrashKeeperTest.spaceIsShortWhereAShuffleFindsNoRoom`, a known bug | It demanded a shortage whenever a sixteenth is free, which would purge for any job that runs then. It now demands one for a stuck job, of an exact size, and none otherwise |
 

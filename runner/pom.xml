@@ -25,11 +25,5 @@
       <artifactId>roost-client</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>roost</groupId>
-      <artifactId>roost-testing</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

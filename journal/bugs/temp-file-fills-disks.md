@@ -10,4 +10,4 @@
 
 **Tests.** `AttemptTest.theRoomThatATaskOutgrewCountsAsItsOwnThoughItHasTidiedUp` and `aFullDiskThatIsNotTheWorkersCostsATry`.
 
-**Cost.** A task that uses its work folder and also fills `/tmp` is taken to have filled the worker's disk, so the trash gives way before its job fails.
+**Cost.** A task that used its work folder and also filled `/tmp` was taken to have filled the worker's disk. [That emptied the trash](full-tmp-empties-trash.md), so the disk is now measured.

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.PerTask;
 import roost.api.Pipeline;
@@ -52,6 +53,7 @@ public final class Attempt {
   private final TaskResult.Builder result = TaskResult.newBuilder();
   private final Usage.Builder usage = Usage.newBuilder();
   private final Deque<AutoCloseable> jobObjects = new ArrayDeque<>();
+  private final List<Path> jobFolders;
   private final Path folder;
   private final OutputFiles outputFiles;
   private AttemptContext context;
@@ -66,8 +68,8 @@ public final class Attempt {
     this.machine = machine;
     this.job = job;
     this.launch = launch;
-    List<Path> onEachDisk = job.setup().getScratchFoldersList().stream().map(Path::of).toList();
-    folder = Room.inTurn(onEachDisk, launch.getAttempt().getTask()).resolve(name());
+    jobFolders = job.setup().getScratchFoldersList().stream().map(Path::of).toList();
+    folder = Room.inTurn(jobFolders, launch.getAttempt().getTask()).resolve(name());
     outputFiles = new OutputFiles(machine.client(), faults, progress, folder);
     context = new AttemptContext(this, List.of());
   }
@@ -80,7 +82,8 @@ public final class Attempt {
   public AttemptEnded run(Work work) {
     log.captureThisThread();
     AttemptEnded.Builder ended = AttemptEnded.newBuilder().setAttempt(id());
-    try {
+    DiskWatch disk = new DiskWatch(folder);
+    try (disk) {
       interruptOnKill(Thread.currentThread());
       progress.step();
       Pipeline<?, ?, ?> pipeline = job.enter(faults);
@@ -89,7 +92,7 @@ public final class Attempt {
       closeJobObjects();
       ended.setResult(finish());
     } catch (Throwable e) {
-      ended.setFailure(judge(e));
+      ended.setFailure(judge(e, disk));
     }
     progress.stop();
     interruptOnKill(null);
@@ -157,13 +160,16 @@ public final class Attempt {
     return whole;
   }
 
-  private AttemptFailure judge(Throwable error) {
+  private AttemptFailure judge(Throwable error, DiskWatch disk) {
     ranOutOfMemory = Verdict.find(error, OutOfMemoryError.class) != null;
     if (killed) {
       return Verdict.failure(Blame.CLUSTER, "The attempt was stopped");
     }
+    List<Path> temporary = DiskWatch.ownTemporaryFolders(jobFolders);
+    List<WorkDisk> disks =
+        Stream.concat(Stream.of(disk.now()), temporary.stream().map(DiskWatch::diskOf)).toList();
     AttemptFailure failure =
-        Verdict.inViewOf(WorkDisk.of(folder), Verdict.of(error, faults.first(), place), error);
+        Verdict.inViewOf(disks, Verdict.of(error, faults.first(), place), error);
     if (failure.getBlame() == Blame.TASK && !Verdict.speaksForItself(error)) {
       StringWriter trace = new StringWriter();
       error.printStackTrace(new PrintWriter(trace));
@@ -172,7 +178,10 @@ public final class Attempt {
     return failure.getBlame() == Blame.SPACE
         ? failure.toBuilder()
             .setWrittenBytes(
-                failure.getWrittenBytes() + usage.getShuffleBytes() + outputFiles.bytesWritten())
+                failure.getWrittenBytes()
+                    + usage.getShuffleBytes()
+                    + outputFiles.bytesWritten()
+                    + temporary.stream().mapToLong(OutputFiles::bytesUnder).sum())
             .build()
         : failure;
   }

@@ -122,7 +122,7 @@ public final class OutputFiles implements Closeable {
     return written.get() + bytesUnder(workFolder);
   }
 
-  private static long bytesUnder(Path folder) {
+  static long bytesUnder(Path folder) {
     try (Stream<Path> paths = Files.walk(folder)) {
       return paths
           .filter(path -> Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS))

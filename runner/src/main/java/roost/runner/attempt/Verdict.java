@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -56,20 +57,25 @@ final class Verdict {
 
   /**
    * Finds a lack of space behind what looks like the task's own fault. A command only exits, and
-   * the system's words may be of another disk, such as that of /tmp.
+   * the system's words may be of a disk that is not the worker's. A lack of space can cost others
+   * their trash, so it takes a disk that was measured to be low.
    */
-  static AttemptFailure inViewOf(WorkDisk disk, AttemptFailure failure, Throwable error) {
+  static AttemptFailure inViewOf(List<WorkDisk> disks, AttemptFailure failure, Throwable error) {
     if (failure.getBlame() != Blame.TASK) {
       return failure;
     }
-    AttemptFailure.Builder lack = failure.toBuilder().setBlame(Blame.SPACE);
-    if (disk.used() && metFullDisk(error)) {
-      // Whatever is free now, the task had filled and has tidied away.
-      return lack.setWrittenBytes(disk.freeBytes()).build();
-    }
     boolean saidSo =
         metFullDisk(error) || FULL_DISK.stream().anyMatch(failure.getMessage()::contains);
-    return (saidSo && disk.isLow()) || (disk.used() && disk.isFull()) ? lack.build() : failure;
+    return disks.stream()
+        .filter(disk -> disk.isFull() || (saidSo && disk.ranLow()))
+        .findFirst()
+        .map(
+            disk ->
+                failure.toBuilder()
+                    .setBlame(Blame.SPACE)
+                    .setWrittenBytes(disk.returnedBytes())
+                    .build())
+        .orElse(failure);
   }
 
   /** A socket's time-out is an InterruptedIOException too, but of a subclass. */

@@ -1,29 +1,30 @@
 package roost.runner.attempt;
 
-import java.io.File;
-import java.nio.file.Files;
-import java.nio.file.Path;
-
 /**
- * The disk of an attempt's folder, at one moment. Both sizes are 0 if they are not known.
+ * A disk of the worker's that an attempt may write to, at the attempt's end.
  *
- * @param used whether the attempt has made that folder
+ * @param used whether the attempt has made its folder there
+ * @param leastFreeBytes the least that was seen while it ran
  */
-record WorkDisk(boolean used, long freeBytes, long totalBytes) {
+record WorkDisk(boolean used, long freeBytes, long leastFreeBytes, long totalBytes) {
   private static final long FULL_BYTES = 1 << 20;
   private static final int LOW_SHARE = 8;
 
-  static WorkDisk of(Path folder) {
-    boolean used = Files.exists(folder);
-    File place = (used ? folder : folder.resolveSibling("")).toFile();
-    return new WorkDisk(used, place.getUsableSpace(), place.getTotalSpace());
-  }
-
-  boolean isLow() {
-    return freeBytes < totalBytes / LOW_SHARE;
+  boolean ranLow() {
+    return leastFreeBytes < totalBytes / LOW_SHARE || isTiny();
   }
 
   boolean isFull() {
-    return freeBytes < Math.min(FULL_BYTES, totalBytes);
+    return used && freeBytes < Math.min(FULL_BYTES, totalBytes);
+  }
+
+  /** Such as files that the attempt removed as it failed. */
+  long returnedBytes() {
+    return freeBytes - leastFreeBytes;
+  }
+
+  /** A runner gets such a one where a full disk refused its folder. */
+  private boolean isTiny() {
+    return totalBytes > 0 && totalBytes < FULL_BYTES;
   }
 }

@@ -2,6 +2,7 @@ package roost.runner.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,12 +18,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.BadInputException;
 import roost.api.Codec;
 import roost.api.Job;
 import roost.api.Pipeline;
 import roost.api.TaskContext;
-import roost.testing.KnownBug;
 import roost.wire.RoostException;
 import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
@@ -104,28 +105,49 @@ class AttemptTest {
   }
 
   @Test
-  void aFullDiskIsALackOfSpaceWhoeverMeetsIt() {
+  void anotherDisksWordsCostATryThoughTheWorkFolderIsInUse() {
+    assumeTrue(scratch.toFile().getUsableSpace() > scratch.toFile().getTotalSpace() / 6);
     Attempt.Work fill =
         (a, _) -> {
           Files.write(a.context().workFolder().resolve("copy"), new byte[1000]);
           Files.writeString(Path.of("/dev/full"), "x");
         };
-    AttemptEnded ended = attempt().run(fill);
-    assertThat(ended.getFailure().getBlame()).isEqualTo(Blame.SPACE);
-    assertThat(ended.getFailure().getWrittenBytes()).isGreaterThan(1000);
-  }
-
-  @Test
-  void theRoomThatATaskOutgrewCountsAsItsOwnThoughItHasTidiedUp() {
-    assertThat(verdict(new IOException(NO_SPACE), true, 300))
+    assertThat(attempt().run(fill).getFailure())
         .extracting(AttemptFailure::getBlame, AttemptFailure::getWrittenBytes)
-        .containsExactly(Blame.SPACE, 300L << 20);
+        .containsExactly(Blame.TASK, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NO_SPACE, "sort: write failed: " + NO_SPACE})
+  void theRoomThatATaskOutgrewCountsAsItsOwnThoughItHasTidiedUp(String message) {
+    WorkDisk disk = new WorkDisk(true, 300L << 20, 10L << 20, 1000L << 20);
+    assertThat(verdict(new IOException(message), disk))
+        .extracting(AttemptFailure::getBlame, AttemptFailure::getWrittenBytes)
+        .containsExactly(Blame.SPACE, 290L << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFullDiskThatIsNotTheWorkersCostsATry(boolean used) {
+    assertThat(verdict(new IOException(NO_SPACE), used, 300).getBlame()).isEqualTo(Blame.TASK);
+    assertThat(verdict(new IOException(NO_SPACE), used, 50).getBlame()).isEqualTo(Blame.SPACE);
   }
 
   @Test
-  void aFullDiskThatIsNotTheWorkersCostsATry() {
-    assertThat(verdict(new IOException(NO_SPACE), false, 300).getBlame()).isEqualTo(Blame.TASK);
-    assertThat(verdict(new IOException(NO_SPACE), false, 50).getBlame()).isEqualTo(Blame.SPACE);
+  void theDiskIsKnownBeforeTheJobHasMadeAnyFolder() {
+    try (DiskWatch watch = new DiskWatch(scratch.resolve("job/attempt"))) {
+      assertThat(watch.now())
+          .extracting(WorkDisk::used, WorkDisk::totalBytes)
+          .containsExactly(false, scratch.toFile().getTotalSpace());
+    }
+  }
+
+  @Test
+  void aTemporaryFolderIsTheRunnersOwnOnlyIfItLiesBesideItsJobs() throws IOException {
+    List<Path> folders = List.of(scratch.resolve("job"));
+    assertThat(DiskWatch.ownTemporaryFolders(folders)).isEmpty();
+    Path standIn = Files.createSymbolicLink(scratch.resolve("stand-in"), Path.of("/tmp"));
+    assertThat(DiskWatch.ownTemporaryFolders(folders)).containsExactly(standIn);
   }
 
   @ParameterizedTest
@@ -139,16 +161,12 @@ class AttemptTest {
     assertThat(verdict(new IOException(message), true, freeMib).getBlame()).isEqualTo(blame);
   }
 
-  @Test
-  @KnownBug("A command that fills a disk and tidies up can't be told from one that fills another")
-  void soDoesOneThatHasRemovedItsFiles() {
-    IOException failed = new IOException("sort: write failed: " + NO_SPACE);
-    assertThat(verdict(failed, true, 300).getBlame()).isEqualTo(Blame.SPACE);
+  private static AttemptFailure verdict(IOException error, boolean usedFolder, long freeMib) {
+    return verdict(error, new WorkDisk(usedFolder, freeMib << 20, freeMib << 20, 1000L << 20));
   }
 
-  private static AttemptFailure verdict(IOException error, boolean usedFolder, long freeMib) {
-    WorkDisk disk = new WorkDisk(usedFolder, freeMib << 20, 1000L << 20);
-    return Verdict.inViewOf(disk, Verdict.of(error, null, ""), error);
+  private static AttemptFailure verdict(IOException error, WorkDisk disk) {
+    return Verdict.inViewOf(List.of(disk), Verdict.of(error, null, ""), error);
   }
 
   @Test
