@@ -168,3 +168,10 @@ A model that did not write the changes read them. The first is as strict. The se
 |---|---|
 | `RepairTest.aSilentHolderThatMayHaveTheOnlyGoodCopyStays` | It demanded unchanged holders. It now demands that the holder stays in the manifest, serves when it returns, and leaves only once the others are whole |
 | The fault `recover` | It also runs `meta resume`, as the manual now asks |
+
+## Changes that came with starts that were cut short
+Not yet checked.
+
+| Test | Change |
+|---|---|
+| `HistoryTest` | Three rows stood for a rival by a start with one entry, which holds no change. They now have two entries and the same fates. New rows cover one entry |

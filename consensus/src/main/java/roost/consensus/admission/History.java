@@ -74,12 +74,18 @@ public record History(List<Start> starts) {
       // The voters went on as before, so nothing was committed after this log's own start.
       return Fate.OUTLIVED;
     }
-    if (own.isEmpty() && theirs.getFirst().getRecovery()) {
-      return Fate.GIVEN_UP;
+    boolean recovered = own.stream().anyMatch(Start::getRecovery);
+    if (theirs.getFirst().getRecovery() && holdNoChange(own, last)) {
+      // Of two recoveries either may be the later, and still under way.
+      return recovered ? Fate.OUTLIVED : Fate.GIVEN_UP;
     }
-    return theirs.getLast().getRecovery() && own.stream().noneMatch(Start::getRecovery)
-        ? Fate.OUTLIVED
-        : Fate.RIVAL;
+    return theirs.getLast().getRecovery() && !recovered ? Fate.OUTLIVED : Fate.RIVAL;
+  }
+
+  /** Whether a log's last starts have one entry each. Raft opens every term with one of its own. */
+  private static boolean holdNoChange(List<Start> starts, LogPosition last) {
+    return starts.isEmpty()
+        || last.getIndex() == starts.getFirst().getAfter().getIndex() + starts.size();
   }
 
   /** Without the starts that a log which ends here has no entry of. */

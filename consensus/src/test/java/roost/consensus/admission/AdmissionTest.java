@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.RaftAnswer;
@@ -65,6 +66,29 @@ class AdmissionTest {
                 member("d", 2, 9)))
         .isEqualTo(
             new Admission.Restart("d", Map.of("a", 97L, "b", 98L, "c", 99L, "d", 100L, "e", 101L)));
+  }
+
+  @Test
+  void aFullStartThatWasCutShortIsNoRivalOfARecovery() {
+    assertThat(fullStartAfterACut(false)).isInstanceOf(Admission.Restart.class);
+  }
+
+  @Test
+  @KnownBug("a recovery that was cut short counts as a rival in a full start")
+  void norIsARecoveryThatWasCutShort() {
+    assertThat(fullStartAfterACut(true)).isInstanceOf(Admission.Restart.class);
+  }
+
+  /** Only a has its ballot's first entry. The others then recovered without it. */
+  private static Admission.Step fullStartAfterACut(boolean ofRecovery) {
+    LogPosition parted = member("a", 1, 5).getLastEntry();
+    return decide(
+        Set.of(),
+        member("a", 2, 6).setLineage(History.UNMARKED.then(1, parted, ofRecovery).toWire()),
+        member("b", 9, 20).setLineage(History.UNMARKED.then(3, parted, true).toWire()),
+        empty("c"),
+        empty("d"),
+        empty("e"));
   }
 
   @Test

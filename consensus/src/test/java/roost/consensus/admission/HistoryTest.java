@@ -21,12 +21,18 @@ class HistoryTest {
     "fff, 35, f, RIVAL",
     "'', 11, r, GIVEN_UP",
     "'', 11, rf, GIVEN_UP",
-    "f, 11, r, OUTLIVED",
+    "f, 12, r, OUTLIVED",
     "'', 11, fr, OUTLIVED",
     "f, 11, '', OUTLIVED",
-    "f, 11, rf, RIVAL",
-    "r, 11, r, RIVAL",
-    "r, 11, f, RIVAL"
+    "f, 12, rf, RIVAL",
+    "r, 12, r, RIVAL",
+    "r, 11, f, RIVAL",
+    "f, 11, r, GIVEN_UP",
+    "f, 11, rf, GIVEN_UP",
+    "r, 11, r, OUTLIVED",
+    "r, 11, rf, OUTLIVED",
+    "r, 11, fr, RIVAL",
+    "fr, 21, r, RIVAL"
   })
   void aLogIsGivenUpOnlyForAHistoryThatCameLater(
       String own, long lastIndex, String leaders, History.Fate fate) {
