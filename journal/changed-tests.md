@@ -114,7 +114,11 @@ Each was read, not run, by a model that had not written it, unless noted.
 | Test | Verdict |
 |---|---|
 | `LostChangesTest`, `MetaNodeTest`, `AdmissionTest`, `TableTextTest`, `LinearRowsTest` | Stricter |
-| `DailyUseTest` and `ScanExclusionTest` (`*.bcf` must match a file), `GenotypeRulesTest` (`C,<*>` with a far END is a block), `VariantIdentityTest` (`AT .` turns no indel round), `LogisticOracle` (no terms for certain samples), `GroupingTest` (the expected failure on `3.450` went, as a stated limit), `TableTextTest` (its refusals of summary rows became `RowsWithoutGenotypesTest`, which demands the clean table's bytes) | Not yet checked |
+| `DailyUseTest` (`*.bcf` must match a file), `GenotypeRulesTest` (`C,<*>` with a far END is a block), `VariantIdentityTest` (`AT .` turns no indel round) | Stricter |
+| `ScanExclusionTest` (`*.bcf` must match a file), `GroupingTest` (the expected failure on `3.450` went, as a stated limit) | As strict |
+| `LogisticOracle` (no terms for certain samples) | Right |
+| `TableTextTest` (its four refusals of summary rows went) | Weaker. [They are back](bugs/summary-row-hides-ids.md), for rows without genotypes, as `refusesASummaryRowUnlessItHasGenotypes` |
+| That restored form; `RowsWithoutGenotypesTest` (labels that are refused again gave way to others); `VariantIdentityTest` (`AT .` with `PR` [stays apart](bugs/indel-turned-on-a-guess.md) from `A>AT`, where it had to join) | Not yet checked |
 | `DiskSetTest`, `OwnersModelTest`, `StalledLogTest`, `GenotypeRulesTest`, `ShortNumbersTest`, `BadFilesTest`, `ChoosingTest`, `IdMemoryTest` | As strict for the new rules |
 | `SameBytesTest`, `CaseControlJudge` | Weaker, and then [made strict again](bugs/weakened-statistics-tests.md) |
 | `PlacementTest.repeatedOutagesDoNotPileUpGroups` | Weaker: rapid flapping was no longer covered. [Restored](#a-second-check) |

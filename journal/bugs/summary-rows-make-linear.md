@@ -8,6 +8,6 @@ Found by an independent model tester (`clients1`).
 
 **Fix.** Once the maps have shown which rows have genotypes, a phenotype that passed for a measurement takes its kind from those rows (`MatchedTable`). Codes that the whole column has keep their meaning: with `--binary`, 0 must stay missing where no case has genotypes.
 
-A first fix refused longer lists of labels. `Prevalence` still passed, and a sample named `SEM` was refused. The lists are gone.
+A first fix refused longer lists of labels. `Prevalence` still passed, and a sample named `SEM` was refused. Removing the lists [hid ids and row numbers](summary-row-hides-ids.md).
 
-**Test.** `RowsWithoutGenotypesTest`, `SampleIdsTest.aSampleMayBeNamedLikeAStatistic`. **Cost.** A totals row is counted among the samples in the table only, and is no longer an error. A score that it hides is refused only after the maps.
+**Test.** `RowsWithoutGenotypesTest`, `SampleIdsTest.aSampleMayBeNamedLikeAStatistic`. **Cost.** A score that a summary row hides is refused only after the maps.

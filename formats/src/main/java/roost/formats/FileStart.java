@@ -25,6 +25,11 @@ public final class FileStart {
     return compression == null ? stored : decode(stored, compression.decoder());
   }
 
+  /** Whether what {@link #of} gave may be followed by more. */
+  public static boolean isCut(Split file, byte[] start) {
+    return file.fileSize() > BYTES || start.length >= BYTES;
+  }
+
   private static byte[] decode(byte[] stored, DecodedStream.Decoder decoder) {
     ByteArrayOutputStream start = new ByteArrayOutputStream();
     byte[] piece = new byte[NotText.HEAD_BYTES];

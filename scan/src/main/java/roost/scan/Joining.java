@@ -24,7 +24,7 @@ import roost.scan.text.Names;
 final class Joining {
   private final NavigableMap<Alleles, List<Listing>> variants;
   private final NavigableMap<Alleles, List<Listing>> noAlts = new TreeMap<>();
-  private final Map<Alleles, Set<Long>> failed;
+  private final FailedRecords failed;
   private final SampleLists lists;
   private final Function<List<Listing>, Listing> unite;
 
@@ -35,12 +35,11 @@ final class Joining {
 
   /**
    * @param variants is changed in place
-   * @param failed the batches that list a variant in a record which was left out
    * @param unite makes one record of those without ALT that one file has
    */
   Joining(
       NavigableMap<Alleles, List<Listing>> variants,
-      Map<Alleles, Set<Long>> failed,
+      FailedRecords failed,
       SampleLists lists,
       Function<List<Listing>, Listing> unite) {
     this.variants = variants;
@@ -83,7 +82,7 @@ final class Joining {
    * theirs. But a batch that lists an indel both ways round has two variants.
    */
   private void turnRoundIfSwapped(Alleles alleles) {
-    if (!vouchingFor(alleles).isEmpty()) {
+    if (mayBeRightWayRound(alleles)) {
       return;
     }
     Alleles opposite = alleles.turnedRound();
@@ -98,9 +97,16 @@ final class Joining {
     }
   }
 
+  /** Less is needed to keep records apart than to turn them round. */
+  private boolean mayBeRightWayRound(Alleles alleles) {
+    return !vouchingFor(alleles).isEmpty()
+        || !vouchingForRef(alleles).isEmpty()
+        || failed.certain().contains(alleles);
+  }
+
   /**
-   * PLINK calls the only allele that it has seen REF, though it may be a variant's ALT. But a
-   * deletion's ALT is also the reference base, as any SNP without carriers has it.
+   * PLINK calls the only allele that it has seen REF, though it may be a variant's ALT. But an
+   * indel's ALT is also a true REF: a SNP's for a deletion, and a deletion's for an insertion.
    */
   private void turnRoundIfHomozygous(Alleles noAlt, List<Listing> records, Set<Long> traces) {
     List<Alleles> opposites =
@@ -110,6 +116,8 @@ final class Joining {
             .filter(alleles -> !vouchingFor(alleles).isEmpty())
             .toList();
     if (opposites.size() != 1
+        || opposites.getFirst().isIndel()
+        || failed.certain().stream().anyMatch(alleles -> hasRefOf(noAlt, alleles))
         || !vouchingAmong(records).isEmpty()
         || traces.contains(originOf(noAlt))
         || variants.keySet().stream()
@@ -141,10 +149,13 @@ final class Joining {
   private Set<Long> vouchingFor(Alleles alleles) {
     Set<Long> batches = vouchingAmong(variants.getOrDefault(alleles, List.of()));
     if (!alleles.isIndel()) {
-      batches.addAll(
-          vouchingAmong(noAlts.getOrDefault(Alleles.withNoAlt(alleles.ref()), List.of())));
+      batches.addAll(vouchingForRef(alleles));
     }
     return batches;
+  }
+
+  private Set<Long> vouchingForRef(Alleles alleles) {
+    return vouchingAmong(noAlts.getOrDefault(Alleles.withNoAlt(alleles.ref()), List.of()));
   }
 
   private Set<Long> vouchingAmong(List<Listing> listings) {
@@ -200,7 +211,7 @@ final class Joining {
   }
 
   private Set<Long> batchesListing(Alleles alleles) {
-    Set<Long> batches = new HashSet<>(failed.getOrDefault(alleles, Set.of()));
+    Set<Long> batches = new HashSet<>(failed.batchesListing(alleles));
     variants.getOrDefault(alleles, List.of()).forEach(listing -> batches.add(batchOf(listing)));
     return batches;
   }

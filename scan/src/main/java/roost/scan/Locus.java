@@ -45,9 +45,7 @@ final class Locus {
   /** The origins of the variants that were written here, and lie further on. */
   private final Set<Long> traces = new HashSet<>();
 
-  /** The batches that list a variant in a record which failed its FILTER. */
-  private final Map<Alleles, Set<Long>> failed = new HashMap<>();
-
+  private final FailedRecords failed = new FailedRecords();
   private final ByteWriter stored = new ByteWriter();
   private final ByteReader in = new ByteReader();
   private ByteWriter smallestId = new ByteWriter();
@@ -77,10 +75,9 @@ final class Locus {
       traces.add(trace);
       return;
     }
-    List<Alleles> withheld = RecordValue.decodeFailed(value, in);
-    if (!withheld.isEmpty()) {
-      long batch = lists.batch(lists.numberOf(headerDigest));
-      withheld.forEach(alleles -> failed.computeIfAbsent(alleles, _ -> new HashSet<>()).add(batch));
+    RecordValue.Failed withheld = RecordValue.decodeFailed(value, in);
+    if (withheld != null) {
+      failed.add(withheld, lists.batch(lists.numberOf(headerDigest)));
       return;
     }
     RecordValue.Layout layout;

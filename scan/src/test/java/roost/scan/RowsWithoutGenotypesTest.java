@@ -19,7 +19,7 @@ class RowsWithoutGenotypesTest extends ScanFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Prevalence,0.5,41", "Total,3,246", "Mean,0.5,41\nSD,0.55,9", "Site 1 Total,3,9"})
+      strings = {"Prevalence,0.5,41", "Gesamt,3,246", "Schnitt,0.5,41\nSD,0.55,9", "Site 1,3,9"})
   void aSummaryLeavesAPhenotypeCaseControl(String summary) throws IOException {
     flags += " --covar-name AGE";
     table = "IID,Y,AGE\nA,0,31\nB,1,52\nC,0,47\nD,1,36\nE,1,29\nF,0,51\n";
@@ -28,6 +28,32 @@ class RowsWithoutGenotypesTest extends ScanFixture {
     assertThat(run().table("")).contains("Z_STAT").isEqualTo(clean);
     assertThat(counted("Cases")).isEqualTo(3);
     assertThat(counted("Samples in the table only")).isEqualTo(summary.lines().count());
+  }
+
+  @Test
+  void aTotalsRowIsAnError() {
+    table = "IID,Y\nA,0\nB,1\nC,0\nD,1\nE,1\nF,0\nTotal,3\n";
+    assertFails("its row 'Total'");
+  }
+
+  @Test
+  void aSummaryDoesNotHideThatTheIdsAreRowNumbers() {
+    numberTheSamples();
+    table = ",eid,Y\n0,1,1.5\n1,2,2\n2,3,4\n3,4,3\n4,5,7\n5,6,5\nSchnitt,3.5,3.75\n";
+    assertFails("holds row numbers");
+  }
+
+  @Test
+  void aSummaryDoesNotMakeTheIdsAPhenotype() throws IOException {
+    numberTheSamples();
+    flags = "--all-phenotypes";
+    table = "IID,eid,Y\n1,1,1.5\n2,2,2\n3,3,4\n4,4,3\n5,5,7\n6,6,5\nSchnitt,3.5,3.75\n";
+    assertThat(run().summary()).contains("Skipped eid");
+  }
+
+  private void numberTheSamples() {
+    files.clear();
+    file("a.vcf", vcf("1 2 3 4 5 6", record(1, "GT 0/0 0/1 0/1 0/0 1/1 1/1")));
   }
 
   @Test

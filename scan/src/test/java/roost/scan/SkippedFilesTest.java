@@ -58,6 +58,31 @@ class SkippedFilesTest extends ScanFixture {
     assertThat(counted("Files skipped")).isEqualTo(9);
   }
 
+  @Test
+  void filesWithoutGenotypesAreOnlyCounted() throws IOException {
+    String sites = "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n";
+    files.put("a.info.gz", gzip((sites + "1\t1\t.\tA\tC\t.\t.\tR2=0.9\n").getBytes(UTF_8)));
+    file("header.txt", vcf("A B C"));
+    byte[] tar = new byte[2048];
+    System.arraycopy("run.log".getBytes(UTF_8), 0, tar, 0, 7);
+    System.arraycopy("00000000013".getBytes(UTF_8), 0, tar, 124, 11);
+    System.arraycopy("ustar".getBytes(UTF_8), 0, tar, 257, 5);
+    System.arraycopy("Wrote a.vcf".getBytes(UTF_8), 0, tar, 512, 11);
+    files.put("logs.tar.gz", gzip(tar));
+    assertThat(counted("Files skipped")).isEqualTo(3);
+    System.arraycopy("b.vcf.gz".getBytes(UTF_8), 0, tar, 1024, 8);
+    assertRefusedUnlessExcluded("batch2.tar", tar);
+  }
+
+  @Test
+  void recordsAreKnownAfterALongHeaderOrNone() throws IOException {
+    String batch = new String(BATCH, UTF_8);
+    String notes = "##note=none\n".repeat(100_000);
+    assertRefusedUnlessExcluded(
+        "batch2", batch.replace("#CHROM", notes + "#CHROM").getBytes(UTF_8));
+    assertRefusedUnlessExcluded("batch2", batch.replaceAll("#.*\n", "").getBytes(UTF_8));
+  }
+
   private void assertRefusedUnlessExcluded(String name, byte[] content) throws IOException {
     files.put(name, content);
     flags = "--pheno-name Y";

@@ -200,7 +200,7 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"A G, G", "A AT, AT"})
+  @CsvSource({"A G, G", "AC GT, GT"})
   void aProvisionalRecordWithNoAltMayBeHomozygousForAlt(String alleles, String only)
       throws IOException {
     batchA("1 1 . " + alleles + " . . ." + A_CALLS);
@@ -216,6 +216,30 @@ class VariantIdentityTest extends ScanFixture {
     assertThat(firstColumns(7)).containsExactly("1 1 snp A . . 3", "1 1 del AT A A 3");
     batchA("1 1 del AT A . . ." + A_CALLS, "1 1 snp A G . . PR" + A_CALLS);
     assertThat(firstColumns(7)).containsExactly("1 1 snp A G G 6", "1 1 del AT A A 3");
+  }
+
+  @Test
+  void aProvisionalRefWithNoAltIsNoInsertion() throws IOException {
+    batchA("1 1 . A AT . . ." + A_CALLS);
+    batchB("1 1 . AT . . . PR" + REFERENCE);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT . . 3");
+  }
+
+  @Test
+  void anIndelStaysIfARecordWithNoAltHasItsRef() throws IOException {
+    batchA("1 1 . A AT . . ." + A_CALLS, "1 1 . AT . . . ." + REFERENCE);
+    batchB("1 1 . AT A . . PR" + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AT A, A AT, A AT", "A AT, AT A, AT A", "A AT, AT A, AT .", "A G, G T, G ."})
+  void aFailedRecordStillKeepsItsRefFromBeingTurned(String passed, String failed, String plinks)
+      throws IOException {
+    flags += " --pass-only";
+    batchA("1 1 . " + passed + " . PASS ." + A_CALLS, "1 1 . " + failed + " . Low ." + A_CALLS);
+    batchB("1 1 . " + plinks + " . . PR" + REFERENCE);
+    assertThat(rows().stream().map(row -> row.get(Scans.OBS_CT))).containsExactly("3", "3");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package roost.scan.shuffle;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
@@ -68,6 +67,9 @@ public final class RecordValue {
    */
   public record Layout(
       Alleles alleles, boolean provisional, long origin, int idAt, int genotypesAt, int turnedAt) {}
+
+  /** What is left of a record that failed its FILTER. */
+  public record Failed(Alleles alleles, boolean provisional) {}
 
   private final GenotypeEncoder encoder = new GenotypeEncoder();
   private final ByteWriter out = new ByteWriter();
@@ -154,14 +156,10 @@ public final class RecordValue {
     return in.open(value).get() == TRACE ? in.getLong() : Origin.NONE;
   }
 
-  /** The variants that a failed record may be of, or none if the value is something else. */
-  public static List<Alleles> decodeFailed(Bytes value, ByteReader in) {
+  /** Null if the value is something else. */
+  public static @Nullable Failed decodeFailed(Bytes value, ByteReader in) {
     int flags = in.open(value).get();
-    if ((flags & ~PROVISIONAL) != FAILED) {
-      return List.of();
-    }
-    Alleles alleles = getAlleles(in);
-    return flags == FAILED ? List.of(alleles) : List.of(alleles, alleles.turnedRound());
+    return (flags & ~PROVISIONAL) == FAILED ? new Failed(getAlleles(in), flags != FAILED) : null;
   }
 
   public static Layout decode(Bytes value, ByteReader in) {

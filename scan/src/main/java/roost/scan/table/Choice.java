@@ -54,7 +54,7 @@ final class Choice {
     return new Column(file, name, index, header, role, options.minusNineIsNumber(), store);
   }
 
-  private boolean takesAllCovariates() {
+  boolean takesAllCovariates() {
     return options.covariates().isEmpty() && options.covariatePath() != null;
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.text.Decimals;
@@ -225,6 +226,20 @@ final class Column {
 
   boolean numbersRows() {
     return rowNumbers.areFound();
+  }
+
+  /** Whether it holds row numbers in these rows, whatever the others have. */
+  boolean numbers(IntStream rows) {
+    return rowNumbers.areFoundIn(rows.mapToObj(this::cell));
+  }
+
+  /** A row's level, or its number. A whole one has no point. */
+  String cell(int row) {
+    double value = values.get(row);
+    if (value != (long) value) {
+      return Double.toString(value);
+    }
+    return levels().isEmpty() ? Long.toString((long) value) : levels().get((int) value);
   }
 
   TableFile file() {

@@ -59,6 +59,10 @@ final class Header {
     return namedIdColumn != ABSENT;
   }
 
+  boolean mayHaveRowNumbersForIds() {
+    return !namesIds() && Spelling.mayHeadRowNumbers(name(0));
+  }
+
   int idColumn() {
     return namesIds() ? namedIdColumn : 0;
   }

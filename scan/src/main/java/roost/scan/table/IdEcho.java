@@ -15,14 +15,17 @@ final class IdEcho {
   void add(Block block) {
     for (int row = 0; row < block.rows() && !differs; row++) {
       String cell = Spelling.trimmed(block.text(row, column));
-      String id = block.text(row, idColumn);
-      // A spreadsheet drops the zeros of 007, and pandas writes 7.0.
-      if (cell.equals(id) || Spelling.number(cell) == Spelling.number(id)) {
+      if (repeats(cell, block.text(row, idColumn))) {
         agrees = true;
       } else {
         differs = !Spelling.isMissing(cell) && !cell.equals("-9");
       }
     }
+  }
+
+  /** A spreadsheet drops the zeros of 007, and pandas writes 7.0. */
+  static boolean repeats(String cell, String id) {
+    return cell.equals(id) || Spelling.number(cell) == Spelling.number(id);
   }
 
   boolean isFound() {

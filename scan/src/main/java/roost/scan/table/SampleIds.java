@@ -71,9 +71,14 @@ final class SampleIds {
     return ids.get(row);
   }
 
-  /** Whether the ids could be the row names of pandas or R, which survive sorting and filtering. */
-  boolean mayBeRowNumbers() {
-    return IntStream.range(0, size()).allMatch(row -> ROW_NUMBER.matcher(id(row)).matches());
+  /** Those whose id can't be a row name of pandas or R, which survive sorting and filtering. */
+  IntStream rowsWithoutRowNumber() {
+    return IntStream.range(0, size()).filter(row -> !ROW_NUMBER.matcher(id(row)).matches());
+  }
+
+  IntStream rowsLabelledAsSummary() {
+    boolean numbered = Spelling.hasDigit(id(size() / 2)) || Spelling.hasDigit(id(0));
+    return IntStream.range(0, size()).filter(row -> Spelling.isSummary(id(row), numbered));
   }
 
   int rowOfIid(String id) {

@@ -17,6 +17,9 @@ import roost.api.BadInputException;
  * follow a cell over several lines and word an error. See journal/table-reading.md.
  */
 final class Sheet {
+  static final String ROW_NUMBERS_FOR_IDS =
+      "no column is named IID, and the first holds row numbers, as R and pandas add them. Name the column of the samples' ids IID";
+
   private static final int BLOCKS_AT_ONCE = 16;
 
   interface Chooser {
@@ -173,14 +176,12 @@ final class Sheet {
     if (header.namesIds()) {
       return;
     }
-    String name = header.name(0);
-    if (Spelling.mayHeadRowNumbers(name) && ids.mayBeRowNumbers()) {
-      throw file.error(
-          "no column is named IID, and the first holds row numbers, as R and pandas add them. Name the column of the samples' ids IID");
+    if (header.mayHaveRowNumbersForIds() && ids.rowsWithoutRowNumber().findAny().isEmpty()) {
+      throw file.error(ROW_NUMBERS_FOR_IDS);
     }
     notes.add(
         "%s has no column IID, so the ids are those of its first column, '%s'"
-            .formatted(file.name(), Spelling.shown(name)));
+            .formatted(file.name(), Spelling.shown(header.name(0))));
   }
 
   TableFile file() {

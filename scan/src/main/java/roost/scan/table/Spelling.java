@@ -26,6 +26,10 @@ final class Spelling {
 
   private static final Pattern WHOLE_NUMBER_WITH_ZEROS = Pattern.compile("^(-?\\d+)\\.0+$");
 
+  /** Such as Mean or North Total. Few, since a sample without genotypes may have any name. */
+  private static final Pattern SUMMARY =
+      Pattern.compile("(?i)(.* )?((sub)?totals?|sum|average|mean|median):?");
+
   /** What pandas, R and spreadsheets call a column that has no name of its own. */
   private static final Pattern NO_NAME = Pattern.compile("|Unnamed: \\d+(\\.\\d+)*|\\.\\.\\.\\d+");
 
@@ -49,6 +53,16 @@ final class Spelling {
 
   static boolean isMarkOfNoValue(String text) {
     return NO_VALUE.matcher(text).matches();
+  }
+
+  /**
+   * Whether an id is a usual label of a row that sums up the others.
+   *
+   * @param amongNumbered whether the samples' ids have digits, so that a letter stands out
+   */
+  static boolean isSummary(String id, boolean amongNumbered) {
+    return !Character.isDigit(id.charAt(id.length() - 1))
+        && ((amongNumbered && id.equals("N")) || SUMMARY.matcher(id).matches());
   }
 
   static boolean hasDigit(String text) {

@@ -35,6 +35,7 @@ public final class Table {
   private final TableFile file;
   private final SampleIds ids;
   private final List<Header> headers = new ArrayList<>();
+  private final Doubts doubts;
   private final Covariates covariates;
   private final List<Phenotype> phenotypes = new ArrayList<>();
   private final Map<String, String> skipped = new LinkedHashMap<>();
@@ -73,6 +74,8 @@ public final class Table {
                           choice.choosePhenotypes(file, header).stream())
                       .toList());
       byTableRow = UnaryOperator.identity();
+      doubts = new Doubts(sheet.ids());
+      choice.dropSecondIds();
     } else {
       TableFile second = new TableFile(options.paths().getLast(), files.getLast());
       Sheet covariateSheet = Sheet.read(second, header -> choice.chooseCovariates(second, header));
@@ -82,10 +85,16 @@ public final class Table {
       headers.add(covariateSheet.header());
       int[] rows = join(sheet, covariateSheet);
       byTableRow = values -> reordered(values, rows, store);
+      doubts = new Doubts(sheet.ids());
+      doubts.addIdsOf(covariateSheet);
+      choice.dropSecondIds();
+      if (choice.takesAllCovariates()) {
+        choice.covariates().forEach(column -> doubts.addCovariate(column, row -> rows[row]));
+      }
     }
+    doubts.addIdsOf(sheet);
     ids = sheet.ids();
     headers.add(sheet.header());
-    choice.dropSecondIds();
     notes.addAll(sheet.notes());
     notes.addAll(choice.notes());
     counts.put("Rows in the table", (long) ids.size());
@@ -102,38 +111,45 @@ public final class Table {
     options = whole.options;
     file = whole.file;
     ids = whole.ids;
+    doubts = whole.doubts;
     headers.addAll(whole.headers);
     covariates = whole.covariates;
     skipped.putAll(whole.skipped);
     counts.putAll(whole.counts);
     notes.addAll(whole.notes);
-    addPhenotypes(
-        whole.phenotypes.parallelStream()
-            .map(
-                phenotype ->
-                    phenotype.isRecodedAmong(genotyped::get)
-                        ? tryPhenotype(phenotype.column(), genotyped::get)
-                        : new Testable(phenotype)));
+    addPhenotypes(whole.phenotypes.parallelStream().map(each -> retry(each, genotyped)));
   }
 
-  /** The same table, in which no row without genotypes makes a phenotype a measurement. */
+  private Outcome retry(Phenotype phenotype, BitSet genotyped) {
+    Column column = phenotype.column();
+    if (options.allPhenotypes() && doubts.onlyIdentifies(column, genotyped, row -> row)) {
+      return new Untestable(
+          column.name(), "In the rows that have genotypes, it holds only ids or row numbers.");
+    }
+    return phenotype.isRecodedAmong(genotyped::get)
+        ? tryPhenotype(column, genotyped::get)
+        : new Testable(phenotype);
+  }
+
+  /** The same table, in which no row without genotypes hides what a column holds. */
   public Table among(BitSet genotyped) throws BadInputException {
+    doubts.settle(genotyped);
     return new Table(this, genotyped);
   }
 
   private void noteDoubtfulPoints(Stream<Column> columns) {
-    List<String> doubts =
+    List<String> doubtful =
         columns
             .filter(column -> !skipped.containsKey(column.name()))
             .flatMap(column -> column.doubt().stream())
             .toList();
-    if (!doubts.isEmpty()) {
+    if (!doubtful.isEmpty()) {
       notes.add(
           "Points were read as decimal points, though they could separate thousands, in %s%s"
               .formatted(
-                  String.join(", ", doubts.subList(0, Math.min(doubts.size(), FAULTS_SHOWN))),
-                  doubts.size() > FAULTS_SHOWN
-                      ? " and %d more columns".formatted(doubts.size() - FAULTS_SHOWN)
+                  String.join(", ", doubtful.subList(0, Math.min(doubtful.size(), FAULTS_SHOWN))),
+                  doubtful.size() > FAULTS_SHOWN
+                      ? " and %d more columns".formatted(doubtful.size() - FAULTS_SHOWN)
                       : ""));
     }
   }

@@ -2,8 +2,10 @@ package roost.scan.vcf;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import roost.api.Split;
+import roost.formats.ArchiveMembers;
 import roost.formats.FileStart;
 import roost.scan.text.Names;
 
@@ -12,9 +14,16 @@ public final class HiddenGenotypes {
   private static final Pattern VCF =
       Pattern.compile(
           "(\\xEF\\xBB\\xBF)?\\s*(##fileformat=VCF|#CHROM\\tPOS\\tID\\tREF\\tALT\\tQUAL\\tFILTER\\tINFO\\tFORMAT)");
+  private static final Pattern COLUMNS = Pattern.compile("#CHROM\\t[^\\n]*+\\n");
+  private static final int COLUMNS_BEFORE_SAMPLES = 9;
+
+  /** A piece whose header is in another file. */
+  private static final Pattern RECORD =
+      Pattern.compile("[^#\\s]++\\t\\d++\\t([^\\t\\n]++\\t){6}(GT|DS|HDS|GP)[:\\t]");
+
   private static final Pattern BCF = Pattern.compile("BCF[\\x02\\x04]");
-  private static final Pattern ARCHIVE = Pattern.compile("(?s)PK\\x03\\x04|.{257}ustar");
-  private static final Pattern MEMBER = Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen)");
+  private static final Pattern MEMBER =
+      Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen)(?!.*\\.(log|md5)$)");
 
   private HiddenGenotypes() {}
 
@@ -22,7 +31,7 @@ public final class HiddenGenotypes {
   public static Optional<String> whyLost(Split file) throws IOException {
     byte[] bytes = FileStart.of(file);
     String start = Names.raw(bytes, 0, bytes.length);
-    if (VCF.matcher(start).lookingAt()) {
+    if (mayHoldCalls(start, FileStart.isCut(file, bytes))) {
       return Optional.of(
           "it holds a VCF under a name that is not read, and would be lost; name it .vcf or .vcf.gz, after joining any pieces");
     }
@@ -30,10 +39,23 @@ public final class HiddenGenotypes {
       return Optional.of(
           "it holds BCF, which is not read, and would be lost; convert it to .vcf.gz");
     }
-    if (ARCHIVE.matcher(start).lookingAt() && MEMBER.matcher(start).find()) {
+    if (ArchiveMembers.of(bytes).stream().anyMatch(MEMBER.asPredicate())) {
       return Optional.of(
           "it is an archive that names genotype files, which would be lost; unpack it");
     }
     return Optional.empty();
+  }
+
+  /** A VCF does, unless its start shows that it has no samples or no records. */
+  private static boolean mayHoldCalls(String start, boolean cut) {
+    if (!VCF.matcher(start).lookingAt()) {
+      return RECORD.matcher(start).lookingAt();
+    }
+    Matcher columns = COLUMNS.matcher(start);
+    if (!columns.find()) {
+      return true;
+    }
+    boolean hasSamples = columns.group().strip().split("\t", -1).length > COLUMNS_BEFORE_SAMPLES;
+    return hasSamples && (cut || !start.substring(columns.end()).isBlank());
   }
 }

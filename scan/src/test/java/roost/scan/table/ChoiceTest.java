@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,23 @@ class ChoiceTest extends TableFixture {
   void norAreThoseAfterTheLastName() {
     covariateTable = "IID,PC,\n11,5,\n12,3,0.5\n15,1,\n19,9,\n";
     assertFails("/covar.tsv, line 3", "Name every column");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IID,X,PC\nSchnitt,14.25,4.5\n19,19,9\n11,11,5\n12,NA,3\n15,15,1\n",
+        "X,IID,PC\n1,11,5\n2,12,3\n3,15,1\n4,19,9\n,Schnitt,4.5\n",
+        "X,IID,PC\n4,Anzahl,4\n1,11,5\n2,12,3\n3,15,1\n4,19,9\n"
+      })
+  void aSummaryRowMakesNoCovariateOfIdsOrRowNumbers(String text) throws IOException {
+    covariateTable = text;
+    Table table = read();
+    BitSet all = new BitSet();
+    all.set(0, table.rows());
+    assertThatThrownBy(() -> table.among(all)).hasMessageContainingAll("covar.tsv", "column X");
+    covariates = List.of("X");
+    assertThat(read().among(all).phenotypes()).isNotEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package roost.scan.table;
 
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.api.BadInputException;
 import roost.formats.Bgzf;
 import roost.scan.text.Names;
 
@@ -136,6 +139,32 @@ class TableTextTest extends TableFixture {
         Arguments.of("X,eid,Y\n7,2,1\n1,0,2\n3,1,5\n", "holds row numbers"),
         Arguments.of("IID,Y\n", "no rows"),
         Arguments.of("", "empty"));
+  }
+
+  static Stream<Arguments> summaries() {
+    return Stream.of(
+        Arguments.of("IID,Y\nA,1\nB,2\nTotal,3\n", "its row 'Total'"),
+        Arguments.of("IID,Y\nA,1\nB,2\nMean,1.5\nSD,0.7\n", "its row 'Mean'"),
+        Arguments.of("IID,Y\nS1,1\nSite 1 Total,1\nS2,2\n", "its row 'Site 1 Total'"),
+        Arguments.of("IID,Y\nS1,1\nS2,2\nN,2\n", "its row 'N'"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("summaries")
+  void refusesASummaryRowUnlessItHasGenotypes(String text, String message) throws IOException {
+    text(text);
+    Table table = read();
+    BitSet genotyped = new BitSet();
+    for (String sample : List.of("A", "B", "S1", "S2")) {
+      if (table.rowOf(sample) != Table.NO_ROW) {
+        genotyped.set(table.rowOf(sample));
+      }
+    }
+    assertThatThrownBy(() -> table.among(genotyped))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(message);
+    genotyped.set(0, table.rows());
+    assertThat(table.among(genotyped).phenotypes()).hasSize(1);
   }
 
   @ParameterizedTest

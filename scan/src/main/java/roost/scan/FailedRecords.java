@@ -1,0 +1,41 @@
+package roost.scan;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import roost.scan.shuffle.Alleles;
+import roost.scan.shuffle.RecordValue.Failed;
+
+/** What one position's records still say about its variants, though they failed their FILTER. */
+final class FailedRecords {
+  private final Map<Alleles, Set<Long>> batches = new HashMap<>();
+  private final Set<Alleles> certain = new HashSet<>();
+
+  void add(Failed failed, long batch) {
+    list(failed.alleles(), batch);
+    if (failed.provisional()) {
+      list(failed.alleles().turnedRound(), batch);
+    } else {
+      certain.add(failed.alleles());
+    }
+  }
+
+  private void list(Alleles alleles, long batch) {
+    batches.computeIfAbsent(alleles, _ -> new HashSet<>()).add(batch);
+  }
+
+  Set<Long> batchesListing(Alleles alleles) {
+    return batches.getOrDefault(alleles, Set.of());
+  }
+
+  /** The variants of the records that are not provisional. */
+  Set<Alleles> certain() {
+    return certain;
+  }
+
+  void clear() {
+    batches.clear();
+    certain.clear();
+  }
+}
