@@ -167,8 +167,8 @@ final class Backlog {
       return holders;
     }
     boolean stored = task.input != null && !holders.isEmpty();
-    boolean bound =
-        stored && (live.isEmpty() || (live.size() >= ENOUGH_MACHINES && !task.lackedRunner));
+    boolean mayLeave = task.lackedRunner || task.lackedRoom;
+    boolean bound = stored && (live.isEmpty() || (live.size() >= ENOUGH_MACHINES && !mayLeave));
     if (bound || roster.inService().stream().noneMatch(task::suits)) {
       task.avoided.clear();
       return holders;

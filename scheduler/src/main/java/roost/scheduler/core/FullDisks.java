@@ -29,6 +29,7 @@ final class FullDisks {
     if (trash == Room.Trash.GIVING) {
       trashGaveAt = context.now();
     }
+    weighAll();
     List<Job> stuck =
         jobs.planned().stream()
             .filter(job -> job.space.wasStuckAfter(trashGaveAt))
@@ -38,7 +39,7 @@ final class FullDisks {
       return;
     }
     if (trash == Room.Trash.NOTHING) {
-      failTheLargestIfAmong(stuck);
+      stuck.stream().filter(job -> job.space.hasNoExcuse()).findFirst().ifPresent(this::fail);
     } else {
       stuck.stream()
           .filter(job -> job.space.needsTheTrash())
@@ -48,18 +49,27 @@ final class FullDisks {
     }
   }
 
-  /** The others wait for what it gives back. */
-  private void failTheLargestIfAmong(List<Job> stuck) {
+  private void weighAll() {
+    if (jobs.planned().stream().noneMatch(job -> job.space.isStuck())) {
+      jobs.planned().forEach(job -> job.space.weigh(false, false));
+      return;
+    }
     Job largest =
         Collections.max(jobs.planned(), Comparator.comparingLong(job -> job.space.heldBytes()));
     long heldByAll = jobs.planned().stream().mapToLong(job -> job.space.heldBytes()).sum();
     long soonFree = jobs.planned().stream().mapToLong(job -> job.space.bytesSoonFree()).sum();
-    if (stuck.contains(largest)
-        && largest.space.isOverdue()
-        && largest.space.hasUsedItsRoom(heldByAll)
-        && !largest.space.isWorthWaitingFor(soonFree)) {
-      jobs.planned().forEach(job -> job.space.spare());
-      jobs.update(largest.id, job -> job.fail(ErrorCode.NO_SPACE, Reports.outOfSpace(job.space)));
+    for (Job job : jobs.planned()) {
+      Space space = job.space;
+      boolean blameless =
+          space.isStuck()
+              && (!space.hasUsedItsRoom(heldByAll) || space.isWorthWaitingFor(soonFree));
+      space.weigh(blameless, job.equals(largest));
     }
+  }
+
+  /** The others wait for what it gives back. */
+  private void fail(Job largest) {
+    jobs.planned().forEach(job -> job.space.spare());
+    jobs.update(largest.id, job -> job.fail(ErrorCode.NO_SPACE, Reports.outOfSpace(job.space)));
   }
 }

@@ -12,8 +12,8 @@ final class FullWorkers {
   /** Of a home's disks. If the job holds less there, others have filled them. */
   private static final double OWN_SHARE = 0.01;
 
-  /** A partition that has outgrown two homes goes on only to one with this much more room. */
-  private static final double ROOMIER = 1.25;
+  /** A partition or task that has outgrown two workers goes on only to one with so much more. */
+  static final double ROOMIER = 1.25;
 
   private static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
 

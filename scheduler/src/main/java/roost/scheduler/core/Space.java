@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -76,6 +77,8 @@ final class Space {
   private OptionalLong stuckSince = OptionalLong.empty();
   private long shuffleBytes;
   private long stuckLast;
+  private boolean refusedSinceExcused;
+  private boolean waitsForOthers;
   private long sparedUntil;
   private String complaint = "";
 
@@ -100,13 +103,42 @@ final class Space {
     Refusals after =
         refusals.getOrDefault(attempt.task, new Refusals(now, now, tries)).andOneAt(now);
     refusals.put(attempt.task, after);
-    if (after.exhausted()) {
+    refusedSinceExcused = true;
+    if (after.exhausted() && !sendToRoomier(attempt.task)) {
       stuck(after.since, attempt.task + " on " + attempt.worker.name() + ": " + message);
     }
   }
 
+  /** Keeps a task to workers that have refused none and have more than it outgrew, if any have. */
+  private boolean sendToRoomier(Task task) {
+    Room room = roster.room();
+    long outgrown = 0;
+    for (Map.Entry<Worker, Map<Task, Long>> on : failedBytes.entrySet()) {
+      Long written = on.getValue().get(task);
+      if (written != null) {
+        long had = Math.max(mostRoom.bytesOn(on.getKey()), room.bytesOn(on.getKey()));
+        outgrown = Math.max(outgrown, Math.max(written, had));
+      }
+    }
+    double least = FullWorkers.ROOMIER * outgrown;
+    List<Worker> roomier =
+        roster.inService().stream()
+            .filter(task::suits)
+            .filter(each -> !failedBytes.containsKey(each) && !fullHomes.containsKey(each))
+            .filter(each -> room.bytesOn(each) > least)
+            .toList();
+    if (roomier.isEmpty()) {
+      return false;
+    }
+    roster.live().forEach(each -> task.avoided.add(each.name()));
+    roomier.forEach(each -> task.avoided.remove(each.name()));
+    task.lackedRoom = true;
+    return true;
+  }
+
   void homeIsFull(Worker home, long heldBytes) {
     long now = context.now();
+    refusedSinceExcused = true;
     long since = fullHomes.getOrDefault(home, new Full(now, now, 0)).since;
     fullHomes.put(home, new Full(since, now, heldBytes));
     if (now - since >= MOMENT_NANOS
@@ -141,6 +173,28 @@ final class Space {
 
   boolean wasStuckAfter(long time) {
     return isStuck() && stuckLast > time;
+  }
+
+  /**
+   * Call it each second. Room comes back when a wait for others ends, so its time starts again.
+   *
+   * @param blameless whether others have its room, or will soon give some back
+   * @param largest whether no job holds more
+   */
+  void weigh(boolean blameless, boolean largest) {
+    if (waitsForOthers && !blameless) {
+      refusals.clear();
+      stuckSince = OptionalLong.empty();
+    }
+    waitsForOthers = blameless && isOverdue();
+    if (blameless || !largest || !isOverdue()) {
+      refusedSinceExcused = false;
+    }
+  }
+
+  /** Whether it was refused since it last had an excuse. Old refusals alone fail no job. */
+  boolean hasNoExcuse() {
+    return refusedSinceExcused;
   }
 
   /** Whether it has just been refused again, and that is more than passing bad luck. */
@@ -183,7 +237,7 @@ final class Space {
   }
 
   /** Whether it has been stuck for as long as its share of the disks allows. */
-  boolean isOverdue() {
+  private boolean isOverdue() {
     if (stuckSince.isEmpty() || context.now() < sparedUntil) {
       return false;
     }

@@ -28,6 +28,9 @@ final class Task {
   /** A worker could not start a runner for it, so any sound one is better than a holder. */
   boolean lackedRunner;
 
+  /** It has outgrown some workers, and a roomier one is better than a holder. */
+  boolean lackedRoom;
+
   /** Kept output that it adopted was damaged. More may be, and one rerun must be enough. */
   boolean adoptsNothing;
 

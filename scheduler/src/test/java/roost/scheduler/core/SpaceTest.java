@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
+import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobState;
@@ -307,6 +308,73 @@ class SpaceTest {
 
     assertThat(full).hasSize(2).doesNotContain(home());
     assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aJobThatHasWaitedForItsRoomGetsANewStartWhenThatReturns() {
+    aJobWhoseRoomOthersHaveTakenWaits();
+
+    measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
+    script.pass(Duration.ofSeconds(7));
+    assertThat(script.proposed).isEmpty();
+    failMaps(DISK_BYTES / 100);
+    script.pass(Duration.ofSeconds(2));
+    assertThat(script.proposed).isEmpty();
+
+    eachSecond(30, () -> failMaps(DISK_BYTES / 4));
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aJobThatHasWaitedForAnotherOutlivesItsShuffle() {
+    aStuckJobWaitsForTheSpaceOfOneThatGetsOn();
+
+    script.running(MAP).stream()
+        .filter(run -> run.id().getJob() == JOB)
+        .forEach(run -> script.fail(run, Blame.INPUT, "bad line"));
+    script.pass(Duration.ofSeconds(20));
+
+    assertThat(script.proposed)
+        .extracting(command -> command.getEndJob().getJob())
+        .containsExactly(JOB);
+  }
+
+  @Test
+  void aSmallJobThatGrowsOnceRoomIsBackIsNotFailedForOldRefusals() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    eachSecond(120, () -> failMaps(1));
+    script.pass(Duration.ofSeconds(7));
+
+    script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES / 10).build();
+    script.finish(script.running(MAP).getFirst());
+    script.pass(Duration.ofSeconds(5));
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAY_GIVE", "NOTHING"})
+  void aMapThatOutgrowsItsHoldersGoesToAWorkerWithMoreRoom(Trash trash) {
+    Stream.of("b2", "b3").forEach(name -> script.attach(Script.hello(name)));
+    long small = DISK_BYTES / 8;
+    Map<String, Long> free =
+        Map.of("a1", small, "a2", small, "b1", small, "b2", small, "b3", DISK_BYTES);
+    script.on(new Event.Measured(Room.of(free, Duration.ZERO, trash)));
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    for (int tries = 0; tries < 2; tries++) {
+      script.pass(Duration.ofSeconds(8));
+      failMaps(small);
+    }
+    script.pass(Duration.ofSeconds(8));
+    assertThat(script.running(MAP)).extracting(Run::worker).containsExactly("b3");
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+
+    failMaps(DISK_BYTES);
+    script.pass(Duration.ofSeconds(1));
+    assertThat(trash == Trash.NOTHING ? script.proposed.size() : script.roomWantedFor.size())
+        .isPositive();
   }
 
   private void measure(Trash trash, long... free) {
