@@ -134,6 +134,12 @@ class AttemptTest {
   }
 
   @Test
+  void aDiskOfUnknownSizeIsNotTakenForFull() {
+    WorkDisk unknown = new WorkDisk(true, 0, 0, 0);
+    assertThat(verdict(new IOException(NO_SPACE), unknown).getBlame()).isEqualTo(Blame.TASK);
+  }
+
+  @Test
   void theDiskIsKnownBeforeTheJobHasMadeAnyFolder() {
     try (DiskWatch watch = new DiskWatch(scratch.resolve("job/attempt"))) {
       assertThat(watch.now())
