@@ -241,6 +241,10 @@ class SpaceTest {
 
   @Test
   void aJobWhoseRoomOthersHaveTakenWaits() {
+    waitForRoomThatOthersTook();
+  }
+
+  private void waitForRoomThatOthersTook() {
     script.submit(spec().setMaps(1).setReduces(0));
     measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
     script.pass(Duration.ofSeconds(3));
@@ -268,6 +272,10 @@ class SpaceTest {
 
   @Test
   void aStuckJobWaitsForTheSpaceOfOneThatGetsOn() {
+    waitBesideAJobThatGetsOn();
+  }
+
+  private void waitBesideAJobThatGetsOn() {
     script.submit(spec().setMaps(2).setReduces(1));
     script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES / 10).build();
     script.finish(script.running(MAP).getFirst());
@@ -312,7 +320,7 @@ class SpaceTest {
 
   @Test
   void aJobThatHasWaitedForItsRoomGetsANewStartWhenThatReturns() {
-    aJobWhoseRoomOthersHaveTakenWaits();
+    waitForRoomThatOthersTook();
 
     measure(Trash.NOTHING, DISK_BYTES, DISK_BYTES, DISK_BYTES);
     script.pass(Duration.ofSeconds(7));
@@ -327,7 +335,7 @@ class SpaceTest {
 
   @Test
   void aJobThatHasWaitedForAnotherOutlivesItsShuffle() {
-    aStuckJobWaitsForTheSpaceOfOneThatGetsOn();
+    waitBesideAJobThatGetsOn();
 
     script.running(MAP).stream()
         .filter(run -> run.id().getJob() == JOB)
