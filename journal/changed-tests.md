@@ -162,6 +162,7 @@ Not yet checked.
 | Test | Change |
 |---|---|
 | `SecurityTest` | The known bug of a writable `tasks` folder is now a test that nothing written there arrives, and the daemon holds a socket, not a pipe in `/tmp`. `TaskAgentTest`'s case of a task's leftovers moved there and to `RunnerProcessesTest` |
+| `DrainTest`'s case of lost changes | It now covers a silent worker too |
 | `SecurityTest`'s case of temporary folders | It also demands one file in each of two folders, and that they go with the job |
 | `StreamJobTest` | The expected failure on a sleeping background process went, since the manual has always said that it is killed |
 

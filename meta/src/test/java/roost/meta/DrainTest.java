@@ -10,6 +10,8 @@ import static roost.wire.proto.ErrorCode.UNAVAILABLE;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.blocks.Drains;
 import roost.meta.liveness.Forgetting;
 import roost.meta.stored.GroupRecord;
@@ -55,10 +57,12 @@ class DrainTest {
     assertThat(rack).allMatch(name -> cluster.groupsOf(name).isEmpty());
   }
 
-  @Test
-  void noLiveWorkerIsLetGoBetweenLostChangesAndTheResume() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noWorkerIsLetGoBetweenLostChangesAndTheResume(boolean silent) {
     WorkerList.Builder workers = WorkerList.newBuilder();
     workers.addWorkersBuilder().getDrainBuilder().setDone(true);
+    workers.getWorkersBuilder(0).getWorkerBuilder().setSilent(silent);
     workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
 
     Drain drain = Drains.heldUpBy(Long.MAX_VALUE, workers.build()).getWorkers(0).getDrain();

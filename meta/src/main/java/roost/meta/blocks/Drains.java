@@ -47,12 +47,12 @@ public final class Drains {
     WorkerList.Builder list = workers.toBuilder();
     for (WorkerState.Builder state : list.getWorkersBuilderList()) {
       Drain drain = state.getDrain();
-      if (!drain.getDone() || state.getWorker().getSilent()) {
+      if (!drain.getDone()) {
         continue;
       }
       if (!workers.getDeletionObstacle().isEmpty()) {
         holdUp(state, "it may have the only copies of moved data. Run `roost meta resume`");
-      } else if (oldestJob < drain.getSince()) {
+      } else if (oldestJob < drain.getSince() && !state.getWorker().getSilent()) {
         holdUp(state, "job " + oldestJob + " began before the drain, and may have work here");
       }
     }
