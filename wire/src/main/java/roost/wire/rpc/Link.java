@@ -48,6 +48,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   private volatile long writingSince = NEVER;
   private volatile long readAt;
   private volatile long restingSince = NEVER;
+  private volatile boolean dialing;
   private volatile boolean expired;
   private boolean probesRarely;
 
@@ -81,6 +82,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   }
 
   private Link dial(Supplier<InetSocketAddress> address) throws RoostException {
+    dialing = true;
     writingSince = Watchdog.now();
     try {
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -90,6 +92,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
       throw broken(e);
     }
     writingSince = NEVER;
+    dialing = false;
     return this;
   }
 
@@ -222,7 +225,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     }
     readAt = Watchdog.now();
     if (node != null) {
-      node.heard();
+      node.reached();
     }
   }
 
@@ -303,6 +306,9 @@ final class Link implements AutoCloseable, Watchdog.Watched {
       }
       expire();
     } else if (waited >= stallNanos || now >= closeAt) {
+      if (node != null && dialing && waited >= stallNanos) {
+        node.shut();
+      }
       expire();
     } else if (probesRarely != (restingSince < now - PROBE_RARELY_AFTER_NANOS)) {
       switchProbing();

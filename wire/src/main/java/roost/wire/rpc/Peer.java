@@ -28,6 +28,7 @@ final class Peer {
   private volatile @Nullable InetSocketAddress resolved;
   private volatile long heardAt = LONG_AGO;
   private volatile long lostAt = LONG_AGO;
+  private volatile long shutAt = LONG_AGO;
   private volatile long knockedAt = LONG_AGO;
   private volatile @Nullable Peer detour;
 
@@ -53,6 +54,20 @@ final class Peer {
       lostAt = LONG_AGO;
       detour = null;
     }
+  }
+
+  /** Bytes came on a connection, which shows more than a ping's answer does. */
+  void reached() {
+    heard();
+    if (shutAt != LONG_AGO) {
+      shutAt = LONG_AGO;
+      detour = null;
+    }
+  }
+
+  /** It answers pings, but takes no connection, as behind a firewall. */
+  void shut() {
+    shutAt = Watchdog.now();
   }
 
   /** A connection could not be made, or ended in silence. */
@@ -81,7 +96,7 @@ final class Peer {
 
   /** Whether it was lost, and not heard since. Asking keeps that up to date. Never blocks. */
   boolean isOutOfReach() {
-    boolean lost = Watchdog.now() - lostAt < LOSS_REMEMBERED_NANOS;
+    boolean lost = Watchdog.now() - Math.max(lostAt, shutAt) < LOSS_REMEMBERED_NANOS;
     if (lost) {
       knockSoon();
     }
@@ -100,7 +115,7 @@ final class Peer {
     try (Link link = Link.connect(address, KNOCK_TIMEOUT)) {
       resolved = link.remoteAddress();
       var _ = Greeting.read(link);
-      heard();
+      reached();
     } catch (IOException ignored) {
       // It stays as it was.
     } finally {
