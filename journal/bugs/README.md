@@ -2,21 +2,35 @@
 
 Who found each, how it showed, its cause, the fix, its test and its cost. The testers were independent models.
 
+- [A Java job succeeded without its late records](late-records-dropped.md)
+- [A PLINK batch that was all G was missing for A>T](homozygous-batch-other-alts.md)
 - [A PLINK batch that was all homozygous for ALT was left out](provisional-no-alt.md)
+- [A PLINK insertion was turned into a deletion](provisional-indel-turned.md)
+- [A VCF under another name was only counted as skipped](vcf-under-other-name.md)
 - [A background process in its own session hung the task](stream-background-process.md)
+- [A bare mount point passed beside a disk that had never seen it in use](mount-point-unknown-to-the-other-disk.md)
 - [A batch whose calls were all in LGT was taken as missing](batch-without-gt.md)
 - [A chromosome in shards was skipped like an index](shards-skipped.md)
 - [A client failed once its own worker was forgotten](own-worker-forgotten.md)
 - [A close was acknowledged on holders that had died](close-on-dead-holders.md)
+- [A codec that reused its buffer lost its keys](codec-reuses-buffer.md)
 - [A command that was retried after a long pause ran twice](purge-runs-twice.md)
 - [A commit could start or end inside a frame](commit-inside-a-frame.md)
 - [A copy that couldn't be opened was never replaced](bad-inode-never-repaired.md)
+- [A covariate without a name was dropped silently](nameless-covariate-dropped.md)
 - [A disk that hung under a reference's copy stopped its whole worker](hung-disk-never-lost.md)
+- [A drain that waited for a resume ended when its worker rebooted](held-drain-ends-at-a-restart.md)
+- [A failed import left an empty target](import-leaves-empty-target.md)
 - [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
 - [A flipped bit in the leader's plan file failed a running job](plan-file-fails-job.md)
+- [A former holder kept purged bytes for 30 minutes after a resume](former-holder-slept-through-resume.md)
 - [A full local disk was blamed on the task, or on nobody](full-local-disk-misjudged.md)
+- [A full temporary folder emptied the trash, and a full data disk cost tries](full-tmp-empties-trash.md)
 - [A helper's output was cut while storage stalled](stream-helper-cut.md)
+- [A job failed for disks that others had filled](job-blamed-for-full-disks.md)
+- [A job failed for space that the trash held](trash-starves-jobs.md)
 - [A job succeeded on a failed attempt's kept output, or on a mix of two attempts](failed-attempt-kept.md)
+- [A job that waited for room failed when it got some](job-fails-when-room-returns.md)
 - [A job whose `Check` throws succeeded if it had nothing to sample](check-skipped.md)
 - [A job whose reference had a long name was retried for ever](long-reference-never-ends.md)
 - [A kept job's notices ended the workers, again after each restart](notices-kill-workers.md)
@@ -26,6 +40,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A line without ALT, written twice, blanked every variant at its position](no-alt-twice.md)
 - [A link defeated `import --exclude`](import-exclude-link.md)
 - [A long heading failed a scan in its reducers](long-column-name.md)
+- [A map that fitted on half of the workers never tried them](job-fails-beside-roomy-workers.md)
 - [A mapper that kept reading was killed for "no progress"](stream-reader-timed-out.md)
 - [A metadata node with a damaged table stayed ready](damaged-database.md)
 - [A misspelt `scan --exclude` let a withdrawn batch in](misspelt-exclude.md)
@@ -35,36 +50,53 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A power cut left an empty export](export-power-cut.md)
 - [A purged file stayed on the disks while others wrote to its block](purged-bytes-stay.md)
 - [A purged file's notices and keys stayed in `kept/`](purged-text-stays.md)
+- [A reference block with a real ALT was read as one site](block-beside-real-alt.md)
 - [A repair stayed for ever with a target that got nowhere](repair-without-progress.md)
 - [A repair went round between workers on which the group couldn't fit](repair-circles.md)
 - [A repeated call passed over its earlier failure](close-retried.md)
+- [A repeated write left a copy that outlived the file's purge](stray-copies-outlive-purge.md)
 - [A restore gave groups to stale copies, and destroyed newer files](restore-prefers-stale-copies.md)
+- [A rolling restart went on past workers that nobody could reach](closed-port-on-a-quiet-cluster.md)
+- [A row of means hid ids and row numbers](summary-row-hides-ids.md)
+- [A runner that filled `--memory` kept other jars out for a whole phase](full-runner-starves-others.md)
 - [A scan of thousands of phenotypes failed after its maps](many-phenotypes-fail-late.md)
 - [A scan with `--max-p` was killed for making no progress](max-p-times-out.md)
 - [A second column of ids was fitted as a covariate](second-id-column.md)
 - [A shipped program lost to the worker's](stream-shadowed-program.md)
 - [A sound zstd file with a long window was called damaged](zstd-window-called-damage.md)
+- [A start that a power cut ended counted as a rival history](cut-start-counts-as-history.md)
 - [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
 - [A stray full stop made a level, and full-width digits a contig](near-twin-names.md)
 - [A streamed job succeeded with lines missing](stream-pipelines.md)
 - [A tab that ends each line hid a lost column](ending-tab-taken-for-call.md)
 - [A table's first sample became its header](table-without-header.md)
 - [A task that left its thread interrupted was tried for ever](interrupt-retried-for-ever.md)
+- [A task whose temporary file fitted nowhere was tried for ever](temp-file-fills-disks.md)
+- [A task's credential outlived its job, and acted for any job](task-credential-outlived-its-job.md)
 - [A vote during an append lost an acknowledged change](vote-during-append.md)
 - [A wildcard that matched only folders excluded nothing](wildcard-names-folder.md)
 - [A withdrawn analyst was served through a relay](relay-serves-withdrawn.md)
 - [A worker in a restart loop was never replaced](crash-loop-stops-repair.md)
 - [A worker lived on after one of its loops had died](store-loops-die.md)
+- [A worker that answered only pings was never cut off](port-shut-but-pinged.md)
+- [A worker that kept restarting made groups without end](flapping-piles-up-groups.md)
 - [A worker whose only disk hung counted as a good copy for ever](hung-disk-counts-as-copy.md)
+- [A write was refused for space that had come back](refused-on-old-figures.md)
 - [A write was refused while other workers had room](write-gives-up-on-heads.md)
 - [After a failover no worker could attach](attach-too-large.md)
+- [After a recovery, one new write made `meta resume` free saved files](resume-frees-moved-files.md)
+- [After a recovery, one write purged the whole trash for nothing](recovery-empties-trash.md)
 - [After an upgrade from format 1, the metadata nodes disagreed and saved files vanished](upgrade-splits-members.md)
 - [After an upgrade, any analyst could purge the whole cohort](purge-without-owner.md)
+- [After lost changes, a drain let go of the only copies](drain-before-resume.md)
 - [After lost changes, workers freed the only bytes of the lost files](lost-changes-free-bytes.md)
+- [After the upgrade, a purge of a moved folder left the old release's removals](purge-missed-old-trash.md)
 - [An abandoned recovery wiped out a later one](abandoned-recovery-wins.md)
+- [An idle metadata node with a hung disk counted as ready](idle-metadata-disk-hung.md)
 - [An import ran for ever on a name that was listed twice](import-never-ends.md)
 - [An unmounted disk went unnoticed, and blocks landed on its mount point](leftover-identity-hides-unmount.md)
 - [An unrelated job kept purged bytes](purge-held-by-other-job.md)
+- [Any process's file on a hung disk stalled streamed commands](stream-hung-stranger.md)
 - [Blocks landed on a bare mount point once their worker was forgotten](bare-mount-point.md)
 - [Case/control rows missed their accuracy](case-control-shortcuts.md)
 - [Commands lost their result on a full disk](results-to-full-disk.md)
@@ -73,11 +105,14 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Covariates were dropped that weren't redundant](covariates-dropped.md)
 - [Damage that was met during another repair was not repaired](damage-report-ignored.md)
 - [Empty splits of a gzip file started mappers](stream-gzip-splits.md)
+- [Files without genotypes failed a scan](sidecars-refused.md)
+- [Firth's fit could stop short of its peak](firth-stops-early.md)
 - [Four small faults of `put`, `import` and `ls`](small-client-faults.md)
 - [GP that adds up to less than one gave too small a dosage](gp-not-normalised.md)
 - [Half a bgzip table was scanned as if whole](table-cut-short.md)
 - [Insertions of different lengths became one row](insertions-pooled.md)
 - [Jobs used a worker's first disk however full it was](added-disks-unused-by-jobs.md)
+- [Jobs' arguments and maps' records had no bound on their sum](jobs-records-unbounded.md)
 - [Kept output used up a worker's file descriptors](kept-descriptors.md)
 - [Kept output was written below an unmounted disk](kept-on-bare-mount-point.md)
 - [Large reports hung a job, its cancel and `job list`](reports-outgrow-messages.md)
@@ -86,18 +121,26 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Males' dosages on X counted half where there was no GT](dosage-of-unknown-ploidy.md)
 - [Many files under a long path couldn't be saved](long-paths-in-bulk.md)
 - [Names that were not UTF-8 became other names](latin1-arguments.md)
+- [Nothing bounded a scan's phenotypes × reduces](too-many-parts.md)
 - [Null variants with 11 to 20 carriers were not calibrated](eleven-carriers.md)
+- [ORC, Arrow and XLS files passed for text](binary-tables-as-text.md)
+- [One analyst's code could change another's scan](analysts-shared-runners-and-kept-output.md)
 - [One bad disk could stop a whole worker](one-bad-disk-stops-worker.md)
 - [One failed write left a hidden hole in a node's Raft log](failed-log-write-forgotten.md)
 - [One flipped bit in a runner's copy of a jar gave wrong output](jar-copy-unchecked.md)
 - [One flipped bit on one worker ended all writes](one-bit-ends-writes.md)
 - [One full disk kept a worker from starting](full-disk-stops-start.md)
 - [One full disk made a later scan go round for ever](full-home-livelock.md)
+- [One hung disk of two took a whole worker out](hung-disk-paralyses-worker.md)
 - [One hung disk stopped a scan](hung-disk-stops-scan.md)
 - [One job's results exhausted each leader in turn](results-fill-the-leader.md)
 - [One legal commit ended every metadata node, at each start](one-commit-poisons-log.md)
+- [One missing block kept its group's other files at two copies](missing-block-stops-repair.md)
 - [One slow disk kept five metadata nodes from electing a leader](slow-disk-stops-restart.md)
+- [One worker whose runners didn't start failed a job during a drain](broken-holder-during-a-drain.md)
 - [One worker without runners failed a job that ran on the others](one-bad-worker-fails-job.md)
+- [P depended on where a fit without an end had stopped](certain-samples-in-tails.md)
+- [PLINK's non-carriers of an indel became 1/1](indel-turned-on-a-guess.md)
 - [Phenotypes of a sub-cohort failed the scan after its maps](subcohort-phenotypes.md)
 - [Records without ALT were joined to indels the wrong way round](no-alt-joins-indel.md)
 - [Repair stayed on a full disk beside an empty one](replaced-disk-unused.md)
@@ -105,18 +148,27 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Replacing one worker decoded more than a sixteenth](replaced-worker.md)
 - [Row numbers were fitted as a covariate](row-numbers-as-covariate.md)
 - [Rows of means made a case/control phenotype linear](summary-rows-make-linear.md)
+- [Runners could write in each other's folders](runners-wrote-in-each-others-folders.md)
+- [Runners' own temporary folders broke three things](private-temporary-folders.md)
 - [S3 answered 304 after a rollback](s3-not-modified.md)
 - [Small kept runs before a large one were never merged](small-runs-unmerged.md)
+- [Symbolic alleles with other contents became one row](symbolic-content-pooled.md)
 - [Testing BMI too took it out of another phenotype's covariates](other-phenotype-drops-covariate.md)
 - [The fault `flip-blocks` reran up to all of a scan's maps](flip-blocks-reruns.md)
 - [The launcher's locale overrode a command's](stream-locale.md)
+- [The manual contradicted itself in 17 places](pages-that-disagreed.md)
+- [The scan's temporary files had no checksums](scan-files-unchecked.md)
 - [The summary's skipped files depended on `--maps`](summary-depends-on-maps.md)
 - [The trash was purged with ample space, or when a clock leapt](trash-emptied-early.md)
+- [Three limits were lower than the manual's](limits-at-their-edges.md)
+- [Three spellings of other tools were misread](other-tools-spellings.md)
 - [Two full workers stopped a job that others had room for](two-full-homes.md)
 - [Two histories shared a term, and a node answered from the lost one](same-term-two-histories.md)
+- [Two hung disks stopped every write](hung-rack-stops-writes.md)
 - [Two tests of the scan's statistics had become weaker](weakened-statistics-tests.md)
 - [Unused kept output kept a job's reference out](kept-blocks-reference.md)
 - [VCF lines that end in a tab were refused](vcf-trailing-tab.md)
+- [With `--pass-only`, a batch's carriers were tested as 0/0](failed-record-becomes-reference.md)
 - [`--whole-file` showed a file another's index](stream-stale-index.md)
 - [`/health` was 200 with no live worker](health-while-restarting.md)
 - [`cat` and `export` joined two jobs' parts](mixed-results.md)
@@ -126,6 +178,8 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [`get` failed midway, or said that nothing had changed](get-long-name.md)
 - [`import` never stored a file dated after 2262](import-time-after-2262.md)
 - [`import` stored a new mount as an empty folder](import-misses-new-mount.md)
+- [`job wait` returned while its job ran](job-wait-gives-up.md)
+- [`meta resume --anyway` freed files that were saved while it ran](resume-drops-new-files.md)
 - [`put -` with a closed stdin saved the JDK's modules](closed-stdin.md)
 - [`put` saved a file that was rewritten meanwhile](torn-in-tree.md)
 - [`rm --purge` exited 0, and the file lived on](purge-misses.md)
