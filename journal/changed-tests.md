@@ -157,11 +157,13 @@ A model that did not write the change read every line that these tests have lost
 | `JobsTest`, `JobHistoryTest`, `LivenessTest`, `RelocationTest`, `AdoptionTest`, `ShuffleEndsTest`, `SchedulerHostTest`, the scheduler's `KeptShuffleTest` and `SpaceTest`, `FullDiskTest`, `JobLogTest`, `StreamJobTest`, `CompressionTest`, `SecurityTest`, `DiskFileTest`, `DetourTest`, `TaskAgentTest`, `SupervisorTest`, `StagingCacheTest`, `RunnerProcessesTest`, and the other fakes | New signatures and added cases. As strict |
 
 ## Changes that came with runners' own folders
-Not yet checked.
+A model that did not write the changes read all but `DrainTest`'s. `SecurityTest` is stricter. `TaskAgentTest`'s moved case is slightly weaker: it lacks the second disk, and the file in place of a folder.
+`StreamJobTest` lost the three cases that only the [undone aliases](bugs/stream-pipelines.md) passed, of which one is an expected failure again.
 
 | Test | Change |
 |---|---|
 | `SecurityTest` | The known bug of a writable `tasks` folder is now a test that nothing written there arrives, and the daemon holds a socket, not a pipe in `/tmp`. `TaskAgentTest`'s case of a task's leftovers moved there and to `RunnerProcessesTest` |
+| `AttemptTest.aFullDiskThatIsNotTheWorkersCostsATry` and a row of `aCommandThatFailsBesideAFullDiskLacksSpace`, not yet checked | With 50 MiB free they demanded [the bug](bugs/other-disk-empties-trash.md). That now costs a try, and 2 MiB is a lack of space |
 | `DrainTest`'s case of lost changes | It now covers a silent worker too |
 | `SecurityTest`'s case of temporary folders | It also demands one file in each of two folders, and that they go with the job |
 | `StreamJobTest` | The expected failure on a sleeping background process went, since the manual has always said that it is killed |

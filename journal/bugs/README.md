@@ -96,6 +96,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [An import ran for ever on a name that was listed twice](import-never-ends.md)
 - [An unmounted disk went unnoticed, and blocks landed on its mount point](leftover-identity-hides-unmount.md)
 - [An unrelated job kept purged bytes](purge-held-by-other-job.md)
+- [Another file system's "no space" purged the trash of well-filled disks](other-disk-empties-trash.md)
 - [Any process's file on a hung disk stalled streamed commands](stream-hung-stranger.md)
 - [Blocks landed on a bare mount point once their worker was forgotten](bare-mount-point.md)
 - [Case/control rows missed their accuracy](case-control-shortcuts.md)

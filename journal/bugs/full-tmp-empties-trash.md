@@ -13,4 +13,4 @@ What is not seen costs a try, which harms nobody else.
 
 **Tests.** `AttemptTest.anotherDisksWordsCostATryThoughTheWorkFolderIsInUse`, `theDiskIsKnownBeforeTheJobHasMadeAnyFolder` and `aTemporaryFolderIsTheRunnersOwnOnlyIfItLiesBesideItsJobs`.
 
-**Cost.** One thread in a runner, and a few system calls a second for each attempt. Where under an eighth of a worker's disk is free, another disk's words are still taken for its own.
+**Cost.** One thread in a runner, and a few system calls a second for each attempt. It left [one case](other-disk-empties-trash.md).

@@ -8,10 +8,13 @@ package roost.runner.attempt;
  */
 record WorkDisk(boolean used, long freeBytes, long leastFreeBytes, long totalBytes) {
   private static final long FULL_BYTES = 1 << 20;
+  private static final long NEARLY_FULL_BYTES = 4 << 20;
   private static final int LOW_SHARE = 8;
 
+  /** A disk that stood still with room to spare is not the one that refused a write. */
   boolean ranLow() {
-    return leastFreeBytes < totalBytes / LOW_SHARE || isTiny();
+    long low = Math.min(totalBytes / LOW_SHARE, Math.max(NEARLY_FULL_BYTES, returnedBytes()));
+    return leastFreeBytes < low || isTiny();
   }
 
   boolean isFull() {

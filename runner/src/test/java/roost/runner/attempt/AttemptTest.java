@@ -130,7 +130,14 @@ class AttemptTest {
   @ValueSource(booleans = {false, true})
   void aFullDiskThatIsNotTheWorkersCostsATry(boolean used) {
     assertThat(verdict(new IOException(NO_SPACE), used, 300).getBlame()).isEqualTo(Blame.TASK);
-    assertThat(verdict(new IOException(NO_SPACE), used, 50).getBlame()).isEqualTo(Blame.SPACE);
+    assertThat(verdict(new IOException(NO_SPACE), used, 50).getBlame()).isEqualTo(Blame.TASK);
+    assertThat(verdict(new IOException(NO_SPACE), used, 2).getBlame()).isEqualTo(Blame.SPACE);
+  }
+
+  @Test
+  void norIsALargeDiskWithATenthFreeToBlame() {
+    WorkDisk large = new WorkDisk(true, 200L << 30, 200L << 30, 2000L << 30);
+    assertThat(verdict(new IOException(NO_SPACE), large).getBlame()).isEqualTo(Blame.TASK);
   }
 
   @Test
@@ -160,7 +167,8 @@ class AttemptTest {
   @CsvSource({
     "exited with status 1, 0, SPACE",
     "exited with status 1, 50, TASK",
-    "sort: write failed: No space left on device, 50, SPACE",
+    "sort: write failed: No space left on device, 2, SPACE",
+    "sort: write failed: No space left on device, 50, TASK",
     "cat: /dev/full: No space left on device, 900, TASK"
   })
   void aCommandThatFailsBesideAFullDiskLacksSpace(String message, long freeMib, Blame blame) {

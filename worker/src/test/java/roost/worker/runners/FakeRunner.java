@@ -11,6 +11,7 @@ final class FakeRunner implements Runner {
   boolean killed;
   boolean missesMounts;
   boolean missesADisk;
+  boolean holdsTemporaryFiles;
   double memoryShare;
   private final long id;
 
@@ -38,6 +39,11 @@ final class FakeRunner implements Runner {
   @Override
   public double memoryShare() {
     return memoryShare;
+  }
+
+  @Override
+  public boolean holdsTemporaryFiles() {
+    return holdsTemporaryFiles;
   }
 
   @Override

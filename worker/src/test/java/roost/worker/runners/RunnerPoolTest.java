@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import roost.testing.KnownBug;
 import roost.wire.proto.RunnerJob;
 
 class RunnerPoolTest {
@@ -61,6 +62,22 @@ class RunnerPoolTest {
     assertThat(pool.take(job, false)).isNotSameAs(cramped);
     tickAWhile();
     assertThat(cramped.killed).isTrue();
+  }
+
+  @Test
+  @KnownBug("a runner's /tmp is emptied only once no job of its analyst has a task in it")
+  void anEndedJobsTemporaryFilesGoWhileAnotherJobRuns() {
+    RunnerJob.Builder other = RunnerJob.newBuilder();
+    other.getJobBuilder().setId(1);
+    pool.giveBack(pool.take(new RunnableJob(RunnerJob.getDefaultInstance(), "jar"), false));
+    pool.take(new RunnableJob(other.build(), "jar"), false);
+    FakeRunner untidy = runners.getFirst();
+    untidy.holdsTemporaryFiles = true;
+
+    pool.forget(0);
+    tickAWhile();
+
+    assertThat(untidy.killed).isTrue();
   }
 
   @Test
