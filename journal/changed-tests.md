@@ -182,3 +182,10 @@ Not yet checked.
 | Test | Change |
 |---|---|
 | `HistoryTest` | Three rows stood for a rival by a start with one entry, which holds no change. They now have two entries and the same fates. New rows cover one entry |
+
+## Changes that came with the table's room
+Not yet checked.
+
+| Test | Change |
+|---|---|
+| `RowChoiceTest.whatWouldNotFitIsRefusedByTheCheck` | Its heap of 256 KiB is now refused sooner, while the table is read. It asserts that, and then the two refusals that it had, with 100 phenotypes for 30 in 1,200 KiB |

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
+import roost.scan.table.TableRoom;
 
 /**
  * Times the reading and checking of a generated cohort's table, first in a new JVM and then again.
@@ -31,7 +32,7 @@ public final class TableBench {
     for (int pass = 0; pass < PASSES; pass++) {
       long cpu = clock.getProcessCpuTime();
       long start = System.nanoTime();
-      Table table = Table.read(List.of(file), options, file.getParent(), Long.MAX_VALUE);
+      Table table = Table.read(List.of(file), options, file.getParent(), TableRoom.AMPLE);
       System.out.printf(
           "%d rows in %.2f s, with %.2f s of CPU%n",
           table.rows(), (System.nanoTime() - start) / 1e9, (clock.getProcessCpuTime() - cpu) / 1e9);

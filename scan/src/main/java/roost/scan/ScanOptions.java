@@ -7,9 +7,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import roost.api.TaskContext;
+import roost.scan.rows.Budget;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
+import roost.scan.table.TableRoom;
 import roost.scan.vcf.DecodeOptions;
 
 /**
@@ -42,7 +44,9 @@ public record ScanOptions(
           for (String path : table.paths()) {
             files.add(context.reference(path.substring(path.lastIndexOf('/') + 1)));
           }
-          return Table.read(files, table, context.workFolder(), context.memory() / TABLE_SHARE);
+          Budget budget = Budget.of(context);
+          TableRoom room = new TableRoom(budget.task() / TABLE_SHARE, budget.machine());
+          return Table.read(files, table, context.workFolder(), room);
         });
   }
 

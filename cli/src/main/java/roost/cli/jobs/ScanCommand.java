@@ -15,9 +15,9 @@ import picocli.CommandLine.Option;
 import roost.client.RoostClient;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
-import roost.scan.rows.Limits;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
+import roost.scan.table.TableRoom;
 import roost.scan.table.TableWidth;
 
 @Command(
@@ -127,10 +127,10 @@ public final class ScanCommand implements Callable<Integer> {
 
   private int mostPhenotypesInTable(RoostClient client) {
     try (InputStream in = client.open(table)) {
-      return Math.min(TableWidth.valueColumns(table, in), Limits.MAX_PHENOTYPES);
+      return Math.min(TableWidth.valueColumns(table, in), TableRoom.MAX_PHENOTYPES);
     } catch (IOException e) {
       // The job reads the table too, and says what is wrong with it.
-      return Limits.MAX_PHENOTYPES;
+      return TableRoom.MAX_PHENOTYPES;
     }
   }
 

@@ -203,6 +203,10 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public long memory() {
+    return taskHeapBytes();
+  }
+
+  static long taskHeapBytes() {
     // A runner is started with as many processors as it has slots.
     return Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors();
   }

@@ -31,7 +31,11 @@ public final class OutputFiles implements Closeable {
 
   private static final int STREAMED_BUFFER_BYTES = 32 << 10;
   private static final int SPOOLED_BUFFER_BYTES = 512;
-  private static final int SPOOL_BYTES = 32 << 20;
+
+  /** A spool's buffers grow by doubling, so they take up to twice this. */
+  private static final int SPOOL_BYTES =
+      (int) Math.min(32 << 20, AttemptContext.taskHeapBytes() / 16);
+
   private static final int MOST_NAME_BYTES = 255;
 
   private final RoostClient client;

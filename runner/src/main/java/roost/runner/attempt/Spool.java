@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.io.EOFException;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -15,7 +15,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -27,6 +29,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spool implements Closeable {
   private static final int TRANSFER_BYTES = 1 << 20;
+
+  /**
+   * Some of a file's bytes in the local file. There it is followed by where the file's stretch
+   * before it lies, so that memory doesn't grow with the output.
+   */
+  private record Stretch(long start, long end) {
+    static final Stretch NONE = new Stretch(0, 0);
+    static final int LINK_BYTES = 2 * Long.BYTES;
+  }
 
   private final Path path;
   private final int memoryBytes;
@@ -48,9 +59,7 @@ final class Spool implements Closeable {
 
   /** One of the files. */
   final class Held extends OutputStream {
-    /** Where each of its stretches in the local file starts and ends. */
-    private final List<long[]> stretches = new ArrayList<>();
-
+    private Stretch last = Stretch.NONE;
     private final CRC32C spilled = new CRC32C();
     private ByteArrayOutputStream recent = new ByteArrayOutputStream();
 
@@ -74,11 +83,15 @@ final class Spool implements Closeable {
     void copyTo(OutputStream out) throws IOException {
       synchronized (Spool.this) {
         CheckedOutputStream checked = new CheckedOutputStream(out, new CRC32C());
-        for (long[] stretch : stretches) {
-          copy(stretch[0], stretch[1], checked);
+        Deque<Stretch> stretches = new ArrayDeque<>();
+        for (Stretch each = last; !each.equals(Stretch.NONE); each = before(each)) {
+          stretches.addFirst(each);
+        }
+        for (Stretch stretch : stretches) {
+          copy(stretch.start, stretch.end, checked);
         }
         if (checked.getChecksum().getValue() != spilled.getValue()) {
-          throw new IOException(path + " has other bytes than were written to it");
+          throw damaged();
         }
         recent.writeTo(out);
       }
@@ -87,13 +100,16 @@ final class Spool implements Closeable {
 
   private void spill() throws IOException {
     long at = channel().position();
-    OutputStream out =
-        new BufferedOutputStream(Channels.newOutputStream(channel()), TRANSFER_BYTES);
+    DataOutputStream out =
+        new DataOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(channel()), TRANSFER_BYTES));
     for (Held file : files) {
       if (file.recent.size() > 0) {
-        file.stretches.add(new long[] {at, at + file.recent.size()});
-        at += file.recent.size();
         file.recent.writeTo(new CheckedOutputStream(out, file.spilled));
+        out.writeLong(file.last.start);
+        out.writeLong(file.last.end);
+        file.last = new Stretch(at, at + file.recent.size());
+        at = file.last.end + Stretch.LINK_BYTES;
         file.recent = new ByteArrayOutputStream();
       }
     }
@@ -101,12 +117,29 @@ final class Spool implements Closeable {
     used = 0;
   }
 
+  private Stretch before(Stretch stretch) throws IOException {
+    ByteArrayOutputStream link = new ByteArrayOutputStream();
+    copy(stretch.end, stretch.end + Stretch.LINK_BYTES, link);
+    ByteBuffer ends = ByteBuffer.wrap(link.toByteArray());
+    Stretch earlier = new Stretch(ends.getLong(), ends.getLong());
+    boolean possible =
+        0 <= earlier.start && earlier.start < earlier.end && earlier.end < stretch.start;
+    if (!possible && !earlier.equals(Stretch.NONE)) {
+      throw damaged();
+    }
+    return earlier;
+  }
+
+  private IOException damaged() {
+    return new IOException(path + " has other bytes than were written to it");
+  }
+
   private void copy(long start, long end, OutputStream out) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(TRANSFER_BYTES, end - start));
     for (long at = start; at < end; at += buffer.position()) {
       buffer.clear().limit((int) Math.min(buffer.capacity(), end - at));
       if (channel().read(buffer, at) < 0) {
-        throw new EOFException(path + " is shorter than what was written to it");
+        throw damaged();
       }
       out.write(buffer.array(), 0, buffer.position());
     }

@@ -45,6 +45,25 @@ class SpoolTest {
   }
 
   @Test
+  void noDamagedByteGoesUnnoticed() throws IOException {
+    Path path = folder.resolve("spool");
+    try (Spool spool = new Spool(path, 0)) {
+      Spool.Held file = spool.create();
+      for (int value = 1; value <= 3; value++) {
+        file.write(value);
+      }
+      byte[] sound = Files.readAllBytes(path);
+      for (int bit = 0; bit < Byte.SIZE * sound.length; bit++) {
+        byte[] damaged = sound.clone();
+        damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+        Files.write(path, damaged);
+        assertThatThrownBy(() -> file.copyTo(OutputStream.nullOutputStream()))
+            .hasMessageContaining("other bytes");
+      }
+    }
+  }
+
+  @Test
   void damageOnTheLocalDiskIsAnError() throws IOException {
     Path path = folder.resolve("spool");
     try (Spool spool = new Spool(path, 0)) {

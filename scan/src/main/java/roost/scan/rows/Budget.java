@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import roost.api.TaskContext;
+import roost.scan.table.TableRoom;
 
 /**
  * How the heap is shared out, in bytes. Results depend on none of it.
@@ -22,7 +23,7 @@ public record Budget(long task, long machine) {
    * For its phenotypes. Panels and the sums of sample lists share what their sets of rows leave.
    */
   long phenotypes() {
-    return machine / 3;
+    return TableRoom.forPhenotypes(machine);
   }
 
   /** For the one panel that a reducer has fetched from a file. */

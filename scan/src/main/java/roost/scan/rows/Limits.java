@@ -6,23 +6,14 @@ import roost.scan.sums.WeightedSums;
 import roost.scan.table.Covariates;
 import roost.scan.table.Table;
 
-/** What a study needs of the heap at least, and the refusal of one that might not fit. */
+/** What a study's covariates need of the heap, and the refusal of those that might not fit. */
 public final class Limits {
-  public static final int MAX_PHENOTYPES = 10_000;
-
   /** What a reducer needs for a fit on all samples, which takes the most. */
   private static final int TASK_BYTES_PER_SAMPLE = 128;
 
   private Limits() {}
 
   public static void check(Table table, Budget budget) throws BadInputException {
-    int phenotypes = table.phenotypes().size();
-    long most = Math.min(MAX_PHENOTYPES, budget.phenotypes() / bytesPerPhenotype(table));
-    if (phenotypes > most) {
-      throw new BadInputException(
-          "A table of %d rows can have %d phenotypes in a scan, where a worker's tasks have %d MiB, and this one has %d. Split them over several scans."
-              .formatted(table.rows(), most, budget.machine() >> 20, phenotypes));
-    }
     Covariates covariates = table.covariates();
     Covariates.Factor factor = Slots.absorbed(covariates);
     int levels = factor == null ? 1 : factor.levels();
@@ -41,11 +32,6 @@ public final class Limits {
                   budget.machine() >> 20,
                   budget.task() >> 20));
     }
-  }
-
-  /** Its set of usable rows and its buffers, which are on the heap wherever its values are. */
-  static long bytesPerPhenotype(Table table) {
-    return table.rows() / Byte.SIZE + (4L << 10);
   }
 
   static long designBytes(Layout layout, int slots) {

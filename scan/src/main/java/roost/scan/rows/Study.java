@@ -16,6 +16,7 @@ import roost.scan.sums.Panel;
 import roost.scan.sums.SampleLists;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Table;
+import roost.scan.table.TableRoom;
 
 /** The genotyped samples' covariates and null models, which a machine's reducers share. */
 public final class Study {
@@ -46,7 +47,8 @@ public final class Study {
   private Study(Table table, Slots slots, Budget budget, TaskContext context) throws IOException {
     this.budget = budget;
     lists = slots.lists();
-    long spare = budget.phenotypes() - table.phenotypes().size() * Limits.bytesPerPhenotype(table);
+    long spare =
+        budget.phenotypes() - table.phenotypes().size() * TableRoom.bytesPerPhenotype(table.rows());
     store = new PanelStore(context, spare / 2);
     listSumsRoom = new AtomicLong(spare / 2);
     design = slots.design(context::progress);

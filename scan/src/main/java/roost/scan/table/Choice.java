@@ -11,6 +11,7 @@ import roost.scan.table.Column.Role;
 final class Choice {
   private final TableOptions options;
   private final ValueStore store;
+  private final TableRoom room;
   private final Map<String, String> skipped;
   private final List<Column> covariates = new ArrayList<>();
   private final List<Column> phenotypes = new ArrayList<>();
@@ -25,8 +26,9 @@ final class Choice {
    *
    * @param skipped takes the name of each column that --all-phenotypes can't use, and the reason
    */
-  Choice(TableOptions options, Map<String, String> skipped, ValueStore store) {
+  Choice(TableOptions options, Map<String, String> skipped, ValueStore store, TableRoom room) {
     this.store = store;
+    this.room = room;
     this.options = options;
     this.skipped = skipped;
   }
@@ -50,7 +52,9 @@ final class Choice {
     return Stream.concat(covariates.stream(), nameless.stream()).toList();
   }
 
-  private Column column(TableFile file, String name, int index, Header header, Role role) {
+  private Column column(TableFile file, String name, int index, Header header, Role role)
+      throws BadInputException {
+    room.checkReadable(file, covariates.size() + phenotypes.size() + nameless.size(), 0);
     return new Column(file, name, index, header, role, options.minusNineIsNumber(), store);
   }
 

@@ -20,21 +20,22 @@ final class Sheet {
   static final String ROW_NUMBERS_FOR_IDS =
       "no column is named IID, and the first holds row numbers, as R and pandas add them. Name the column of the samples' ids IID";
 
-  private static final int BLOCKS_AT_ONCE = 16;
-
   interface Chooser {
     List<Column> choose(Header header) throws BadInputException;
   }
 
   private final TableFile file;
   private final TableText text;
+  private final TableRoom room;
   private final Header header;
   private final List<Column> columns;
   private final SampleIds ids;
   private final List<String> notes = new ArrayList<>();
   private long linesRead;
 
-  private Sheet(TableFile file, TableText text, Chooser chooser) throws IOException {
+  private Sheet(TableFile file, TableText text, TableRoom room, Chooser chooser)
+      throws IOException {
+    this.room = room;
     this.file = file;
     this.text = text;
     header = text.readHeader();
@@ -47,19 +48,22 @@ final class Sheet {
    * Fills the chosen columns, which are yet to be checked. Some failures to read or store are
    * unchecked.
    */
-  static Sheet read(TableFile file, Chooser chooser) throws IOException {
+  static Sheet read(TableFile file, TableRoom room, Chooser chooser) throws IOException {
     try (TableText text = new TableText(file)) {
-      Sheet sheet = new Sheet(file, text, chooser);
+      Sheet sheet = new Sheet(file, text, room, chooser);
       sheet.readPlainRows();
       sheet.readRemainingRows();
       sheet.checkIds();
+      sheet.columns.forEach(column -> column.values().finish());
       return sheet;
     }
   }
 
   private void readPlainRows() throws IOException {
     List<Block> all =
-        Stream.generate(() -> new Block(text.newCells(), columns)).limit(BLOCKS_AT_ONCE).toList();
+        Stream.generate(() -> new Block(text.newCells(), columns))
+            .limit(room.blocksAtOnce())
+            .toList();
     List<CharBuffer> texts = nextTexts(List.of());
     while (!texts.isEmpty()) {
       List<Block> blocks = parsePlain(texts, all);
@@ -71,12 +75,13 @@ final class Sheet {
       } finally {
         filling.join();
       }
+      checkRoom();
     }
   }
 
   private List<CharBuffer> nextTexts(List<CharBuffer> spares) throws IOException {
     List<CharBuffer> texts = new ArrayList<>();
-    for (int i = 0; i < BLOCKS_AT_ONCE; i++) {
+    for (int i = 0; i < room.blocksAtOnce(); i++) {
       CharBuffer next = text.nextBlock(i < spares.size() ? spares.get(i).array() : new char[0]);
       if (next == null) {
         break;
@@ -151,6 +156,12 @@ final class Sheet {
     block.startsAfter(linesRead);
     addIds(List.of(block));
     fillColumns(List.of(block));
+    checkRoom();
+  }
+
+  private void checkRoom() throws BadInputException {
+    long cells = columns.stream().mapToLong(column -> column.values().size()).sum();
+    room.checkReadable(file, columns.size(), cells);
   }
 
   private void addIds(List<Block> blocks) throws BadInputException {

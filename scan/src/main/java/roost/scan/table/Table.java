@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ public final class Table {
   private record Untestable(String name, String reason) implements Outcome {}
 
   private final TableOptions options;
+  private final TableRoom room;
   private final TableFile file;
   private final SampleIds ids;
   private final List<Header> headers = new ArrayList<>();
@@ -46,21 +48,23 @@ public final class Table {
    * Reads and checks the tables.
    *
    * @param files local copies of {@link TableOptions#paths}
-   * @param scratchFolder takes the values that don't fit in heapBytes
+   * @param scratchFolder takes the values that don't fit in their room
    */
   public static Table read(
-      List<Path> files, TableOptions options, Path scratchFolder, long heapBytes)
+      List<Path> files, TableOptions options, Path scratchFolder, TableRoom room)
       throws IOException {
-    try (ValueStore store = new ValueStore(scratchFolder, heapBytes)) {
-      return new Table(files, options, store);
+    try (ValueStore store = new ValueStore(scratchFolder, room.values())) {
+      return new Table(files, options, store, room);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
-  private Table(List<Path> files, TableOptions options, ValueStore store) throws IOException {
+  private Table(List<Path> files, TableOptions options, ValueStore store, TableRoom room)
+      throws IOException {
+    this.room = room;
     this.options = options;
-    Choice choice = new Choice(options, skipped, store);
+    Choice choice = new Choice(options, skipped, store, room);
     file = new TableFile(options.path(), files.getFirst());
     Sheet sheet;
     UnaryOperator<Values> byTableRow;
@@ -68,6 +72,7 @@ public final class Table {
       sheet =
           Sheet.read(
               file,
+              room,
               header ->
                   Stream.concat(
                           choice.chooseCovariates(file, header).stream(),
@@ -78,8 +83,9 @@ public final class Table {
       choice.dropSecondIds();
     } else {
       TableFile second = new TableFile(options.paths().getLast(), files.getLast());
-      Sheet covariateSheet = Sheet.read(second, header -> choice.chooseCovariates(second, header));
-      sheet = Sheet.read(file, header -> choice.choosePhenotypes(file, header));
+      Sheet covariateSheet =
+          Sheet.read(second, room, header -> choice.chooseCovariates(second, header));
+      sheet = Sheet.read(file, room, header -> choice.choosePhenotypes(file, header));
       covariateSheet.header().refuseIfHeadedByOneOf(sheet.ids());
       sheet.header().refuseIfHeadedByOneOf(covariateSheet.ids());
       headers.add(covariateSheet.header());
@@ -109,6 +115,7 @@ public final class Table {
 
   private Table(Table whole, BitSet genotyped) throws BadInputException {
     options = whole.options;
+    room = whole.room;
     file = whole.file;
     ids = whole.ids;
     doubts = whole.doubts;
@@ -182,6 +189,7 @@ public final class Table {
     for (int row : rows) {
       result.add(row == NO_ROW ? Double.NaN : values.get(row));
     }
+    result.finish();
     return result;
   }
 
@@ -201,7 +209,15 @@ public final class Table {
   }
 
   private void addPhenotypes(Stream<Outcome> outcomes) throws BadInputException {
-    for (Outcome outcome : outcomes.toList()) {
+    AtomicInteger testable = new AtomicInteger();
+    long most = room.mostPhenotypes(rows());
+    // Those past the limit are only counted, so that they can't use up the heap.
+    List<Outcome> held =
+        outcomes
+            .filter(each -> each instanceof Untestable || testable.incrementAndGet() <= most)
+            .toList();
+    room.checkPhenotypes(testable.get(), rows());
+    for (Outcome outcome : held) {
       switch (outcome) {
         case Testable(Phenotype phenotype) -> phenotypes.add(phenotype);
         case Untestable(String name, String reason) -> skipped.put(name, reason);

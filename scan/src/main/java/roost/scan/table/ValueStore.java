@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import roost.scan.text.CheckedBytes;
 
@@ -25,7 +27,7 @@ final class ValueStore implements Closeable {
   private static final int BLOCK_BYTES = 64;
 
   /** It may move to the file, once. Nobody reads it while columns are filled. */
-  static final class Slab {
+  private static final class Slab {
     private ByteBuffer bytes;
     private @Nullable CheckedBytes moved;
 
@@ -52,9 +54,8 @@ final class ValueStore implements Closeable {
     }
   }
 
-  record Place(Slab slab, int offset) {}
-
   private final Path folder;
+  private final List<Slab> slabs = new CopyOnWriteArrayList<>();
   private long heapLeft;
   private Slab slab = new Slab(0);
   private @Nullable FileChannel file;
@@ -64,7 +65,8 @@ final class ValueStore implements Closeable {
     heapLeft = heapBytes;
   }
 
-  synchronized Place add(ByteBuffer bytes) throws IOException {
+  /** Returns the place of their first byte. */
+  synchronized long add(ByteBuffer bytes) throws IOException {
     if (slab.bytes.remaining() < bytes.remaining()) {
       heapLeft -= slab.bytes.capacity();
       if (heapLeft < 0) {
@@ -73,10 +75,16 @@ final class ValueStore implements Closeable {
         slab.bytes = ByteBuffer.allocate(0);
       }
       slab = new Slab(SLAB_BYTES);
+      slabs.add(slab);
     }
-    Place place = new Place(slab, slab.bytes.position());
+    long place = (slabs.size() - 1L) << Integer.SIZE | slab.bytes.position();
     slab.bytes.put(bytes);
     return place;
+  }
+
+  /** See {@link Slab#get(int, int)}. */
+  long get(long place, int width) {
+    return slabs.get((int) (place >> Integer.SIZE)).get((int) place, width);
   }
 
   private FileChannel file() throws IOException {

@@ -3,47 +3,55 @@ package roost.scan.table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /**
- * A column of doubles, NaN for missing. Thousands may be held at once, so each run of rows takes
- * the fewest bytes that give its values back exactly: 1, 4 or 8 each.
+ * A column of doubles, NaN for missing, which is filled, finished and then read. Thousands may be
+ * held at once, so each run of rows takes the fewest bytes that give its values back exactly: 1, 4
+ * or 8 each. A value of 1 or 4 bytes is a count of units of 1/scale, and the lowest count is NaN.
  */
 final class Values {
-  private static final int RUN_ROWS = 1024;
-  private static final float LARGEST_SCALE = 1e9f;
+  /** Short, since every column has one on the heap while the table is read. */
+  private static final int RUN_ROWS = 256;
 
-  /** A value of 1 or 4 bytes is a count of units of 1/scale, and the lowest count is NaN. */
-  private record Run(ValueStore.Slab slab, int offset, int width, float scale) {
-    double get(int index) {
-      long units = slab.get(offset + index * width, width);
-      if (width == Double.BYTES) {
-        return Double.longBitsToDouble(units);
-      }
-      if (width == Integer.BYTES) {
-        return units == Integer.MIN_VALUE ? Double.NaN : (int) units / (double) scale;
-      }
-      return units == Byte.MIN_VALUE ? Double.NaN : (byte) units;
-    }
-  }
+  private static final double[] SCALES = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
+  private static final int FIELD_BITS = 4;
+  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
   private final ValueStore store;
-  private final List<Run> runs = new ArrayList<>();
-  private final double[] lastRun = new double[RUN_ROWS];
+
+  /** For each run: its place in the store, then its width, then its scale's index. */
+  private long[] runs = {};
+
+  private double[] lastRun = new double[RUN_ROWS];
   private int size;
 
   Values(ValueStore store) {
     this.store = store;
   }
 
+  /** The most that the places of so many values take. */
+  static long heapBytes(long values) {
+    return values / RUN_ROWS * Long.BYTES * 3 / 2;
+  }
+
   /** Raises {@link UncheckedIOException} if the store fails. */
   void add(double value) {
     lastRun[size++ % RUN_ROWS] = value + 0.0; // Adding turns -0 into 0.
     if (size % RUN_ROWS == 0) {
-      runs.add(packLastRun());
+      storeLastRun();
     }
+  }
+
+  /** Fails as {@link #add} does. */
+  void finish() {
+    if (size % RUN_ROWS > 0) {
+      Arrays.fill(lastRun, size % RUN_ROWS, RUN_ROWS, Double.NaN);
+      storeLastRun();
+    }
+    runs = Arrays.copyOf(runs, Math.ceilDiv(size, RUN_ROWS));
+    lastRun = new double[0];
   }
 
   int size() {
@@ -51,31 +59,43 @@ final class Values {
   }
 
   double get(int row) {
-    int run = row / RUN_ROWS;
-    return run < runs.size() ? runs.get(run).get(row % RUN_ROWS) : lastRun[row % RUN_ROWS];
+    long run = runs[row / RUN_ROWS];
+    int width = (int) (run >> FIELD_BITS) & FIELD_MASK;
+    long units = store.get((run >> 2 * FIELD_BITS) + (long) (row % RUN_ROWS) * width, width);
+    if (width == Double.BYTES) {
+      return Double.longBitsToDouble(units);
+    }
+    if (width == Integer.BYTES) {
+      return units == Integer.MIN_VALUE ? Double.NaN : (int) units / SCALES[(int) run & FIELD_MASK];
+    }
+    return units == Byte.MIN_VALUE ? Double.NaN : (byte) units;
   }
 
   /** A new set of the rows that are not NaN. */
   BitSet present() {
     long[] words = new long[Math.ceilDiv(size, Long.SIZE)];
-    for (int row = 0; row < size; ) {
-      Run run = row / RUN_ROWS < runs.size() ? runs.get(row / RUN_ROWS) : null;
-      for (int index = 0; index < RUN_ROWS && row < size; index++, row++) {
-        double value = run == null ? lastRun[index] : run.get(index);
-        words[row / Long.SIZE] |= Double.isNaN(value) ? 0 : 1L << row;
-      }
+    for (int row = 0; row < size; row++) {
+      words[row / Long.SIZE] |= Double.isNaN(get(row)) ? 0 : 1L << row;
     }
     return BitSet.valueOf(words);
   }
 
-  private Run packLastRun() {
+  private void storeLastRun() {
+    int run = (size - 1) / RUN_ROWS;
+    if (run == runs.length) {
+      runs = Arrays.copyOf(runs, run + run / 2 + 1);
+    }
+    runs[run] = packLastRun();
+  }
+
+  private long packLastRun() {
     int[] units = new int[RUN_ROWS];
-    float scale = 1;
-    while (scale <= LARGEST_SCALE && !toUnits(scale, units)) {
-      scale *= 10;
+    int scale = 0;
+    while (scale < SCALES.length && !toUnits(SCALES[scale], units)) {
+      scale++;
     }
     int width =
-        scale > LARGEST_SCALE ? Double.BYTES : scale == 1 && fitBytes(units) ? 1 : Integer.BYTES;
+        scale == SCALES.length ? Double.BYTES : scale == 0 && fitBytes(units) ? 1 : Integer.BYTES;
     ByteBuffer bytes = ByteBuffer.allocate(RUN_ROWS * width);
     switch (width) {
       case Double.BYTES -> bytes.asDoubleBuffer().put(lastRun);
@@ -87,8 +107,7 @@ final class Values {
       }
     }
     try {
-      ValueStore.Place place = store.add(bytes);
-      return new Run(place.slab(), place.offset(), width, scale);
+      return (store.add(bytes) << FIELD_BITS | width) << FIELD_BITS | scale;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

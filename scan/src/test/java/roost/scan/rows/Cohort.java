@@ -13,6 +13,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
+import roost.scan.table.TableRoom;
 
 /** A made-up table, and genotypes for some of its rows. NaN is a missing value or call. */
 final class Cohort {
@@ -103,7 +104,7 @@ final class Cohort {
     batchesOf.add(List.copyOf(batches));
   }
 
-  Table table(Path folder, List<String> chosen) throws IOException {
+  Table table(Path folder, List<String> chosen, TableRoom room) throws IOException {
     StringBuilder text = new StringBuilder("IID\t" + String.join("\t", columns.keySet()) + "\n");
     for (int row = 0; row < samples; row++) {
       text.append('S').append(row);
@@ -116,6 +117,6 @@ final class Cohort {
     TableOptions options =
         new TableOptions(
             "table", null, chosen, covariates, categorical, TableOptions.ZeroOneTwo.UNKNOWN, true);
-    return Table.read(List.of(file), options, folder, 1 << 30);
+    return Table.read(List.of(file), options, folder, room);
   }
 }

@@ -12,6 +12,7 @@ import roost.api.Bytes;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
 import roost.scan.table.Table;
+import roost.scan.table.TableRoom;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
@@ -74,8 +75,8 @@ final class Reduction {
         new ArrayList<>(cohort.batchesOf.stream().flatMap(List::stream).distinct().toList());
     Collections.shuffle(lists, random);
     task = new MemoryTask(folder, progress);
-    Table table = cohort.table(folder, phenotypes);
     Budget budget = new Budget(memory, 2 * memory);
+    Table table = cohort.table(folder, phenotypes, new TableRoom(1 << 30, budget.machine()));
     Limits.check(table, budget);
     Study study = Study.build(table, lists, budget, task.context(0));
     tally = new RowTally(phenotypes.size());

@@ -127,13 +127,19 @@ class RowChoiceTest {
     Cohort wide = new Cohort(3000, 1);
     for (int i = 0; i < 30; i++) {
       wide.covariate("C" + i, _ -> wide.random.nextGaussian());
+    }
+    for (int i = 0; i < 100; i++) {
       wide.phenotype("Y" + i, _ -> wide.random.nextGaussian());
     }
     Reduction reduction = new Reduction(wide, folder);
     reduction.memory = 1 << 17;
     assertThatThrownBy(reduction::run)
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("this one has 30");
+        .hasMessageContaining("too many of its columns");
+    reduction.memory = 600 << 10;
+    assertThatThrownBy(reduction::run)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("this one has 100");
     reduction.phenotypes = List.of("Y0");
     assertThatThrownBy(reduction::run)
         .isInstanceOf(BadInputException.class)

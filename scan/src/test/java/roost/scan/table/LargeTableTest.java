@@ -51,7 +51,7 @@ class LargeTableTest extends TableFixture {
   @ValueSource(ints = {-1, 0, 200_000, ROWS - 1})
   void givesBackEveryValueExactly(int rowWithLineBreak) throws IOException {
     text(table("\n", rowWithLineBreak).toString());
-    heapBytes = 0;
+    room = new TableRoom(0, Long.MAX_VALUE);
     Table table = read();
     assertThat(ids(table)).isEqualTo(IntStream.range(0, ROWS).mapToObj(row -> "S" + row).toList());
     for (int column = 0; column < expected.length; column++) {

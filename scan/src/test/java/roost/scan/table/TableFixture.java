@@ -25,7 +25,7 @@ abstract class TableFixture {
   List<String> categorical = List.of();
   ZeroOneTwo zeroOneTwo = ZeroOneTwo.UNKNOWN;
   boolean minusNineIsNumber;
-  long heapBytes = Long.MAX_VALUE;
+  TableRoom room = TableRoom.AMPLE;
 
   void text(String text) {
     bytes = text.getBytes(UTF_8);
@@ -58,7 +58,7 @@ abstract class TableFixture {
             categorical,
             zeroOneTwo,
             minusNineIsNumber);
-    return Table.read(files, TableOptions.fromArgs(options.toArgs()), folder, heapBytes);
+    return Table.read(files, TableOptions.fromArgs(options.toArgs()), folder, room);
   }
 
   Phenotype phenotype() throws IOException {
