@@ -64,7 +64,7 @@ final class DecodedStream extends InputStream {
     }
   }
 
-  private static boolean needsTooMuchMemory(IOException failure) {
+  static boolean needsTooMuchMemory(IOException failure) {
     return failure instanceof MemoryLimitException
         || (failure instanceof ZstdIOException zstd
             && zstd.getErrorCode() == Zstd.errFrameParameterWindowTooLarge());

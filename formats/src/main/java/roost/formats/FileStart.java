@@ -4,42 +4,67 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import roost.api.Split;
 
-/** Looks into a file of unknown kind. */
+/** The first MiB of a file of unknown kind, decompressed as far as that works. */
 public final class FileStart {
   /** Enough for a block of bzip2, which gives nothing until it is whole. */
   private static final int BYTES = 1 << 20;
 
-  private FileStart() {}
+  private static final int MOST_LAYERS = 4;
 
-  /** Its first MiB, decompressed as far as that works. */
-  public static byte[] of(Split file) throws IOException {
+  private byte[] bytes;
+  private boolean cut;
+  private boolean sealed;
+
+  private FileStart(byte[] stored, boolean cut) {
+    bytes = stored;
+    this.cut = cut;
+  }
+
+  public static FileStart of(Split file) throws IOException {
     byte[] stored = new byte[(int) Math.min(BYTES, file.fileSize())];
     file.read(0, stored, 0, stored.length);
-    if (stored.length > 1 && stored[0] == 0x1F && stored[1] == (byte) 0x8B) {
-      return decode(stored, GZIPInputStream::new);
-    }
-    Compression compression = Compression.ofFile(stored, stored.length);
-    return compression == null ? stored : decode(stored, compression.decoder());
-  }
-
-  /** Whether what {@link #of} gave may be followed by more. */
-  public static boolean isCut(Split file, byte[] start) {
-    return file.fileSize() > BYTES || start.length >= BYTES;
-  }
-
-  private static byte[] decode(byte[] stored, DecodedStream.Decoder decoder) {
-    ByteArrayOutputStream start = new ByteArrayOutputStream();
-    byte[] piece = new byte[NotText.HEAD_BYTES];
-    try (InputStream in = decoder.open(new ByteArrayInputStream(stored))) {
-      for (int length; start.size() < BYTES && (length = in.read(piece)) >= 0; ) {
-        start.write(piece, 0, length);
+    FileStart start = new FileStart(stored, file.fileSize() > BYTES);
+    for (int layer = 0; layer < MOST_LAYERS; layer++) {
+      Compression compression = Compression.toLookInto(start.bytes);
+      if (compression == null) {
+        break;
       }
-    } catch (IOException ignored) {
-      // The stored bytes were cut off, here or before.
+      start.decode(compression.decoder());
     }
-    return start.toByteArray();
+    return start;
+  }
+
+  private void decode(DecodedStream.Decoder decoder) {
+    ByteArrayInputStream stored = new ByteArrayInputStream(bytes);
+    ByteArrayOutputStream decoded = new ByteArrayOutputStream();
+    byte[] piece = new byte[NotText.HEAD_BYTES];
+    try (InputStream in = decoder.open(stored)) {
+      for (int length; decoded.size() < BYTES && (length = in.read(piece)) >= 0; ) {
+        decoded.write(piece, 0, length);
+      }
+    } catch (IOException e) {
+      // Otherwise it is damaged, or its start has been seen.
+      sealed =
+          decoded.size() == 0
+              && (DecodedStream.needsTooMuchMemory(e) || (cut && stored.available() == 0));
+    }
+    bytes = decoded.toByteArray();
+    cut |= bytes.length >= BYTES;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Whether more may follow those bytes. */
+  public boolean isCut() {
+    return cut;
+  }
+
+  /** Whether it is packed in a way that hides both what it holds and its members' names. */
+  public boolean isSealed() {
+    return sealed || NotText.isPackedWithoutNames(bytes);
   }
 }

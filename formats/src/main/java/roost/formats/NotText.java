@@ -28,10 +28,10 @@ final class NotText {
     }
   }
 
-  private static final List<Kind> KINDS =
+  /** Their starts show nothing of what they hold. */
+  private static final List<Kind> PACKED =
       List.of(
           new Kind("compressed with gzip", "1f8b08"),
-          new Kind("compressed with zip", "504b0304|504b0506|504b0708"),
           new Kind("compressed with 7z", "377abcaf271c"),
           new Kind("compressed with RAR", "526172211a07"),
           new Kind("compressed with LZ4", "04224d18|02214c18"),
@@ -39,7 +39,11 @@ final class NotText {
           new Kind("compressed with LZMA", "5d0000..0.ffffffffff"),
           new Kind("compressed with lzop", "894c5a4f00"),
           new Kind("compressed with Snappy", "ff060000734e61507059|82534e4150505900"),
-          new Kind("compressed with compress (.Z)", "1f9d"),
+          new Kind("compressed with compress (.Z)", "1f9d"));
+
+  private static final List<Kind> OTHERS =
+      List.of(
+          new Kind("compressed with zip", "504b0304|504b0506|504b0708"),
           new Kind("a tar archive", ".{514}7573746172(00|202000)"),
           new Kind("UTF-32 text", "fffe0000|0000feff"),
           new Kind("UTF-16 text", "fffe|feff"),
@@ -95,12 +99,22 @@ final class NotText {
         "Store it as UTF-8 text, plain or in one of gzip, bzip2, xz and zstd, or hand it to a command unchanged with roost stream --whole-file.");
   }
 
-  private static Optional<String> kindOf(byte[] head, int length) {
+  static boolean isPackedWithoutNames(byte[] head) {
+    return among(PACKED, head, head.length).isPresent();
+  }
+
+  private static Optional<String> among(List<Kind> kinds, byte[] head, int length) {
     String start = HexFormat.of().formatHex(head, 0, Math.min(length, SIGNATURE_BYTES));
-    for (Kind kind : KINDS) {
-      if (kind.signature().matcher(start).lookingAt()) {
-        return Optional.of(kind.name());
-      }
+    return kinds.stream()
+        .filter(kind -> kind.signature().matcher(start).lookingAt())
+        .map(Kind::name)
+        .findFirst();
+  }
+
+  private static Optional<String> kindOf(byte[] head, int length) {
+    Optional<String> signed = among(PACKED, head, length).or(() -> among(OTHERS, head, length));
+    if (signed.isPresent()) {
+      return signed;
     }
     if (isBinary(head, length) && (inflates(head, length, false) || inflates(head, length, true))) {
       return Optional.of("compressed with zlib or deflate");

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +39,44 @@ class SkippedFilesTest extends ScanFixture {
   @ValueSource(strings = {"batch2.vcf.tar.gz", "batch2.vcf.tgz", "batch2.vcf.gz/part-ab"})
   void aNameMayShowWhatTheContentHides(String name) throws IOException {
     assertRefusedUnlessExcluded(name, new byte[] {1, 2, 3});
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lz4", "lz", "lzo", "sz", "bz", "genozip", "gz.gpg", "gz.c4gh"})
+  void aVcfIsKnownByItsNameInAnyWrapping(String suffix) throws IOException {
+    assertRefusedUnlessExcluded("batch2.vcf." + suffix, new byte[] {1, 2, 3});
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lz4-framed", "snappy-framed", "lzma", "deflate", "gz", "bzip2"})
+  void aVcfIsKnownThroughCompressionThatIsNotRead(String kind) throws IOException {
+    assertRefusedUnlessExcluded("batch2.bin", compressed(kind, BATCH));
+    assertRefusedUnlessExcluded("batch2.bin", gzip(compressed(kind, BATCH)));
+    files.put("notes.bin", compressed(kind, "Notes\n".getBytes(UTF_8)));
+    flags = "--pheno-name Y";
+    assertThat(counted("Files skipped")).isEqualTo(1);
+  }
+
+  /** 7z, RAR, lzip, lzop, the old LZ4, and zstd with a window of 2 GiB. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "377abcaf271c",
+        "526172211a07",
+        "4c5a495001",
+        "894c5a4f00",
+        "02214c18",
+        "28b52ffd00a8"
+      })
+  void whatCannotBeLookedIntoIsNotSkipped(String start) throws IOException {
+    assertRefusedUnlessExcluded("batch2.bin", Arrays.copyOf(HexFormat.of().parseHex(start), 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
+  void aVcfIsKnownInUtf16(String charset) throws IOException {
+    byte[] saved = ("\uFEFF" + new String(BATCH, UTF_8)).getBytes(Charset.forName(charset));
+    assertRefusedUnlessExcluded("batch2.txt", saved);
   }
 
   @Test
@@ -95,6 +137,15 @@ class SkippedFilesTest extends ScanFixture {
   private static byte[] gzip(byte[] bytes) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(file)) {
+      out.write(bytes);
+    }
+    return file.toByteArray();
+  }
+
+  private static byte[] compressed(String kind, byte[] bytes) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (OutputStream out =
+        new CompressorStreamFactory().createCompressorOutputStream(kind, file)) {
       out.write(bytes);
     }
     return file.toByteArray();

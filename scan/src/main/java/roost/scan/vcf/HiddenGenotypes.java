@@ -1,5 +1,7 @@
 package roost.scan.vcf;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+
 import java.io.IOException;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -21,6 +23,7 @@ public final class HiddenGenotypes {
   private static final Pattern RECORD =
       Pattern.compile("[^#\\s]++\\t\\d++\\t([^\\t\\n]++\\t){6}(GT|DS|HDS|GP)[:\\t]");
 
+  private static final Pattern UTF_16_MARK = Pattern.compile("\\xFF\\xFE|\\xFE\\xFF");
   private static final Pattern BCF = Pattern.compile("BCF[\\x02\\x04]");
   private static final Pattern MEMBER =
       Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen)(?!.*\\.(log|md5)$)");
@@ -29,9 +32,15 @@ public final class HiddenGenotypes {
 
   /** What is wrong, if skipping the file would lose genotypes. */
   public static Optional<String> whyLost(Split file) throws IOException {
-    byte[] bytes = FileStart.of(file);
+    FileStart seen = FileStart.of(file);
+    if (seen.isSealed()) {
+      return Optional.of(
+          "it is packed in a way that hides what it holds, and any genotypes in it would be lost; unpack it");
+    }
+    byte[] bytes = seen.bytes();
     String start = Names.raw(bytes, 0, bytes.length);
-    if (mayHoldCalls(start, FileStart.isCut(file, bytes))) {
+    if (mayHoldCalls(
+        UTF_16_MARK.matcher(start).lookingAt() ? new String(bytes, UTF_16) : start, seen.isCut())) {
       return Optional.of(
           "it holds a VCF under a name that is not read, and would be lost; name it .vcf or .vcf.gz, after joining any pieces");
     }

@@ -18,7 +18,8 @@ public final class VcfFiles implements InputFormat<Split> {
 
   private static final List<String> READ = List.of(".vcf", ".vcf.gz", ".vcf.bgz");
   private static final String GENOTYPES =
-      "\\.(bcf|bgen|pgen|vcf)(\\.(gz|bgz|gzip|bgzf|bgzip|zst|zstd|bz2|xz|lz4|lzma|zip|7z|br|z|deflate|snappy|tar|tgz|tbz2|txz|rar))*";
+      "\\.(bcf|bgen|pgen|vcf)(\\.(gz|bgz|gzip|bgzf|bgzip|zst|zstd|bz2|xz|lz4|lzma|zip|7z|br|z|deflate|snappy|tar|tgz|tbz2|txz|rar"
+          + "|bz|bzip2|lz|lzip|lzo|sz|zz|zlib|brotli|genozip|gpg|pgp|c4gh|cip|age|aes|enc))*";
 
   private static final Pattern GENOTYPE_FILE = Pattern.compile("(?i)" + GENOTYPES + "$");
 
