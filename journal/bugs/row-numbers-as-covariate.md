@@ -9,3 +9,6 @@ Found by an independent model tester (`inputs2`).
 **Fix.** A column before the ids with such a heading, and whole numbers that never repeat, is used only by name. The summary says so.
 
 **Test.** `ChoiceTest.rowNumbersAreTakenOnlyByName`. **Cost.** None.
+
+**A second case.** R's `merge` moves the ids to the front and renames the column `X.x`, so it was fitted again. There `X` may as well be a coordinate, so more proof is asked:
+the numbers lie so close that measurements would have repeated one. `ChoiceTest.rowNumbersAreKnownAfterTheIdsToo` shows it. Row numbers of under 20 rows, or of a thin subset, still pass there.

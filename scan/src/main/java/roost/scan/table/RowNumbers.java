@@ -4,45 +4,71 @@ import java.util.BitSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds out whether a column holds the row numbers that R and pandas put before the ids. */
+/**
+ * Finds out whether a column holds the row numbers that R and pandas add. Sorting and filtering
+ * leave them in any order and with gaps, but repeat none.
+ */
 final class RowNumbers {
   private static final Pattern NUMBER = Pattern.compile("\\d{1,8}");
 
+  /**
+   * If n values lie within n² over this, measurements would repeat one in 9,999 of 10,000 cases.
+   */
+  private static final int CROWDING = 20;
+
   private final int column;
-  private final BitSet seen = new BitSet();
   private final boolean headed;
+
+  /** With a usual heading and before the ids, it needs no more than numbers that never repeat. */
+  private final boolean inUsualPlace;
+
+  private final BitSet seen = new BitSet();
   private boolean possible;
+  private boolean lacksSome;
 
   RowNumbers(int column, Header header) {
-    this.column = column;
-    headed = column < header.idColumn() && Spelling.mayHeadRowNumbers(header.name(column));
-    possible = headed;
+    this(
+        column,
+        Spelling.mayHeadMergedRowNumbers(header.name(column)),
+        column < header.idColumn() && Spelling.mayHeadRowNumbers(header.name(column)));
   }
 
-  /** Sorting and filtering leave the numbers in any order and with gaps, but repeat none. */
+  private RowNumbers(int column, boolean headed, boolean inUsualPlace) {
+    this.column = column;
+    this.headed = headed;
+    this.inUsualPlace = inUsualPlace;
+    possible = headed || inUsualPlace;
+  }
+
   void add(Block block) {
     for (int row = 0; row < block.rows() && possible; row++) {
-      possible = isNew(Spelling.trimmed(block.text(row, column)), seen);
+      add(Spelling.trimmed(block.text(row, column)));
     }
+  }
+
+  private boolean add(String cell) {
+    if (NUMBER.matcher(cell).matches()) {
+      int number = Integer.parseInt(cell);
+      possible = !seen.get(number);
+      seen.set(number);
+    } else {
+      lacksSome = true;
+      possible = Spelling.isMissing(cell);
+    }
+    return possible;
   }
 
   /** Whether they would be found if the column had only these cells. */
   boolean areFoundIn(Stream<String> cells) {
-    BitSet seenInCells = new BitSet();
-    return headed && cells.allMatch(cell -> isNew(cell, seenInCells)) && !seenInCells.isEmpty();
-  }
-
-  private static boolean isNew(String cell, BitSet seen) {
-    if (!NUMBER.matcher(cell).matches()) {
-      return false;
-    }
-    int number = Integer.parseInt(cell);
-    boolean isNew = !seen.get(number);
-    seen.set(number);
-    return isNew;
+    RowNumbers among = new RowNumbers(column, headed, inUsualPlace);
+    return among.possible && cells.allMatch(among::add) && among.areFound();
   }
 
   boolean areFound() {
-    return possible;
+    if (!possible || seen.isEmpty()) {
+      return false;
+    }
+    long count = seen.cardinality();
+    return (inUsualPlace && !lacksSome) || count * count >= (long) CROWDING * seen.length();
   }
 }

@@ -1,11 +1,14 @@
 package roost.scan.table;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +80,23 @@ class ChoiceTest extends TableFixture {
   void anyOtherColumnNamedXIsACovariate(String table) throws IOException {
     covariateTable = table;
     assertThat(covariateNames()).containsExactly("X");
+  }
+
+  /** R's merge moves the ids to the front, and marks the names that both tables have. */
+  @ParameterizedTest
+  @ValueSource(strings = {"X", "X.x", "X.1.y", "index_x", "Unnamed..0", "...1.x", "V1", "row_nr"})
+  void rowNumbersAreKnownAfterTheIdsToo(String heading) throws IOException {
+    text("IID,Y\n" + lines(row -> row + "," + row % 7));
+    covariateTable =
+        "IID,%s,PC\n".formatted(heading)
+            + lines(row -> row + "," + (row == 9 ? "NA" : 200 - 2 * row) + "," + row % 5);
+    assertThat(covariateNames()).containsExactly("PC");
+    covariateTable = "IID,%s\n".formatted(heading) + lines(row -> row + "," + 1000 * row);
+    assertThat(covariateNames()).containsExactly(heading);
+  }
+
+  private static String lines(IntFunction<String> line) {
+    return IntStream.range(0, 100).mapToObj(line).collect(joining("\n", "", "\n"));
   }
 
   @Test
