@@ -29,6 +29,13 @@ final class FailedRecords {
     return batches.getOrDefault(alleles, Set.of());
   }
 
+  /** The batches that list a variant other than a gVCF's "any other allele". */
+  Set<Long> batchesListingAny() {
+    Set<Long> all = new HashSet<>();
+    batches.forEach((alleles, listing) -> all.addAll(alleles.isAnyOther() ? Set.of() : listing));
+    return all;
+  }
+
   /** The variants of the records that are not provisional. */
   Set<Alleles> certain() {
     return certain;

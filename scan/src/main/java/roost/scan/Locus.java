@@ -151,6 +151,29 @@ final class Locus {
     return new Listing(first.file(), first.list(), start, first.layout(), false);
   }
 
+  /**
+   * The joined records whose batch has only a gVCF's "any other allele" here. They say that their
+   * samples have REF, and count for no variant.
+   */
+  List<Listing> onlyReference() {
+    if (variants.size() < 2 || variants.keySet().stream().noneMatch(Alleles::isAnyOther)) {
+      return List.of();
+    }
+    Set<Long> listing = failed.batchesListingAny();
+    List<Listing> references = new ArrayList<>();
+    for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
+      for (Listing record : variant.getValue()) {
+        if (!variant.getKey().isAnyOther()) {
+          listing.add(lists.batch(record.list()));
+        } else if (record.layout().alleles().isAnyOther()) {
+          references.add(record);
+        }
+      }
+    }
+    references.removeIf(record -> listing.contains(lists.batch(record.list())));
+    return references;
+  }
+
   /** How many records {@link #join} turned round. */
   int flipped() {
     return flipped;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.api.Reducer;
@@ -18,6 +19,7 @@ import roost.scan.table.Table;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.Counts;
 import roost.scan.text.Names;
+import roost.scan.vcf.Variant;
 
 /** Joins each position's records into variants, checks them, and has their rows written. */
 final class ScanReducer implements Reducer<Bytes, Bytes> {
@@ -80,6 +82,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     }
     counts.add(VariantCount.TURNED_ROUND, locus.flipped());
     counts.add(VariantCount.REF_DISAGREEMENTS, locus.disagreesOnRef() ? 1 : 0);
+    noteGvcfs(key, variants.keySet());
     for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
       counts.add(VariantCount.VARIANTS, 1);
       boolean repeated = check(key, variant.getKey(), variant.getValue());
@@ -118,17 +121,35 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   }
 
   private void addConflict(Bytes key, Alleles alleles, int sampleClass, FileId file) {
-    conflicts.add(
+    conflicts.addCountedTwice(
         classesSeen.files[sampleClass],
         file,
-        () -> {
-          Bytes place = LocusKey.print(key, ':', site.clear()).view();
-          return "Sample %s has variant %s %s"
-              .formatted(
-                  table.shownId(classes.firstRow(sampleClass)),
-                  Names.shown(place.array(), 0, place.length()),
-                  alleles);
-        });
+        () ->
+            "Sample %s has variant %s"
+                .formatted(table.shownId(classes.firstRow(sampleClass)), shown(key, alleles)));
+  }
+
+  /** A gVCF with a record for each base has no block to be known by. */
+  private void noteGvcfs(Bytes key, Set<Alleles> variants) {
+    for (Listing listing : locus.onlyReference()) {
+      if (classes.of(listing.list()).length > 0) {
+        variants.stream()
+            .filter(alleles -> Variant.isBases(Names.bytes(alleles.alt())))
+            .findFirst()
+            .ifPresent(
+                alleles ->
+                    conflicts.addGvcf(
+                        listing.file(),
+                        () ->
+                            "Variant %s has only %s"
+                                .formatted(shown(key, alleles), listing.layout().alleles())));
+      }
+    }
+  }
+
+  private String shown(Bytes key, Alleles alleles) {
+    Bytes place = LocusKey.print(key, ':', site.clear()).view();
+    return Names.shown(place.array(), 0, place.length()) + " " + alleles;
   }
 
   private void write(Bytes key, Alleles alleles, List<Listing> listings, boolean repeated)

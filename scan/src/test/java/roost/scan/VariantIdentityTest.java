@@ -340,6 +340,33 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @Test
+  void aLoneProvisionalInsertionStays() throws IOException {
+    batchB("1 1 . A AT . . PR" + B_CALLS);
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"<NON_REF>, .", "<*>, .", "<NON_REF>, END=2"})
+  void aGvcfWithARecordForEachBaseIsRefused(String any, String info) {
+    String carriers = "1 2 . A G," + any + " . . ." + A_CALLS;
+    batchA("1 1 . C " + any + " . . ." + REFERENCE, carriers);
+    batchB("1 1 . C " + any + " . . ." + REFERENCE, "1 2 . A " + any + " . . " + info + REFERENCE);
+    assertFails("joint-call", "1:2 A>G", "/in/b.vcf");
+  }
+
+  @Test
+  void anyOtherAlleleBesideABatchsOwnIsOnlyAName() throws IOException {
+    flags += " --pass-only";
+    batchA("1 1 . A G . . ." + A_CALLS, "1 2 . A G . . ." + A_CALLS);
+    batchB(
+        "1 1 . A T . . ." + B_CALLS,
+        "1 1 . A <*> . . ." + REFERENCE,
+        "1 2 . A G . Low ." + B_CALLS,
+        "1 2 . A <*> . . ." + REFERENCE);
+    assertThat(rows()).hasSize(5);
+  }
+
+  @Test
   void aPrWithAValueIsNotPlinksFlag() throws IOException {
     batchA("1 1 . A C . . ." + A_CALLS);
     batchB("1 1 . C A . . PR=0.3" + B_CALLS);

@@ -29,6 +29,10 @@ public record Alleles(String ref, String alt, long end, long inserted, String co
     return alt.equals(".");
   }
 
+  public boolean isAnyOther() {
+    return Variant.isAnyOtherAllele(alt);
+  }
+
   /** Whether one allele starts with the other. Turned round, that is another sound variant. */
   public boolean isIndel() {
     return alt.startsWith(ref) || ref.startsWith(alt);

@@ -1,7 +1,6 @@
 package roost.scan.vcf;
 
 import java.util.List;
-import java.util.Set;
 import roost.api.Bytes;
 import roost.formats.ByteSearch;
 import roost.scan.text.Contigs;
@@ -11,7 +10,6 @@ import roost.scan.text.Names;
 final class Site {
   private static final long MAX_POSITION = (1L << 40) - 1;
   private static final int ABSENT = -1;
-  private static final Set<String> ANY_OTHER_ALLELE = Set.of("<NON_REF>", "<*>");
 
   private static final int CHROM = 0;
   private static final int POS = 1;
@@ -201,7 +199,7 @@ final class Site {
       return false;
     }
     // Beside alleles of bases, which end where REF does, only a block can reach further.
-    return altNames().stream().filter(alt -> alt.contains("<")).allMatch(ANY_OTHER_ALLELE::contains)
+    return altNames().stream().filter(alt -> alt.contains("<")).allMatch(Variant::isAnyOtherAllele)
         && infoNumber("END", 0) > (alts == 1 ? position : refEnd());
   }
 

@@ -76,6 +76,11 @@ public final class Variant {
     return alt.length() == 1 && alt.array()[alt.offset()] == '.';
   }
 
+  /** Whether this is a gVCF's name for all the alleles that its record doesn't list. */
+  public static boolean isAnyOtherAllele(String alt) {
+    return alt.equals("<NON_REF>") || alt.equals("<*>");
+  }
+
   public static boolean isBases(Bytes allele) {
     for (int at = allele.offset(); at < allele.offset() + allele.length(); at++) {
       if ("ACGTN".indexOf(allele.array()[at] & ~LOWER_CASE) < 0) {
