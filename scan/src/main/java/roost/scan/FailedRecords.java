@@ -13,11 +13,15 @@ final class FailedRecords {
   private final Set<Alleles> certain = new HashSet<>();
 
   void add(Failed failed, long batch) {
+    if (!failed.provisional()) {
+      certain.add(failed.alleles());
+    }
+    if (failed.alleles().hasNoAlt()) {
+      return;
+    }
     list(failed.alleles(), batch);
     if (failed.provisional()) {
       list(failed.alleles().turnedRound(), batch);
-    } else {
-      certain.add(failed.alleles());
     }
   }
 
@@ -36,7 +40,7 @@ final class FailedRecords {
     return all;
   }
 
-  /** The variants of the records that are not provisional. */
+  /** The alleles of the records that are not provisional. */
   Set<Alleles> certain() {
     return certain;
   }

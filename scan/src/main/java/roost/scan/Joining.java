@@ -101,7 +101,8 @@ final class Joining {
   private boolean mayBeRightWayRound(Alleles alleles) {
     return !vouchingFor(alleles).isEmpty()
         || !vouchingForRef(alleles).isEmpty()
-        || failed.certain().contains(alleles);
+        || failed.certain().contains(alleles)
+        || failed.certain().contains(Alleles.withNoAlt(alleles.ref()));
   }
 
   /**

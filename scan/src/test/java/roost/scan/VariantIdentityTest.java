@@ -233,7 +233,15 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"AT A, A AT, A AT", "A AT, AT A, AT A", "A AT, AT A, AT .", "A G, G T, G ."})
+  @CsvSource({
+    "AT A, A AT, A AT",
+    "A AT, AT A, AT A",
+    "A AT, AT A, AT .",
+    "A G, G T, G .",
+    "AT A, A ., A AT",
+    "A G, G ., G .",
+    "A G, G ., G A"
+  })
   void aFailedRecordStillKeepsItsRefFromBeingTurned(String passed, String failed, String plinks)
       throws IOException {
     flags += " --pass-only";

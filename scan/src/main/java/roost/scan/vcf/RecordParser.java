@@ -47,7 +47,7 @@ final class RecordParser {
     }
     if (options.passOnly() && !site.passesFilter()) {
       counts.add(ReadCount.FAILED_RECORDS, 1);
-      for (int alt = 1; alt <= site.alts() && !site.hasNoAlt(); alt++) {
+      for (int alt = 1; alt <= site.alts(); alt++) {
         sink.failed(header, site.nextAlt());
       }
     } else {
