@@ -12,3 +12,6 @@ Found by an independent model tester (`inputs2`).
 
 **A second case.** R's `merge` moves the ids to the front and renames the column `X.x`, so it was fitted again. There `X` may as well be a coordinate, so more proof is asked:
 the numbers lie so close that measurements would have repeated one. `ChoiceTest.rowNumbersAreKnownAfterTheIdsToo` shows it. Row numbers of under 20 rows, or of a thin subset, still pass there.
+
+**A third,** from an independent model tester (`clients6`): stacked tables start their numbers again, and the first repeat ended the search. Numbers that mostly count on by one now pass for row numbers too,
+as do those before the ids that seldom repeat. `ChoiceTest.rowNumbersMayStartAgainWhereTablesWereJoined` shows it.

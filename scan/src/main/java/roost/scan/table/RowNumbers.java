@@ -6,7 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds out whether a column holds the row numbers that R and pandas add. Sorting and filtering
- * leave them in any order and with gaps, but repeat none.
+ * leave them in any order and with gaps, but repeat none. Where tables were stacked, they start
+ * again.
  */
 final class RowNumbers {
   private static final Pattern NUMBER = Pattern.compile("\\d{1,8}");
@@ -15,6 +16,12 @@ final class RowNumbers {
    * If n values lie within n² over this, measurements would repeat one in 9,999 of 10,000 cases.
    */
   private static final int CROWDING = 20;
+
+  /** Fewer may be the rows of a plate, or other codes. */
+  private static final int FEWEST_IF_REPEATED = 20;
+
+  /** Stacked and then sorted, more of them look like a measurement. */
+  private static final int MOST_SHUFFLED_TABLES = 4;
 
   private final int column;
   private final boolean headed;
@@ -25,6 +32,11 @@ final class RowNumbers {
   private final BitSet seen = new BitSet();
   private boolean possible;
   private boolean lacksSome;
+  private int numbers;
+  private int last;
+
+  /** How many of the numbers are one more than the last. */
+  private int countingOn;
 
   RowNumbers(int column, Header header) {
     this(
@@ -49,7 +61,9 @@ final class RowNumbers {
   private boolean add(String cell) {
     if (NUMBER.matcher(cell).matches()) {
       int number = Integer.parseInt(cell);
-      possible = !seen.get(number);
+      numbers++;
+      countingOn += number == last + 1 ? 1 : 0;
+      last = number;
       seen.set(number);
     } else {
       lacksSome = true;
@@ -65,10 +79,15 @@ final class RowNumbers {
   }
 
   boolean areFound() {
-    if (!possible || seen.isEmpty()) {
+    if (!possible || numbers == 0) {
       return false;
     }
-    long count = seen.cardinality();
-    return (inUsualPlace && !lacksSome) || count * count >= (long) CROWDING * seen.length();
+    long distinct = seen.cardinality();
+    boolean usual = inUsualPlace && !lacksSome;
+    if (distinct == numbers) {
+      return usual || distinct * distinct >= (long) CROWDING * seen.length();
+    }
+    return distinct >= FEWEST_IF_REPEATED
+        && (2L * countingOn > numbers || (usual && numbers <= MOST_SHUFFLED_TABLES * distinct));
   }
 }

@@ -95,6 +95,17 @@ class ChoiceTest extends TableFixture {
     assertThat(covariateNames()).containsExactly(heading);
   }
 
+  @Test
+  void rowNumbersMayStartAgainWhereTablesWereJoined() throws IOException {
+    text("IID,Y\n" + lines(row -> row + "," + row % 7));
+    covariateTable = "IID,X,PC\n" + lines(row -> row + "," + row % 22 + "," + row % 5);
+    assertThat(covariateNames()).containsExactly("PC");
+    covariateTable = "X,IID,PC\n" + lines(row -> 37 * row % 60 + "," + row + "," + row % 5);
+    assertThat(covariateNames()).containsExactly("PC");
+    covariateTable = "row,IID\n" + lines(row -> row % 8 + "," + row);
+    assertThat(covariateNames()).containsExactly("row");
+  }
+
   private static String lines(IntFunction<String> line) {
     return IntStream.range(0, 100).mapToObj(line).collect(joining("\n", "", "\n"));
   }
