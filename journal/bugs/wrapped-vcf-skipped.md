@@ -8,4 +8,6 @@
 
 **Fix.** `FileStart` undoes up to four layers, LZ4, Snappy, LZMA and zlib among them. What stays sealed is an error. More suffixes are known by name.
 
+An independent model tester (`clients6`) found more: a tar of zips, a tar in the oldest form or with a label, and headerless records whose FORMAT doesn't start with GT. All are now errors, as is any archive that names another.
+
 **Test.** `SkippedFilesTest`. **Cost.** Any 7z, RAR, lzip, lzop or `.Z` file in the tree needs `--exclude`, and so does an encrypted VCF beside its plain copy.

@@ -13,7 +13,8 @@ import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 
 /** The names in the {@link FileStart start} of a tar or zip archive. */
 public final class ArchiveMembers {
-  private static final Pattern TAR = Pattern.compile("(?s).{257}ustar");
+  /** The oldest form, and a volume's label, have only a checksum to be known by. */
+  private static final Pattern TAR = Pattern.compile("(?s).{257}ustar|.{148}[0-7 ]{6}\\x00 ");
 
   /** Up to the name, with that name's length. A reader would stop at an encrypted member. */
   private static final Pattern ZIP_HEADER = Pattern.compile("(?s)PK\\x03\\x04.{22}(.)(.)..");

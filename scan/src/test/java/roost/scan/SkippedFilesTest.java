@@ -88,6 +88,26 @@ class SkippedFilesTest extends ScanFixture {
     assertRefusedUnlessExcluded("batch2.tar.gz", gzip(tar));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"chr_1.zip", "site/all.tar", "all.tar.gz", "all.7z"})
+  void anArchiveInAnArchiveMayHoldAnything(String member) throws IOException {
+    assertRefusedUnlessExcluded("batch2.zip", zip(member));
+  }
+
+  @Test
+  void anOldTarIsKnownByItsChecksum() throws IOException {
+    byte[] tar = new byte[1024];
+    System.arraycopy("b.vcf.gz".getBytes(UTF_8), 0, tar, 0, 8);
+    System.arraycopy("001767\0 ".getBytes(UTF_8), 0, tar, 148, 8);
+    assertRefusedUnlessExcluded("batch2.tar", tar);
+  }
+
+  @Test
+  void recordsAreKnownWhereverFormatHasGt() throws IOException {
+    String body = record(1, "DP:GT 9:0/0\n").replace(' ', '\t');
+    assertRefusedUnlessExcluded("batch2.txt", body.getBytes(UTF_8));
+  }
+
   @Test
   void otherFilesAndLeftoversAreOnlyCounted() throws IOException {
     files.put("notes.zip", zip("notes.txt"));

@@ -3,6 +3,7 @@ package roost.scan.vcf;
 import static java.nio.charset.StandardCharsets.UTF_16;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,12 +22,15 @@ public final class HiddenGenotypes {
 
   /** A piece whose header is in another file. */
   private static final Pattern RECORD =
-      Pattern.compile("[^#\\s]++\\t\\d++\\t([^\\t\\n]++\\t){6}(GT|DS|HDS|GP)[:\\t]");
+      Pattern.compile("[^#\\s]++\\t\\d++\\t([^\\t\\n]++\\t){6}(\\w++:){0,99}?(GT|DS|HDS|GP)[:\\t]");
 
   private static final Pattern UTF_16_MARK = Pattern.compile("\\xFF\\xFE|\\xFE\\xFF");
   private static final Pattern BCF = Pattern.compile("BCF[\\x02\\x04]");
   private static final Pattern MEMBER =
       Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen)(?!.*\\.(log|md5)$)");
+
+  private static final Pattern ARCHIVE =
+      Pattern.compile("(?i)\\.(zip|7z|rar|tgz|tbz2?|txz|tar(\\.(gz|bz2|xz|zst|lz4?))?)$");
 
   private HiddenGenotypes() {}
 
@@ -48,9 +52,14 @@ public final class HiddenGenotypes {
       return Optional.of(
           "it holds BCF, which is not read, and would be lost; convert it to .vcf.gz");
     }
-    if (ArchiveMembers.of(bytes).stream().anyMatch(MEMBER.asPredicate())) {
+    List<String> members = ArchiveMembers.of(bytes);
+    if (members.stream().anyMatch(MEMBER.asPredicate())) {
       return Optional.of(
           "it is an archive that names genotype files, which would be lost; unpack it");
+    }
+    if (members.stream().anyMatch(ARCHIVE.asPredicate())) {
+      return Optional.of(
+          "it is an archive that holds others, and any genotypes in those would be lost; unpack it");
     }
     return Optional.empty();
   }
