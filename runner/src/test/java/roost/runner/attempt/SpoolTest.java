@@ -55,7 +55,7 @@ class SpoolTest {
       byte[] sound = Files.readAllBytes(path);
       for (int bit = 0; bit < Byte.SIZE * sound.length; bit++) {
         byte[] damaged = sound.clone();
-        damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+        damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
         Files.write(path, damaged);
         assertThatThrownBy(() -> file.copyTo(OutputStream.nullOutputStream()))
             .hasMessageContaining("other bytes");

@@ -61,7 +61,7 @@ final class Values {
   double get(int row) {
     long run = runs[row / RUN_ROWS];
     int width = (int) (run >> FIELD_BITS) & FIELD_MASK;
-    long units = store.get((run >> 2 * FIELD_BITS) + (long) (row % RUN_ROWS) * width, width);
+    long units = store.get((run >> (2 * FIELD_BITS)) + (long) (row % RUN_ROWS) * width, width);
     if (width == Double.BYTES) {
       return Double.longBitsToDouble(units);
     }
