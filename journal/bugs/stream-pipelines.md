@@ -45,6 +45,7 @@ get their opening parenthesis. `! a | (b)` fires `ERR`. In the old traps, a `$(.
 
 **Still open,** each with a `@KnownBug` test: the traps' gaps in text that gets no checks, and a function's last pipeline if only some calls test it, inside a caller that is tested.
 A bare `! a | (b)` or `! f` whose last stage fails is still taken for untested, which fails the attempt.
+A `kill -KILL $!` in the instant between a background stage's start and its parent's being ready doesn't reach the stage. Other signals wait for that.
 A background process that only sleeps is killed, as the manual has always said: it can't be told from a daemon, and `jobs/background-process-hangs` demands that one doesn't hold the task up.
 
 **Tests.** `StreamJobTest.aCommandDoesWhatItDoesInPlainBash` and `aFailedStageFailsTheAttemptWhereverItStands`. `PlainBashTest` generates commands, each with and without a failed stage.

@@ -197,11 +197,10 @@ class StreamJobTest {
         "mkfifo p q; (cat p | cat) & cat q | cat & jobs | wc -l; : >p; : >q; wait",
         "mkfifo p; : | sh -c 'trap \"echo stopped; exit 9\" TERM; : >p; while :; do :; done' &\n"
             + "cat p; kill $!; wait $!; echo $?",
-        "mkfifo p; : | sleep 1000 >p & exec 3<p; sleep 0.2; kill -KILL $!; cat <&3; echo ended",
         "mkfifo p; { exec >&-; cat p >&2; } | { cat; echo >p; } & wait; echo $?",
         "echo $(case b in a) seq 2 | tac ;; b) seq 3 | tac ;; esac | cat)",
         "x=$(cat <<E | tac\na\nb\nE\n); echo $x",
-        "(sleep 1000) & sleep 0.1; read name </proc/$!/comm; echo $name; kill $!",
+        "(sleep 1000) & until grep -x sleep /proc/$!/comm; do sleep 0.01; done; kill $!",
         "retry() { \"$@\" || echo again; }; f() { seq 3 | grep $1; }; retry f x; f 1",
         "f() { seq 3 | grep x; [ $? = 1 ] && echo none; }; f || exit 1"
       })
@@ -273,6 +272,17 @@ class StreamJobTest {
   void aFailedLastStageInATestedFunctionFailsTheAttempt() {
     assertThatThrownBy(() -> task.map(mapOnly("f() { seq 3 | false; true; }; f || exit 1")))
         .hasMessageContaining("status");
+  }
+
+  @Test
+  void aKillOfABackgroundStagesParentReachesTheStage() throws IOException {
+    String mapper =
+        """
+        mkfifo p; : | sleep 1000 >p & exec 3<p
+        until [ -e /proc/$!/fd/201 ]; do sleep 0.01; done
+        kill -KILL $!; cat <&3; echo ended
+        """;
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("ended\n");
   }
 
   @Test
