@@ -2,20 +2,28 @@ package roost.scheduler.core;
 
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
- * Tells a few workers whose runners don't start, which a job works around, from a broken
- * installation, which no waiting mends.
+ * Tells workers whose runners don't start, which a job works around, from a broken installation on
+ * all of them.
  */
 final class FailedStarts {
   private static final int FEWEST = 8;
   private static final long SHORTEST_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private final Roster roster;
   private final Set<Worker> failing = new HashSet<>();
   private int inARow;
   private long since;
+
+  FailedStarts(Roster roster) {
+    this.roster = roster;
+  }
+
+  boolean includes(Worker worker) {
+    return failing.contains(worker);
+  }
 
   /** One of the job's attempts has run somewhere. */
   void clear() {
@@ -29,15 +37,16 @@ final class FailedStarts {
     failing.add(failed.worker);
     return inARow >= FEWEST
         && now - since >= SHORTEST_NANOS
-        && hasNowhereElse(job)
+        && hasNowhereElse()
         && job.tasks.stages.stream()
             .flatMap(stage -> stage.running().stream())
             .allMatch(attempt -> failing.contains(attempt.worker));
   }
 
-  /** Sound workers may be busy with another job. Any of them can read a map's input. */
-  private boolean hasNowhereElse(Job job) {
-    List<Worker> choices = job.crew.inService();
-    return choices.stream().filter(failing::contains).count() >= Math.min(FEWEST, choices.size());
+  /** Sound workers may be busy with another job, down or cut off. Any can read a map's input. */
+  private boolean hasNowhereElse() {
+    return !roster.hasLostAny()
+        && failing.containsAll(roster.inService())
+        && failing.containsAll(roster.cutOff());
   }
 }

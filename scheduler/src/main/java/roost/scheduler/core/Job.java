@@ -40,7 +40,7 @@ final class Job {
   final Tally tally;
   final Chronicle chronicle;
   final Space space;
-  final FailedStarts failedStarts = new FailedStarts();
+  final FailedStarts failedStarts;
   final CounterNames counterNames = new CounterNames();
   final Forecast forecast = new Forecast();
   private final Ranges ranges;
@@ -67,6 +67,7 @@ final class Job {
     id = record.getId();
     unhinderedAt = context.now();
     crew = new Crew(context, roster);
+    failedStarts = new FailedStarts(roster);
     Chronicle timeline = new Chronicle(context, id, record.getProgress().getMarks());
     chronicle = timeline;
     tasks =

@@ -86,10 +86,14 @@ final class Outcomes {
       }
       case RUNNER -> {
         task.lackedRunner = true;
+        boolean metBefore = job.failedStarts.includes(attempt.worker);
         if (job.failedStarts.addIsHopeless(job, attempt, now)) {
           job.fail(ErrorCode.INTERNAL, Reports.noRunner(attempt, ended));
-        } else {
+        } else if (metBefore) {
           attempt.stage.backOff(attempt, Reports.messageOf(ended));
+        } else {
+          // A pause at each of hundreds of workers would add up to an hour.
+          attempt.stage.abandon(attempt);
         }
       }
       case SPACE -> {

@@ -6,9 +6,13 @@ import static roost.wire.proto.Phase.MAP;
 import static roost.wire.proto.Phase.REDUCE;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.AttemptFailure.Blame;
 
@@ -63,6 +67,42 @@ class SickWorkersTest {
       script.running(MAP).stream()
           .filter(run -> run.worker().equals("a1"))
           .forEach(run -> script.fail(run, Blame.RUNNER, "no runner"));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aJobGetsPastAnyNumberOfWorkersWithoutRunnersWithoutPausing() {
+    IntStream.range(0, 40).forEach(index -> script.attach(Script.hello("c" + index)));
+    script.submit(spec().setMaps(1).setReduces(0));
+    Set<String> broken = new HashSet<>();
+
+    while (broken.size() < 43) {
+      Run run = script.only(MAP);
+      assertThat(broken.add(run.worker())).isTrue();
+      script.fail(run, Blame.RUNNER, "no runner");
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.only(MAP).worker()).isNotIn(broken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobWaitsForTheOnlySoundWorkerWhileThatIsDownOrCutOff(boolean down) {
+    if (down) {
+      script.kill("b2");
+    } else {
+      script.on(new Event.CutOff(Set.of("b2")));
+      script.pass(Duration.ofSeconds(4));
+    }
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    for (int second = 0; second < 120; second++) {
+      script.running(MAP).forEach(run -> script.fail(run, Blame.RUNNER, "no runner"));
       script.pass(Duration.ofSeconds(1));
     }
 
