@@ -35,6 +35,7 @@ final class CachedChunk implements FrameSource {
   private long bytesReported;
   private volatile byte @Nullable [] memory;
   private volatile boolean shared;
+  private volatile boolean mayHaveFile;
   private volatile long lastUsed;
 
   CachedChunk(LocalWorker localWorker, Chunk chunk, Path file) {
@@ -105,6 +106,7 @@ final class CachedChunk implements FrameSource {
         .throttle()
         .on(file)
         .disk(Traffic.FOREGROUND, fileId(), chunk.start(), frames.length);
+    mayHaveFile = true;
     localWorker.disk().run(() -> localWorker.makeFolderFor(file));
     try (BlockFile out = localWorker.disk().open(file, CREATE, WRITE)) {
       // In pieces, since each disk thread keeps a direct buffer as large as its largest write.
@@ -114,6 +116,10 @@ final class CachedChunk implements FrameSource {
       }
     }
     memory = null;
+  }
+
+  boolean mayHaveFile() {
+    return mayHaveFile;
   }
 
   void deleteFile() throws IOException {

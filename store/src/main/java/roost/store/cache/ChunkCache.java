@@ -24,7 +24,8 @@ import roost.wire.proto.ErrorCode;
 
 /**
  * The chunks that this worker keeps for its rack: each loaded once however many ask, held in memory
- * at first, and moved to disk when that fills or they fall idle. Thread-safe.
+ * at first, and moved to disk when that fills or they fall idle. While the disk stalls, they are
+ * dropped instead. Thread-safe.
  */
 final class ChunkCache {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkCache.class);
@@ -39,6 +40,7 @@ final class ChunkCache {
   private static final Duration WAIT_FOR_LOAD = Duration.ofSeconds(30);
 
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+  private static final Duration LOOK_AT_DISK = Duration.ofMillis(100);
 
   private interface TimedWait {
     boolean succeedsWithin(long time, TimeUnit unit) throws InterruptedException;
@@ -99,6 +101,7 @@ final class ChunkCache {
   private final Tier disk;
   private final Semaphore loads = new Semaphore(CONCURRENT_LOADS, true);
   private final AtomicLong piecesReceived = new AtomicLong();
+  private final DiskWork diskWork = new DiskWork();
   private long filesNamed;
 
   ChunkCache(LocalWorker localWorker, long memoryBytes, long diskBytes) {
@@ -164,7 +167,9 @@ final class ChunkCache {
       disk.remove(entry);
     }
     try {
-      entry.deleteFile();
+      if (entry.mayHaveFile()) {
+        diskWork.run(entry::deleteFile);
+      }
     } catch (IOException e) {
       LOG.warn("Cannot delete a cached chunk: {}", e.toString());
     }
@@ -173,7 +178,7 @@ final class ChunkCache {
   /** Moves or drops the chunks that are idle or no longer fit. */
   void trim(long now) {
     for (CachedChunk entry = surplus(memory, now); entry != null; entry = surplus(memory, now)) {
-      if (entry.isSpent() || !spill(entry)) {
+      if (entry.isSpent() || diskWork.isStalled() || !spill(entry)) {
         discard(entry);
       }
     }
@@ -188,7 +193,7 @@ final class ChunkCache {
 
   private boolean spill(CachedChunk entry) {
     try {
-      entry.moveToDisk();
+      diskWork.run(entry::moveToDisk);
     } catch (IOException e) {
       LOG.info("Cannot move a cached chunk to disk: {}", e.toString());
       return false;
@@ -212,7 +217,7 @@ final class ChunkCache {
           entry.fill(frames, origin);
         }
         // Before the permit goes back, so that loads can't outrun the disk and fill the heap.
-        trim(System.nanoTime());
+        trimUntilTheDiskStalls();
       } finally {
         loads.release();
       }
@@ -220,5 +225,13 @@ final class ChunkCache {
       discard(entry);
       entry.loaded().completeExceptionally(e);
     }
+  }
+
+  private void trimUntilTheDiskStalls() throws InterruptedException {
+    Thread trimming = Thread.startVirtualThread(() -> trim(System.nanoTime()));
+    boolean done;
+    do {
+      done = trimming.join(LOOK_AT_DISK);
+    } while (!done && !diskWork.isStalled());
   }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,10 +38,58 @@ class ChunkCacheTest {
   @BeforeEach
   void create() throws IOException {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
+    cache = cacheOn(new Disk(), 100L * SIZE);
+  }
+
+  private ChunkCache cacheOn(Disk disk, long memoryBytes) throws IOException {
     LocalWorker localWorker =
         new LocalWorker(
-            WorkerInfo.getDefaultInstance(), new WorkerFolder(root), new Disk(), Throttle.NONE);
-    cache = new ChunkCache(localWorker, 100L * SIZE, 2L * SIZE);
+            WorkerInfo.getDefaultInstance(), new WorkerFolder(root), disk, Throttle.NONE);
+    return new ChunkCache(localWorker, memoryBytes, 2L * SIZE);
+  }
+
+  @Test
+  void aCacheWhoseDiskHangsGoesOnFromMemory() throws Exception {
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    AtomicInteger heldByTheDisk = new AtomicInteger();
+    Disk hung =
+        new Disk() {
+          @Override
+          protected void write(FileChannel file, ByteBuffer bytes, long offset) {
+            heldByTheDisk.incrementAndGet();
+            thaw.join();
+          }
+        };
+    cache = cacheOn(hung, SIZE);
+    try {
+      for (int index = 0; index < 100; index++) {
+        get(index);
+      }
+      assertThat(heldByTheDisk).hasValueLessThan(32);
+    } finally {
+      hung.close();
+      thaw.complete(true);
+    }
+  }
+
+  @Test
+  void aFailedLoadIsReportedWithoutTheDisk() throws IOException {
+    Disk disk = new Disk();
+    cache = cacheOn(disk, SIZE);
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    for (int thread = 0; thread < 64; thread++) {
+      var _ = disk.start(thaw::join);
+    }
+    ChunkCache.Loader failing =
+        _ -> {
+          throw new IOException("no holder");
+        };
+    try {
+      assertThatThrownBy(() -> cache.awaitLoad(cache.get(chunk(0), true, failing)))
+          .hasMessageContaining("no holder");
+    } finally {
+      thaw.complete(true);
+    }
   }
 
   @Test
