@@ -12,7 +12,7 @@ A runner for an analyst's code also gets its own `/tmp`, `/var/tmp` and `/dev/sh
 
 A full disk may refuse the folder. The runner then writes into the cover, which holds 64 KiB, so its tasks meet a full disk as before. Once the folder can be made, the runner is replaced.
 
-**Left open.** The budget files. Each disk's queue is a few words of shared memory, which the worker and all runners change for every request.
+**Left open at first,** and [fixed later](budget-files-damaged.md): the budget files. Each disk's queue is a few words of shared memory, which the worker and all runners change for every request.
 
 | Tried on paper | Why not |
 |---|---|
@@ -23,6 +23,5 @@ A full disk may refuse the folder. The runner then writes into the cover, which 
 The files hold only times and counts, so damage costs time or the worker's process, and no result. A job can do as much by filling the memory.
 
 **Tests.** `SecurityTest.aJobReachesNoOtherRunnersFolder`, `aJobsTemporaryFoldersAreItsRunnersOwnAndGoWithIt` and `whateverATaskLeavesBesideItsFolderGoesWithTheJob`; `RunnerProcessesTest`, `RunnerPoolTest`.
-`aJobCannotWriteToTheDisksBudget` is marked as a known bug.
 
 **Cost.** A few more mounts at a runner's start. A job no longer sees the machine's temporary folders.

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import roost.client.RoostClient;
 import roost.folders.WorkerFolder;
 import roost.runner.attempt.Machine;
+import roost.throttle.Handover;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.access.Credential;
@@ -22,7 +23,11 @@ record Host(RunnerConfig config, WorkerFolder folder, Throttle throttle) {
         Throttle.open(
             Path.of(config.getBudgetFile()),
             folder.disks(),
-            uplink.isEmpty() ? null : Path.of(uplink));
+            uplink.isEmpty() ? null : Path.of(uplink),
+            new Throttle.Limits(
+                config.getDiskMibS(), config.getSeekMillis(), config.getUplinkMibS()));
+    Handover.close(config.getBudgetFile());
+    Handover.close(uplink);
     return new Host(config, folder, throttle);
   }
 

@@ -36,7 +36,6 @@ import roost.folders.WorkerFolder;
 import roost.runner.imports.ImportJob;
 import roost.scan.ScanJob;
 import roost.system.TestCluster.Outcome;
-import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.JobTrust;
 import roost.wire.MetaClient;
@@ -342,6 +341,17 @@ class SecurityTest {
   }
 
   @Test
+  @Timeout(120)
+  void whatAJobLeavesInSharedMemoryGoesWithIt() throws InterruptedException {
+    Path runnersFolder = Path.of(job("echo left >/dev/shm/left; cd ../../..; pwd").strip());
+
+    assertThat(job("ls /dev/shm")).isEmpty();
+    while (Files.exists(runnersFolder)) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
   void whateverATaskLeavesBesideItsFolderGoesWithTheJob() throws InterruptedException {
     Path left = Path.of(job("cd ../..; mkdir left; touch left/file; chmod 0 left; pwd").strip());
 
@@ -352,9 +362,11 @@ class SecurityTest {
   }
 
   @Test
-  @KnownBug("a runner takes its turns at the disks by writing to the worker's budget")
   void aJobCannotWriteToTheDisksBudget() {
     assertThat(job("find /dev/shm -name 'roost-devices-*' -writable")).isEmpty();
+    String openAnywhere = "find /proc/[0-9]*/fd -lname '*roost-devices*' 2>/dev/null || true";
+    String mapped = "grep -qs roost-devices /proc/[0-9]*/maps && echo mapped";
+    assertThat(job(openAnywhere + "; " + mapped)).isEqualTo("mapped\n");
   }
 
   @Test

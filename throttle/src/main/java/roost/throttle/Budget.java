@@ -5,7 +5,8 @@ import roost.wire.proto.Traffic;
 
 /**
  * The timetable of one disk, or of one direction of an uplink, at a speed that a test has given it.
- * It lies in memory that processes share, and keeps totals with or without a limit.
+ * It lies in memory that processes share, and keeps totals with or without a limit. Each process
+ * knows the limits for itself, so without one, nothing in that memory makes anybody wait.
  *
  * <p>An access books its time with a compare-and-set and learns when it ends, first come, first
  * served. Nobody holds a lock, so a killed or paused process blocks nobody. Times are nanoseconds
@@ -20,8 +21,6 @@ final class Budget {
   /** Lets a caller that overslept make the time up. */
   private static final long SLACK_NANOS = 2_000_000;
 
-  private static final int NANOS_PER_BYTE = 0;
-  private static final int SEEK_NANOS = 8;
   private static final int FREE_AT = 24;
   private static final int ARM = 56;
 
@@ -31,6 +30,8 @@ final class Budget {
   private static final int SEEKS = 96;
 
   private final Slots slots;
+  private volatile double nanosPerByte;
+  private volatile long seekNanos;
 
   Budget(ByteBuffer memory) {
     slots = new Slots(memory);
@@ -38,8 +39,8 @@ final class Budget {
 
   /** Sets the limits, where 0 is none. */
   void configure(double mibPerSecond, double seekMillis) {
-    slots.setDouble(NANOS_PER_BYTE, mibPerSecond == 0 ? 0 : 1e9 / (mibPerSecond * (1 << 20)));
-    slots.set(SEEK_NANOS, (long) (seekMillis * 1e6));
+    nanosPerByte = mibPerSecond == 0 ? 0 : 1e9 / (mibPerSecond * (1 << 20));
+    seekNanos = (long) (seekMillis * 1e6);
   }
 
   void dropBookings(long now) {
@@ -48,7 +49,7 @@ final class Budget {
 
   /** Books an access to a file, with a seek unless it continues the last one. */
   Booking bookAccess(Traffic traffic, long fileId, long offset, long bytes, long now) {
-    long seek = slots.get(SEEK_NANOS);
+    long seek = seekNanos;
     if (seek != 0 && slots.getAndSet(ARM, place(fileId, offset + bytes)) == place(fileId, offset)) {
       seek = 0;
     }
@@ -73,11 +74,11 @@ final class Budget {
   }
 
   boolean isLimited() {
-    return nanosPerByte() != 0 || slots.get(SEEK_NANOS) != 0;
+    return nanosPerByte() != 0 || seekNanos != 0;
   }
 
   double nanosPerByte() {
-    return slots.getDouble(NANOS_PER_BYTE);
+    return nanosPerByte;
   }
 
   long bytes() {

@@ -26,8 +26,9 @@ final class Device {
   private final DiskQueue writeQueue;
   private final CacheAllowance allowance;
 
-  Device(ByteBuffer memory) {
+  Device(ByteBuffer memory, Throttle.Limits limits) {
     budget = new Budget(next(memory, Budget.BYTES));
+    budget.configure(limits.diskMibS(), limits.seekMillis());
     ByteBuffer shares = next(memory, DiskTurns.SHARES_BYTES);
     turns = new DiskTurns(next(memory, DiskTurns.LANE_BYTES), shares);
     writeTurns = new DiskTurns(next(memory, DiskTurns.LANE_BYTES), shares);
@@ -36,8 +37,7 @@ final class Device {
     writeQueue = new DiskQueue(writeTurns);
   }
 
-  void configure(Throttle.Limits limits, long cacheBytes) {
-    budget.configure(limits.diskMibS(), limits.seekMillis());
+  void reset(long cacheBytes) {
     budget.dropBookings(System.nanoTime());
     turns.reset(budget.nanosPerByte());
     writeTurns.reset(budget.nanosPerByte());

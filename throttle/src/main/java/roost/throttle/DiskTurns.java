@@ -13,7 +13,8 @@ import roost.wire.proto.Traffic;
  *
  * <p>A turn is a lease. Once it is overdue the disk is open to all until somebody finishes, so a
  * killed or paused process, or a hung read, holds up the others only once. A lost race between
- * processes can change the order, and nothing else.
+ * processes can change the order, and nothing else. A job's code can write anything here, so a
+ * number that no request could have left is ignored.
  */
 final class DiskTurns {
   static final int LANE_BYTES = 24;
@@ -34,6 +35,16 @@ final class DiskTurns {
 
   private static final long LEAST_LEASE_NANOS = 1000 * MILLI;
   private static final int LEASE_FACTOR = 4;
+  private static final long MOST_EXPECTED_NANOS = 5000 * MILLI;
+  private static final long LONGEST_LEASE_NANOS =
+      LEAST_LEASE_NANOS + LEASE_FACTOR * MOST_EXPECTED_NANOS;
+
+  /** Repair's pause after the longest turn. */
+  private static final long LONGEST_PAUSE_NANOS =
+      (long) (LONGEST_LEASE_NANOS / Shares.of(Traffic.REPAIR));
+
+  /** 10 kB a second. */
+  private static final double MOST_NANOS_PER_BYTE = 100_000;
 
   /** A process that has not repeated its claim to the next turn for this long has dropped it. */
   private static final long CLAIM_NANOS = 5 * MILLI;
@@ -78,7 +89,7 @@ final class DiskTurns {
     if (traffic == Traffic.FOREGROUND) {
       return arrival + PATIENCE_FACTOR * expectedNanos(bytes);
     }
-    if (now >= shares.get(due(traffic))) {
+    if (now >= shares.getTime(due(traffic), now, LONGEST_PAUSE_NANOS)) {
       return FIRST;
     }
     return isWanted(now) ? NOT_YET : LAST;
@@ -87,10 +98,11 @@ final class DiskTurns {
   /** Returns the lease for {@link #finish}, or else {@link #FREE} and claims the next turn. */
   long tryTake(long rank, long bytes, long now) {
     long held = lane.get(HELD_UNTIL);
-    if (held != FREE && now > held) {
+    if (held != FREE && (now > held || held > now + 2 * LONGEST_LEASE_NANOS)) {
       return held;
     }
-    if (rank > lane.get(NEXT_RANK) && now - lane.get(NEXT_CLAIMED_AT) < CLAIM_NANOS) {
+    long claimedAt = lane.getTime(NEXT_CLAIMED_AT, now, LEAST_LEASE_NANOS);
+    if (rank > lane.get(NEXT_RANK) && claimedAt > now - CLAIM_NANOS) {
       return FREE;
     }
     long lease = now + LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes);
@@ -108,7 +120,7 @@ final class DiskTurns {
     // Whoever was paused, or shared the disk, has not measured it.
     long cost = Math.min(nanos, LEAST_LEASE_NANOS + LEASE_FACTOR * expectedNanos(bytes));
     if (bytes >= LEAST_SAMPLE_BYTES) {
-      double old = shares.getDouble(NANOS_PER_BYTE);
+      double old = nanosPerByte();
       double sample = (double) cost / bytes;
       shares.setDouble(NANOS_PER_BYTE, old == 0 ? sample : old + SAMPLE_WEIGHT * (sample - old));
     }
@@ -129,17 +141,22 @@ final class DiskTurns {
   }
 
   boolean isWanted(long now) {
-    return shares.get(WANTED_UNTIL) > now;
+    return shares.getTime(WANTED_UNTIL, now, LONGEST_PAUSE_NANOS) > now;
   }
 
   /** How much the disk moves in this time, or 0 before it has been measured. */
   long bytesIn(long nanos) {
-    double nanosPerByte = shares.getDouble(NANOS_PER_BYTE);
+    double nanosPerByte = nanosPerByte();
     return nanosPerByte == 0 ? 0 : (long) (nanos / nanosPerByte);
   }
 
   private long expectedNanos(long bytes) {
-    return (long) (bytes * shares.getDouble(NANOS_PER_BYTE));
+    return Math.min((long) (bytes * nanosPerByte()), MOST_EXPECTED_NANOS);
+  }
+
+  private double nanosPerByte() {
+    double measured = shares.getDouble(NANOS_PER_BYTE);
+    return measured > 0 && measured <= MOST_NANOS_PER_BYTE ? measured : 0;
   }
 
   private static int due(Traffic traffic) {

@@ -4,12 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static roost.throttle.Libc.function;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -29,7 +27,6 @@ final class PageCache {
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
   private static final MethodHandle OPEN = function("open", JAVA_INT, ADDRESS, JAVA_INT);
-  private static final MethodHandle CLOSE = function("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle PAGE_SIZE = function("getpagesize", JAVA_INT);
   private static final MethodHandle MMAP =
       function("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
@@ -154,7 +151,7 @@ final class PageCache {
       try {
         return call.on(descriptor, arena);
       } finally {
-        int _ = (int) CLOSE.invokeExact(descriptor);
+        Libc.close(descriptor);
       }
     } catch (Throwable e) {
       throw new IllegalStateException("A native call failed", e);
@@ -167,12 +164,5 @@ final class PageCache {
     } catch (Throwable e) {
       throw new IllegalStateException("A native call failed", e);
     }
-  }
-
-  private static MethodHandle function(
-      String name, MemoryLayout result, MemoryLayout... arguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));
   }
 }

@@ -20,6 +20,12 @@ final class Slots {
     return (long) SLOT.getVolatile(memory, slot);
   }
 
+  /** A time, which is set back to the present if it lies further ahead than any should. */
+  long getTime(int slot, long now, long mostNanosAhead) {
+    long time = get(slot);
+    return time > now + mostNanosAhead && compareAndSet(slot, time, now) ? now : time;
+  }
+
   void set(int slot, long value) {
     SLOT.setVolatile(memory, slot, value);
   }

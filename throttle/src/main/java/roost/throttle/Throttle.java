@@ -73,7 +73,7 @@ public final class Throttle {
   }
 
   /**
-   * For a worker: makes the budget files if need be, and sets their limits.
+   * For a worker: makes the budget files if need be, and forgets an earlier start's bookings.
    *
    * @param pageCacheBytes how much of a long scan may stay in the page cache
    */
@@ -84,9 +84,9 @@ public final class Throttle {
     if (uplinkFile != null) {
       allocate(uplinkFile, FILE_BYTES);
     }
-    Throttle throttle = open(ownFile, disks, uplinkFile);
+    Throttle throttle = open(ownFile, disks, uplinkFile, limits);
     for (Device disk : throttle.disks.values()) {
-      disk.configure(limits, pageCacheBytes / disks.size());
+      disk.reset(pageCacheBytes / disks.size());
     }
     configure(throttle.outbound, limits);
     configure(throttle.inbound, limits);
@@ -98,17 +98,21 @@ public final class Throttle {
    *
    * @param uplinkFile if there is none, the worker knows only its own part of the uplink's traffic
    */
-  public static Throttle open(Path ownFile, List<Path> disks, @Nullable Path uplinkFile)
-      throws IOException {
+  public static Throttle open(
+      Path ownFile, List<Path> disks, @Nullable Path uplinkFile, Limits limits) throws IOException {
     ByteBuffer own = map(ownFile, fileBytes(disks));
     Map<Path, Device> devices = new HashMap<>();
     for (int i = 0; i < disks.size(); i++) {
-      devices.put(disks.get(i), new Device(own.slice(FIRST_DISK + i * Device.BYTES, Device.BYTES)));
+      devices.put(
+          disks.get(i), new Device(own.slice(FIRST_DISK + i * Device.BYTES, Device.BYTES), limits));
     }
     ByteBuffer uplink = uplinkFile == null ? own : map(uplinkFile, FILE_BYTES);
     Thread.ofPlatform().daemon().name("native-warm-up").start(PageCache::warmUp);
     return new Throttle(
-        devices, devices.get(disks.getFirst()), uplink(uplink, 0), uplink(uplink, 1));
+        devices,
+        devices.get(disks.getFirst()),
+        uplink(uplink, 0, limits),
+        uplink(uplink, 1, limits));
   }
 
   /** The throttle of the disk on which this file or folder lies. */
@@ -227,9 +231,11 @@ public final class Throttle {
     }
   }
 
-  private static Uplink uplink(ByteBuffer file, int direction) {
-    return new Uplink(
-        file.slice(direction * Uplink.BYTES, Uplink.BYTES), System::currentTimeMillis);
+  private static Uplink uplink(ByteBuffer file, int direction, Limits limits) {
+    Uplink uplink =
+        new Uplink(file.slice(direction * Uplink.BYTES, Uplink.BYTES), System::currentTimeMillis);
+    uplink.limit(limits.uplinkMibS());
+    return uplink;
   }
 
   private static int fileBytes(List<Path> disks) {

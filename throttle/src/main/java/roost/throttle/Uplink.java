@@ -44,6 +44,11 @@ final class Uplink {
         slots.set(slot, now);
       }
     }
+    limit(mibPerSecond);
+  }
+
+  /** For a process that joins others. */
+  void limit(double mibPerSecond) {
     budget.configure(mibPerSecond, 0);
   }
 
@@ -72,7 +77,7 @@ final class Uplink {
   /** Repair's turns take the link as they pass. Charged when booked, they would come as a burst. */
   private void chargeTurnsUpTo(long now) {
     long since = slots.get(LAST_USED);
-    if (since < now && slots.compareAndSet(LAST_USED, since, now)) {
+    if (now - since > 0 && slots.compareAndSet(LAST_USED, since, now)) {
       double nanos =
           Shares.of(Traffic.REPAIR) * Math.clamp(slots.get(REPAIR_TURN) - since, 0, now - since)
               + Shares.of(Traffic.URGENT_REPAIR)

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import roost.testing.KnownBug;
 import roost.wire.proto.Traffic;
 
 /**
@@ -168,5 +169,20 @@ class DiskTurnsTest {
       best.share += (double) nanos / PLAY_NANOS;
       best.arrival = now + best.rest * nanos;
     }
+  }
+
+  @Test
+  @KnownBug("nothing tells a turn that a jar's code keeps taking out of order from a fair one")
+  void aProcessThatAlwaysJumpsTheQueueKeepsNobodyOutForLong() {
+    long lease = turns.tryTake(Long.MIN_VALUE, MIB, START);
+    long othersLease = DiskTurns.FREE;
+    for (long now = START;
+        now < START + PLAY_NANOS && othersLease == DiskTurns.FREE;
+        now += SECOND) {
+      turns.finish(lease, FOREGROUND, MIB, MILLI, now);
+      lease = turns.tryTake(Long.MIN_VALUE, MIB, now);
+      othersLease = turns.tryTake(turns.rank(FOREGROUND, MIB, START, now), MIB, now);
+    }
+    assertThat(othersLease).isNotEqualTo(DiskTurns.FREE);
   }
 }

@@ -20,6 +20,7 @@ import roost.folders.WorkerFolder;
 import roost.shuffle.Shuffle;
 import roost.store.BlockStore;
 import roost.store.DiskSet;
+import roost.throttle.Handover;
 import roost.throttle.SharedMemory;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
@@ -82,8 +83,7 @@ public final class WorkerNode implements AutoCloseable {
     DiskSet disks = DiskSet.acquire(config.folders(), config.name(), lostDisks);
     parts.push(disks);
     WorkerFolder folder = disks.folder();
-    SharedMemory budgets = SharedMemory.create(config.listen() + folder.disks());
-    parts.push(budgets);
+    SharedMemory budgets = SharedMemory.create();
     Throttle throttle =
         Throttle.create(
             budgets.path(),
@@ -125,8 +125,9 @@ public final class WorkerNode implements AutoCloseable {
                 config
                     .confinement()
                     .around(config.runnerCommand(), folder, budgets.path(), own, code),
+            config.confinement()::replacesTemporaryFolders,
             config.memory().runnersBytes(),
-            () -> runnerConfig(config, self, folder, budgets),
+            () -> runnerConfig(config, self, folder),
             server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
@@ -186,15 +187,17 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static RunnerConfig runnerConfig(
-      WorkerConfig config, WorkerInfo self, WorkerFolder folder, SharedMemory budgets) {
-    Path uplink = config.uplinkFile();
+      WorkerConfig config, WorkerInfo self, WorkerFolder folder) {
     return RunnerConfig.newBuilder()
         .setSecret(config.security().newRunnerCredential().secretText())
         .setTls(config.security().tls().on())
         .setWorker(self)
         .addAllDisks(folder.disks().stream().map(Path::toString).toList())
-        .setBudgetFile(budgets.path().toString())
-        .setUplinkFile(uplink == null ? "" : uplink.toAbsolutePath().toString())
+        .setBudgetFile(Handover.DISKS.path().toString())
+        .setUplinkFile(config.uplinkFile() == null ? "" : Handover.UPLINK.path().toString())
+        .setDiskMibS(config.limits().diskMibS())
+        .setSeekMillis(config.limits().seekMillis())
+        .setUplinkMibS(config.limits().uplinkMibS())
         .build();
   }
 

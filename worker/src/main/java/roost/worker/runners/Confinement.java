@@ -20,6 +20,7 @@ import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import roost.folders.Room;
 import roost.folders.WorkerFolder;
+import roost.throttle.Handover;
 
 /**
  * Keeps jobs' code from the node's secrets and from the worker, with Linux namespaces that need no
@@ -27,13 +28,13 @@ import roost.folders.WorkerFolder;
  *
  * @param secrets folders that runners don't see
  * @param installation folders of Roost and its JDK
- * @param uplinkFile a budget that runners write to
+ * @param uplinkFile a budget that runners are handed
  */
 public record Confinement(
     Level level, List<Path> secrets, List<Path> installation, @Nullable Path uplinkFile) {
 
   private static final int LOOK_UP_SECONDS = 5;
-  private static final String SHARED_MEMORY = "/dev/shm";
+  static final String SHARED_MEMORY = "/dev/shm";
   private static final List<String> TEMPORARY =
       Stream.concat(RunnerFolders.TEMPORARY.stream(), Stream.of(SHARED_MEMORY)).toList();
 
@@ -90,7 +91,7 @@ public record Confinement(
   }
 
   /**
-   * The command line that runs {@code runner} confined.
+   * The command line that runs {@code runner} confined, and hands it the budgets.
    *
    * @param own the runner's folders, on those disks that had room for one
    */
@@ -98,8 +99,7 @@ public record Confinement(
       List<String> runner, WorkerFolder worker, Path budgetFile, List<Path> own, Runner.Code code)
       throws IOException {
     Map<Path, String> rules = commonRules(level);
-    // An import's source may lie in the machine's temporary folders.
-    if (level == Level.FULL && code == Runner.Code.AN_ANALYSTS) {
+    if (replacesTemporaryFolders(code)) {
       replaceTemporaryFolders(rules, worker, own);
     }
     for (Path folder : installation) {
@@ -114,12 +114,17 @@ public record Confinement(
     for (Path folder : own) {
       rules.put(real(folder), "writable");
     }
-    rules.put(real(budgetFile), "writable");
     if (uplinkFile != null) {
-      rules.put(real(uplinkFile), "writable");
+      rules.put(real(uplinkFile), "read-only");
     }
     secrets.forEach(folder -> rules.put(folder, "hidden"));
-    return wrap(level, rules, runner);
+    List<String> line = Handover.DISKS.to(wrap(level, rules, runner), budgetFile);
+    return uplinkFile == null ? line : Handover.UPLINK.to(line, uplinkFile);
+  }
+
+  /** Not for Roost's own code, since an import's source may lie in the machine's. */
+  public boolean replacesTemporaryFolders(Runner.Code code) {
+    return level == Level.FULL && code == Runner.Code.AN_ANALYSTS;
   }
 
   private void replaceTemporaryFolders(Map<Path, String> rules, WorkerFolder worker, List<Path> own)
@@ -132,8 +137,7 @@ public record Confinement(
           real(Path.of(folder)),
           standIn != null && standIn.toFile().mkdir() ? "from=" + real(standIn) : NEARLY_FULL);
     }
-    for (Path given :
-        Stream.concat(worker.disks().stream(), Stream.ofNullable(uplinkFile)).toList()) {
+    for (Path given : worker.disks()) {
       restoreCoveredLinks(rules, given.toAbsolutePath());
     }
   }

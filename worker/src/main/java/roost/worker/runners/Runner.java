@@ -29,7 +29,12 @@ public interface Runner {
     return false;
   }
 
-  /** Whether its own temporary folders hold anything, which goes only when it does. */
+  /** Whether it has temporary folders that go with it, in place of the machine's. */
+  default boolean hasOwnTemporaryFolders() {
+    return false;
+  }
+
+  /** Whether those have not been seen empty since its last attempt ended. */
   default boolean holdsTemporaryFiles() {
     return false;
   }

@@ -2,8 +2,14 @@ package roost.worker.runners;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.folders.Trees;
@@ -20,6 +26,7 @@ final class RunnerFolders {
 
   private final List<Path> all;
   private volatile List<Path> lacking = List.of();
+  private volatile Set<Path> mountPoints = Set.of();
 
   RunnerFolders(List<Path> all) {
     this.all = all;
@@ -41,11 +48,32 @@ final class RunnerFolders {
     return own.resolve("temporary" + temporary.replace('/', '-'));
   }
 
+  /** Call it before the first task. A worker's folder under /tmp has a mount point there. */
+  void noteMountPoints() {
+    try (Stream<Path> present = temporaryFiles()) {
+      mountPoints = present.collect(Collectors.toSet());
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot list a runner's temporary folders: {}", e.toString());
+    }
+  }
+
   boolean holdTemporaryFiles() {
+    try (Stream<Path> present = temporaryFiles()) {
+      return !present.allMatch(mountPoints::contains);
+    } catch (UncheckedIOException e) {
+      return true;
+    }
+  }
+
+  @SuppressWarnings("StreamResourceLeak") // flatMap closes each.
+  private Stream<Path> temporaryFiles() {
     return all.stream()
         .flatMap(own -> TEMPORARY.stream().map(temporary -> standIn(own, temporary)))
-        .map(folder -> folder.toFile().list((_, name) -> !name.startsWith(JVMS_OWN)))
-        .anyMatch(names -> names != null && names.length > 0);
+        .filter(Files::isDirectory)
+        .flatMap(
+            folder ->
+                Uncheck.get(() -> Files.walk(folder))
+                    .filter(path -> !folder.relativize(path).toString().startsWith(JVMS_OWN)));
   }
 
   private static boolean make(Path folder) {

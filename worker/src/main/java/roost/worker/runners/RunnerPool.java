@@ -12,6 +12,7 @@ import roost.wire.proto.RunnerOrder;
 
 /**
  * Decides which runners exist. Attempts with the same code share one, unless they must run alone.
+ * One with temporary folders of its own serves one job at a time, so that they can go with the job.
  * One for built-in jobs is always kept warm, and a few others for a while. Not thread-safe.
  */
 final class RunnerPool {
@@ -33,7 +34,6 @@ final class RunnerPool {
     int attempts;
     boolean exclusive;
     boolean outdated;
-    boolean outlivedAJob;
     int idleSeconds;
     int ageSeconds;
 
@@ -81,7 +81,9 @@ final class RunnerPool {
       return true;
     }
     use.outdated = use.outdated || runner.missesMounts();
-    return !use.outdated;
+    return !use.outdated
+        && (!runner.hasOwnTemporaryFolders()
+            || (use.jobs.isEmpty() && use.attempts == 0 && !runner.holdsTemporaryFiles()));
   }
 
   private static void describe(RunnableJob job, Runner runner, Use use) {
@@ -131,7 +133,6 @@ final class RunnerPool {
         (runner, use) -> {
           use.prepared.remove(job);
           if (use.jobs.remove(job) != null) {
-            use.outlivedAJob = true;
             runner.send(RunnerOrder.newBuilder().setForgetJob(job).build());
           }
         });
@@ -142,7 +143,7 @@ final class RunnerPool {
     runners.forEach(
         (runner, use) -> {
           use.idleSeconds += use.attempts == 0 ? 1 : 0;
-          use.outdated |= use.outlivedAJob && runner.holdsTemporaryFiles();
+          use.outdated |= use.jobs.isEmpty() && use.idleSeconds > 1 && runner.holdsTemporaryFiles();
           if (++use.ageSeconds > START_SECONDS && !runner.attached()) {
             runner.kill();
           }

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
@@ -28,6 +29,7 @@ public final class RunnerProcesses implements AutoCloseable {
   }
 
   private final Commands commands;
+  private final Predicate<Runner.Code> ownTemporaryFolders;
   private final long memoryBytes;
   private final Supplier<RunnerConfig> templates;
   private final Map<Long, RunnerProcess> live = new ConcurrentHashMap<>();
@@ -40,8 +42,13 @@ public final class RunnerProcesses implements AutoCloseable {
    * @param memoryBytes for all runners together
    */
   public RunnerProcesses(
-      Commands commands, long memoryBytes, Supplier<RunnerConfig> templates, RpcServer server) {
+      Commands commands,
+      Predicate<Runner.Code> ownTemporaryFolders,
+      long memoryBytes,
+      Supplier<RunnerConfig> templates,
+      RpcServer server) {
     this.commands = commands;
+    this.ownTemporaryFolders = ownTemporaryFolders;
     this.memoryBytes = memoryBytes;
     this.templates = templates;
     server.streamWithCaller(
@@ -55,7 +62,11 @@ public final class RunnerProcesses implements AutoCloseable {
     RunnerFolders folders = new RunnerFolders(worker.ofRunner(id));
     RunnerProcess runner =
         new RunnerProcess(
-            template.toBuilder().setRunner(id).build(), folders, memoryBytes, listener);
+            template.toBuilder().setRunner(id).build(),
+            folders,
+            ownTemporaryFolders.test(code),
+            memoryBytes,
+            listener);
     live.put(id, runner);
     lives.execute(
         () -> {

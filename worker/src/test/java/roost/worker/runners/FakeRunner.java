@@ -11,6 +11,7 @@ final class FakeRunner implements Runner {
   boolean killed;
   boolean missesMounts;
   boolean missesADisk;
+  boolean hasOwnTemporaryFolders;
   boolean holdsTemporaryFiles;
   double memoryShare;
   private final long id;
@@ -39,6 +40,11 @@ final class FakeRunner implements Runner {
   @Override
   public double memoryShare() {
     return memoryShare;
+  }
+
+  @Override
+  public boolean hasOwnTemporaryFolders() {
+    return hasOwnTemporaryFolders;
   }
 
   @Override

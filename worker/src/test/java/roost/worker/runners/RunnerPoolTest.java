@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
 import roost.wire.proto.RunnerJob;
 
 class RunnerPoolTest {
   private final List<FakeRunner> runners = new ArrayList<>();
   private final RunnerPool pool =
       new RunnerPool(
-          _ -> {
+          code -> {
             runners.add(new FakeRunner(runners.size()));
+            runners.getLast().hasOwnTemporaryFolders = code == Runner.Code.AN_ANALYSTS;
             return runners.getLast();
           });
 
@@ -65,19 +65,36 @@ class RunnerPoolTest {
   }
 
   @Test
-  @KnownBug("a runner's /tmp is emptied only once no job of its analyst has a task in it")
   void anEndedJobsTemporaryFilesGoWhileAnotherJobRuns() {
-    RunnerJob.Builder other = RunnerJob.newBuilder();
-    other.getJobBuilder().setId(1);
-    pool.giveBack(pool.take(new RunnableJob(RunnerJob.getDefaultInstance(), "jar"), false));
-    pool.take(new RunnableJob(other.build(), "jar"), false);
+    pool.giveBack(pool.take(jarJob(0), false));
+    Runner other = pool.take(jarJob(1), false);
     FakeRunner untidy = runners.getFirst();
     untidy.holdsTemporaryFiles = true;
 
     pool.forget(0);
     tickAWhile();
 
-    assertThat(untidy.killed).isTrue();
+    assertThat(runners).filteredOn(runner -> runner.killed).containsExactly(untidy);
+    assertThat(other).isNotSameAs(untidy);
+  }
+
+  @Test
+  void onlyATidyRunnerPassesToTheNextJob() {
+    pool.giveBack(pool.take(jarJob(0), false));
+    pool.forget(0);
+    FakeRunner first = runners.getFirst();
+    assertThat(pool.take(jarJob(1), false)).isSameAs(first);
+
+    pool.giveBack(first);
+    first.holdsTemporaryFiles = true;
+    pool.forget(1);
+    assertThat(pool.take(jarJob(2), false)).isNotSameAs(first);
+  }
+
+  private static RunnableJob jarJob(long id) {
+    RunnerJob.Builder job = RunnerJob.newBuilder();
+    job.getJobBuilder().setId(id);
+    return new RunnableJob(job.build(), "jar");
   }
 
   @Test

@@ -104,6 +104,7 @@ class RunnerProcessesTest implements Runner.Listener {
     processes =
         new RunnerProcesses(
             (own, _) -> List.of("sh", "-c", script, own.getFirst().toString()),
+            _ -> false,
             1 << 30,
             () -> config,
             server);
