@@ -11,4 +11,8 @@ Found by the project's own review.
 **Why 100% is a ceiling, not a near miss.** The fault damages both copies of every map's output, so if it strikes between the adoption and the reduces, each map must run again. A map that runs again adopts nothing, so
 it reads no file that the fault has damaged, and has no cause to run a third time. To rerun fewer, homes would have to salvage the sound blocks of a damaged run. That was not tried.
 
+A later check of the code found that this holds on two conditions. No worker is lost meanwhile: a map that runs again for that reason may adopt, and so meet a second damaged log.
+And the fault has been through all workers before a rerun has written its log: it lists one worker's files at a time. One damaged piece costs no more than it must: a run is pulled again from the logs and reruns nothing,
+and a log reruns its map only if a home still needs it.
+
 **Test.** `KeptMapTaskTest.theCellsOfADamagedLogAreMappedByTheFirstAttempt`. **Cost.** A later night reads up to 8 MiB of each log that it adopts from.

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
+import roost.testing.KnownBug;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobReport;
@@ -124,6 +125,25 @@ class SpaceTest {
     assertThat(script.proposed)
         .extracting(command -> command.getEndJob().getJob())
         .containsExactly(2L);
+  }
+
+  @Test
+  @KnownBug("no job can be made to give its bytes back and wait for another")
+  void twoJobsThatFitOnlyOneAtATimeBothGoOn() {
+    script.submit(spec().setMaps(1).setReduces(0));
+    script.submit(
+        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+
+    eachSecond(
+        60,
+        () -> {
+          List<Run> running = script.running(MAP);
+          if (running.size() > 1) {
+            running.forEach(run -> script.failForSpace(run, DISK_BYTES / 6));
+          }
+        });
+
+    assertThat(script.proposed).isEmpty();
   }
 
   @Test
