@@ -10,7 +10,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.PerTask;
 import roost.api.Pipeline;
@@ -167,7 +166,7 @@ public final class Attempt {
     }
     List<Path> temporary = DiskWatch.ownTemporaryFolders(jobFolders);
     List<WorkDisk> disks =
-        Stream.concat(Stream.of(disk.now()), temporary.stream().map(DiskWatch::diskOf)).toList();
+        temporary.isEmpty() ? List.of(disk.now()) : List.of(disk.now(), disk.temporaryNow());
     AttemptFailure failure =
         Verdict.inViewOf(disks, Verdict.of(error, faults.first(), place), error);
     if (failure.getBlame() == Blame.TASK && !Verdict.speaksForItself(error)) {
@@ -178,7 +177,7 @@ public final class Attempt {
     return failure.getBlame() == Blame.SPACE
         ? failure.toBuilder()
             .setWrittenBytes(
-                failure.getWrittenBytes()
+                disk.ownPartOf(failure.getWrittenBytes())
                     + usage.getShuffleBytes()
                     + outputFiles.bytesWritten()
                     + temporary.stream().mapToLong(OutputFiles::bytesUnder).sum())
