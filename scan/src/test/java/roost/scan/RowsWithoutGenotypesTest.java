@@ -30,10 +30,11 @@ class RowsWithoutGenotypesTest extends ScanFixture {
     assertThat(counted("Samples in the table only")).isEqualTo(summary.lines().count());
   }
 
-  @Test
-  void aTotalsRowIsAnError() {
-    table = "IID,Y\nA,0\nB,1\nC,0\nD,1\nE,1\nF,0\nTotal,3\n";
-    assertFails("its row 'Total'");
+  @ParameterizedTest
+  @ValueSource(strings = {"Total,3", "Mean,0.5\nSD,0.55", "Site 1 Total,3"})
+  void aTotalsRowIsAnError(String summary) {
+    table = "IID,Y\nA,0\nB,1\nC,0\nD,1\nE,1\nF,0\n" + summary + "\n";
+    assertFails("its row '" + summary.substring(0, summary.indexOf(',')) + "'");
   }
 
   @Test

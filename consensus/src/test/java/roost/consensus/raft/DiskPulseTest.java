@@ -2,8 +2,12 @@ package roost.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DiskPulseTest {
   @Test
@@ -27,5 +31,17 @@ class DiskPulseTest {
     answer.release();
     probing.join();
     assertThat(disk.trouble(overdue)).isEmpty();
+  }
+
+  @Test
+  void aFailedProbeCountsUntilOneSucceeds(@TempDir Path disk) throws IOException {
+    Path folder = disk.resolve("folder");
+    DiskPulse pulse = DiskPulse.of(folder);
+    pulse.take();
+    assertThat(pulse.trouble(System.nanoTime())).get().asString().contains("takes no write");
+
+    Files.createDirectory(folder);
+    pulse.take();
+    assertThat(pulse.trouble(System.nanoTime())).isEmpty();
   }
 }

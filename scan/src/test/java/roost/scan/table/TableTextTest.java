@@ -162,7 +162,7 @@ class TableTextTest extends TableFixture {
     }
     assertThatThrownBy(() -> table.among(genotyped))
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining(message);
+        .hasMessageContainingAll("/pheno.tsv", message);
     genotyped.set(0, table.rows());
     assertThat(table.among(genotyped).phenotypes()).hasSize(1);
   }
