@@ -118,7 +118,7 @@ Each was read, not run, by a model that had not written it, unless noted.
 | `ScanExclusionTest` (`*.bcf` must match a file), `GroupingTest` (the expected failure on `3.450` went, as a stated limit) | As strict |
 | `LogisticOracle` (no terms for certain samples) | Right |
 | `TableTextTest` (its four refusals of summary rows went) | Weaker. [They are back](bugs/summary-row-hides-ids.md), for rows without genotypes, as `refusesASummaryRowUnlessItHasGenotypes` |
-| That restored form; `RowsWithoutGenotypesTest` (labels that are refused again gave way to others); `VariantIdentityTest` (`AT .` with `PR` [stays apart](bugs/indel-turned-on-a-guess.md) from `A>AT`, where it had to join) | Not yet checked |
+| That restored form; `RowsWithoutGenotypesTest` (labels that are refused again gave way to others); `VariantIdentityTest` (`AT .` with `PR` [stays apart](bugs/indel-turned-on-a-guess.md) from `A>AT`, where it had to join) | [Checked later](#a-third-check) |
 | `DiskSetTest`, `OwnersModelTest`, `StalledLogTest`, `GenotypeRulesTest`, `ShortNumbersTest`, `BadFilesTest`, `ChoosingTest`, `IdMemoryTest` | As strict for the new rules |
 | `SameBytesTest`, `CaseControlJudge` | Weaker, and then [made strict again](bugs/weakened-statistics-tests.md) |
 | `PlacementTest.repeatedOutagesDoNotPileUpGroups` | Weaker: rapid flapping was no longer covered. [Restored](#a-second-check) |
@@ -157,13 +157,13 @@ A model that did not write the change read every line that these tests have lost
 | `JobsTest`, `JobHistoryTest`, `LivenessTest`, `RelocationTest`, `AdoptionTest`, `ShuffleEndsTest`, `SchedulerHostTest`, the scheduler's `KeptShuffleTest` and `SpaceTest`, `FullDiskTest`, `JobLogTest`, `StreamJobTest`, `CompressionTest`, `SecurityTest`, `DiskFileTest`, `DetourTest`, `TaskAgentTest`, `SupervisorTest`, `StagingCacheTest`, `RunnerProcessesTest`, and the other fakes | New signatures and added cases. As strict |
 
 ## Changes that came with runners' own folders
-A model that did not write the changes read all but `DrainTest`'s. `SecurityTest` is stricter. `TaskAgentTest`'s moved case is slightly weaker: it lacks the second disk, and the file in place of a folder.
+A model that did not write the changes read all but `DrainTest`'s. `SecurityTest` is stricter. `TaskAgentTest`'s moved case was weaker, and [is restored](#a-third-check).
 `StreamJobTest` lost the three cases that only the [undone aliases](bugs/stream-pipelines.md) passed, of which one is an expected failure again.
 
 | Test | Change |
 |---|---|
 | `SecurityTest` | The known bug of a writable `tasks` folder is now a test that nothing written there arrives, and the daemon holds a socket, not a pipe in `/tmp`. `TaskAgentTest`'s case of a task's leftovers moved there and to `RunnerProcessesTest` |
-| `AttemptTest.aFullDiskThatIsNotTheWorkersCostsATry` and a row of `aCommandThatFailsBesideAFullDiskLacksSpace`, not yet checked | With 50 MiB free they demanded [the bug](bugs/other-disk-empties-trash.md). That now costs a try, and 2 MiB is a lack of space |
+| `AttemptTest.aFullDiskThatIsNotTheWorkersCostsATry` and a row of `aCommandThatFailsBesideAFullDiskLacksSpace` | With 50 MiB free they demanded [the bug](bugs/other-disk-empties-trash.md). That now costs a try, and 2 MiB is a lack of space |
 | `DrainTest`'s case of lost changes | It now covers a silent worker too |
 | `SecurityTest`'s case of temporary folders | It also demands one file in each of two folders, and that they go with the job |
 | `StreamJobTest` | The expected failure on a sleeping background process went, since the manual has always said that it is killed |
@@ -177,15 +177,47 @@ A model that did not write the changes read them. The first is as strict. The se
 | The fault `recover` | It also runs `meta resume`, as the manual now asks |
 
 ## Changes that came with starts that were cut short
-Not yet checked.
+[Checked later](#a-third-check).
 
 | Test | Change |
 |---|---|
 | `HistoryTest` | Three rows stood for a rival by a start with one entry, which holds no change. They now have two entries and the same fates. New rows cover one entry |
 
 ## Changes that came with the table's room
-Not yet checked.
+[Checked later](#a-third-check).
 
 | Test | Change |
 |---|---|
 | `RowChoiceTest.whatWouldNotFitIsRefusedByTheCheck` | Its heap of 256 KiB is now refused sooner, while the table is read. It asserts that, and then the two refusals that it had, with 100 phenotypes for 30 in 1,200 KiB |
+
+## A third check
+A model that did not write the changes read them. The restored forms are its own, and each passes, and was seen to fail on a planted defect.
+
+| Test | Verdict |
+|---|---|
+| `HistoryTest` | As strict. The three old rows demanded a bug, and remain with their new fates. Taking two entries for one fails seven rows |
+| `DrainTest` | Stricter. Its new row fails without its fix |
+| `AttemptTest` | The rows with 50 MiB demanded a bug. But **strictness was lost** with them: nothing held the line at an eighth of the disk. `aDiskThatGotItsRoomBackMustHaveRunLow` does, with the same 50 and 300 MiB |
+| `TableTextTest` | **Slightly looser**: the four refusals no longer had to name the file. They do again |
+| `RowsWithoutGenotypesTest` | Right for the new rule, but two of its three old labels ran through no scan. All three must now be refused by one |
+| `VariantIdentityTest` | As strict. The row that went demanded a guess, and the same input must now give two exact rows |
+| `TaskAgentTest`'s moved case | **Strictness was lost.** The second disk and the file in place of a folder are back, for a job's end in `GuestTest` and for a runner's in `RunnerProcessesTest` |
+
+Some tests had never been seen to fail. Each part of their fixes was undone in a copy.
+
+| Undone | Result |
+|---|---|
+| A task names only its own job, also in a command; a job's end reaches metadata nodes, workers and streams; withdrawn owners; a runner's own role; one analyst in a runner; the names of Roost's own jobs | `SecurityTest` or `TaskGateTest` fails for each |
+| Only a runner's own credential opens its session | **No test failed.** `RunnerProcessesTest.onlyARunnersOwnCredentialOpensItsSession` now does |
+| A hung probe counts; a member starts its probes | `DiskPulseTest` and `SickMemberTest` fail |
+| A failed probe is forgotten after a good one | **No test failed.** `DiskPulseTest.aFailedProbeCountsUntilOneSucceeds` now does |
+| The command leaves an import's target to the workers | `ImportTest` fails |
+| The map makes the target if there is nothing to copy | No test fails, since the walk hands out such a folder itself. That call matters only if listing the source fails |
+
+Every line that a test has lost or changed since `643883c7` was read too.
+
+| Test | Verdict |
+|---|---|
+| `RowChoiceTest` | As strict. The old heap is still refused, and both old refusals are still demanded |
+| `RunnerPoolTest`, `SecurityTest`, `StreamJobTest`, `VariantIdentityTest` | Stricter: known bugs became tests, and rows were added |
+| `ThrottleTest`, `ChunkCacheTest`, `LargeTableTest`, the scan's fixtures | New signatures. As strict |

@@ -140,6 +140,13 @@ class AttemptTest {
     assertThat(verdict(new IOException(NO_SPACE), large).getBlame()).isEqualTo(Blame.TASK);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, SPACE", "300, TASK"})
+  void aDiskThatGotItsRoomBackMustHaveRunLow(long leastMib, Blame blame) {
+    WorkDisk disk = new WorkDisk(true, 900L << 20, leastMib << 20, 1000L << 20);
+    assertThat(verdict(new IOException(NO_SPACE), disk).getBlame()).isEqualTo(blame);
+  }
+
   @Test
   void aDiskOfUnknownSizeIsNotTakenForFull() {
     WorkDisk unknown = new WorkDisk(true, 0, 0, 0);

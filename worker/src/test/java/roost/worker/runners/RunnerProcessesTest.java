@@ -1,10 +1,12 @@
 package roost.worker.runners;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -13,8 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import roost.folders.WorkerFolder;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
+import roost.wire.methods.RunnerMethods;
+import roost.wire.proto.RunnerAttach;
 import roost.wire.proto.RunnerConfig;
+import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.WorkerEvent;
+import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
 
 /** Shell scripts stand in for the runner JVM. */
@@ -27,6 +35,7 @@ class RunnerProcessesTest implements Runner.Listener {
   private RunnerProcesses processes;
   private Path pipe;
   @TempDir Path disk;
+  @TempDir Path otherDisk;
   private volatile Thread endedOn;
 
   @BeforeEach
@@ -82,12 +91,37 @@ class RunnerProcessesTest implements Runner.Listener {
 
   @Test
   void whateverARunnerLeavesInItsFolderGoesWithIt() throws Exception {
-    start("cd \"$0\" && mkdir locked && touch locked/file && chmod 0 locked && echo made");
+    start(
+        "cd \"$0\" && mkdir locked && touch locked/file && chmod 0 locked"
+            + " && rmdir \"$1\" && touch \"$1\" && echo made");
     assertThat(exit.get()).endsWith("made\n");
 
     processes.close();
 
     assertThat(WorkerFolder.tasks(disk)).isEmptyDirectory();
+    assertThat(WorkerFolder.tasks(otherDisk)).isEmptyDirectory();
+  }
+
+  @Test
+  void onlyARunnersOwnCredentialOpensItsSession() throws IOException {
+    Runner runner = start("sleep 600");
+    server.start();
+    RunnerOrder order = RunnerOrder.newBuilder().setForgetJob(7).build();
+    runner.send(order);
+
+    try (Rpc another = new Rpc(Security.of(SECRET).newRunnerCredential(), Tls.ON);
+        Rpc itself = new Rpc(SECRET)) {
+      assertThatThrownBy(() -> firstOrder(another, runner)).hasMessageContaining("not waiting");
+      assertThat(firstOrder(itself, runner)).isEqualTo(order);
+    }
+  }
+
+  private RunnerOrder firstOrder(Rpc rpc, Runner runner) throws IOException {
+    RunnerAttach attach = RunnerAttach.newBuilder().setRunner(runner.id()).build();
+    try (var session =
+        rpc.open(server.address(), RunnerMethods.ATTACH, attach, Duration.ofDays(1))) {
+      return session.receive(RunnerOrder.parser());
+    }
   }
 
   @Test
@@ -100,10 +134,15 @@ class RunnerProcessesTest implements Runner.Listener {
 
   private Runner start(String script) {
     RunnerConfig config =
-        RunnerConfig.newBuilder().setSecret(SECRET).addDisks(disk.toString()).build();
+        RunnerConfig.newBuilder()
+            .setSecret(SECRET)
+            .addDisks(disk.toString())
+            .addDisks(otherDisk.toString())
+            .build();
     processes =
         new RunnerProcesses(
-            (own, _) -> List.of("sh", "-c", script, own.getFirst().toString()),
+            (own, _) ->
+                List.of("sh", "-c", script, own.getFirst().toString(), own.getLast().toString()),
             _ -> false,
             1 << 30,
             () -> config,
