@@ -9,8 +9,8 @@ If it was a recovery's, the winner exited whenever it returned. Nothing was lost
 
 **Fix.** An opening entry is nobody's change. Starts that have nothing else now give way to a recovery, as the log would without them. A cut recovery does so only under a leader that shows a quorum, since it may be the later one.
 
-**Left open.** A full start has no such leader, and the cut recovery may have the highest term, so it still asks. A second entry may be a user's, so it still makes a rival.
+**Left open.** A full start has no such leader, and the cut recovery may have the highest term, so it still asks, unless the other history [has all of its log](cut-recovery-is-a-rival.md). A second entry may be a user's, so it still makes a rival.
 
-**Tests.** `HistoryTest` and `AdmissionTest.aFullStartThatWasCutShortIsNoRivalOfARecovery`. `norIsARecoveryThatWasCutShort` is a known bug.
+**Tests.** `HistoryTest` and `AdmissionTest.aFullStartThatWasCutShortIsNoRivalOfARecovery`.
 
 **Cost.** None.

@@ -118,7 +118,7 @@ public final class Admission {
     MemberStatus best = Collections.max(present, BEST_LOG_LAST);
     List<String> rivals =
         present.stream()
-            .filter(member -> !mayFollow(member, best))
+            .filter(member -> !mayFollow(member, best, absent.isEmpty()))
             .map(MemberStatus::getName)
             .sorted()
             .toList();
@@ -127,10 +127,14 @@ public final class Admission {
         : new AwaitChoice(best.getName(), rivals);
   }
 
-  private static boolean mayFollow(MemberStatus member, MemberStatus best) {
+  /** An absent member may hold changes that followed a recovery's first entry. */
+  private static boolean mayFollow(MemberStatus member, MemberStatus best, boolean allPresent) {
     History logged = History.of(best.getLineage()).upTo(best.getLastEntry());
-    History.Fate fate = History.of(member.getLineage()).fateUnder(logged, member.getLastEntry());
-    return fate == History.Fate.CONTINUED || fate == History.Fate.GIVEN_UP;
+    History own = History.of(member.getLineage());
+    History.Fate fate = own.fateUnder(logged, member.getLastEntry());
+    return fate == History.Fate.CONTINUED
+        || fate == History.Fate.GIVEN_UP
+        || (allPresent && own.addsNothingTo(logged, member.getLastEntry()));
   }
 
   public static int quorum(int members) {

@@ -82,6 +82,18 @@ public record History(List<Start> starts) {
     return theirs.getLast().getRecovery() && !recovered ? Fate.OUTLIVED : Fate.RIVAL;
   }
 
+  /** Whether a recovery of the other history has all of this log but its starts' own entries. */
+  boolean addsNothingTo(History other, LogPosition last) {
+    History logged = upTo(last);
+    int shared = logged.shared(other);
+    List<Start> own = logged.starts.subList(shared, logged.starts.size());
+    return !own.isEmpty()
+        && holdNoChange(own, last)
+        && shared < other.starts.size()
+        && other.starts.get(shared).getRecovery()
+        && ORDER.compare(own.getFirst().getAfter(), other.starts.get(shared).getAfter()) <= 0;
+  }
+
   /** Whether a log's last starts have one entry each. Raft opens every term with one of its own. */
   private static boolean holdNoChange(List<Start> starts, LogPosition last) {
     return starts.isEmpty()

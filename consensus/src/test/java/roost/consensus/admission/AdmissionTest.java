@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.RaftAnswer;
@@ -74,9 +73,24 @@ class AdmissionTest {
   }
 
   @Test
-  @KnownBug("a recovery that was cut short counts as a rival in a full start")
   void norIsARecoveryThatWasCutShort() {
     assertThat(fullStartAfterACut(true)).isInstanceOf(Admission.Restart.class);
+  }
+
+  @Test
+  void unlessItHasEntriesThatTheOtherGaveUp() {
+    History cut = History.UNMARKED.then(1, member("a", 1, 7).getLastEntry(), true);
+    History other = History.UNMARKED.then(3, member("b", 1, 5).getLastEntry(), true);
+
+    assertThat(
+            decide(
+                Set.of(),
+                member("a", 2, 8).setLineage(cut.toWire()),
+                member("b", 9, 20).setLineage(other.toWire()),
+                empty("c"),
+                empty("d"),
+                empty("e")))
+        .isInstanceOf(Admission.AwaitChoice.class);
   }
 
   /** Only a has its ballot's first entry. The others then recovered without it. */
