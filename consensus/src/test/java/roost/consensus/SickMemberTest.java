@@ -39,6 +39,19 @@ class SickMemberTest {
   }
 
   @Test
+  void aLeaderThatWorksLongOnOneEntryIsNotSick() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1).startAll()) {
+      TestNode busy = group.leader();
+      group.write(1);
+      List<String> roles = List.copyOf(busy.roles);
+
+      assertThat(busy.propose("toil")).succeedsWithin(PATIENCE);
+
+      assertThat(busy.roles).isEqualTo(roles);
+    }
+  }
+
+  @Test
   void anIdleMemberWhoseDiskTakesNoWriteDoesNotCount() throws IOException {
     try (TestGroup group = new TestGroup(root, 1).startAll()) {
       TestNode idle = group.leader();

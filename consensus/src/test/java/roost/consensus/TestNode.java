@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import roost.consensus.raft.Limits;
 import roost.consensus.raft.Member;
 import roost.wire.RoostException;
@@ -24,6 +26,9 @@ import roost.wire.rpc.RpcServer;
 final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoCloseable {
   /** Members talk through relays, which would call for TLS. */
   static final Security SECURITY = new Security("test", Tls.OFF, List.of());
+
+  /** How long a command "toil" works on the state. A stuck leader steps down sooner. */
+  private static final Duration TOIL = Duration.ofSeconds(13);
 
   private static final byte[] FIRST_KEY = {1};
   private static final byte[] PAST_KEYS = {2};
@@ -49,8 +54,19 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
     if (Arrays.equals(command, "fail".getBytes(UTF_8))) {
       throw new IllegalStateException("told to fail");
     }
+    if (Arrays.equals(command, "toil".getBytes(UTF_8))) {
+      toil(transaction);
+    }
     transaction.put(ByteBuffer.allocate(9).put(FIRST_KEY).putLong(index).array(), command);
     return ("took " + command.length).getBytes(UTF_8);
+  }
+
+  private static void toil(Transaction transaction) {
+    long end = System.nanoTime() + TOIL.toNanos();
+    while (System.nanoTime() < end) {
+      var _ = transaction.get(FIRST_KEY);
+      LockSupport.parkNanos(1_000_000);
+    }
   }
 
   @Override

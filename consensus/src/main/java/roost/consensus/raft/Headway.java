@@ -31,6 +31,11 @@ final class Headway {
     transfersDueNanos.remove(member);
   }
 
+  /** Nor is a leader stuck that is busy applying one large entry. */
+  synchronized void worked(long nowNanos) {
+    movedNanos = nowNanos;
+  }
+
   /** Asked again and again, in every role. */
   synchronized boolean isStuck(boolean leading, long applied, long logged, long nowNanos) {
     boolean moved = applied != lastApplied;

@@ -54,6 +54,7 @@ final class Ratis implements AutoCloseable {
   private static final TimeDuration FLUSH_TIMEOUT = TimeDuration.valueOf(30, TimeUnit.SECONDS);
 
   private final ClientId client = ClientId.randomId();
+  private final Replica replica;
   private final Headway headway = new Headway(System.nanoTime());
   private final Candidacy candidacy = new Candidacy();
   private final NavigableMap<TermIndex, MemberMove> movesAtStart = new TreeMap<>();
@@ -80,6 +81,7 @@ final class Ratis implements AutoCloseable {
     this.listener = listener;
     MemberFolder.ReplicaFolder current = folder.current();
     files = new LogFolder(current);
+    this.replica = replica;
     trimmer = new Trimmer(replica, limits.trimBytes());
     try {
       files.prepare(trimmer.floor().getIndex());
@@ -294,6 +296,9 @@ final class Ratis implements AutoCloseable {
   boolean stepDownIfStuck(Duration silence) throws IOException {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
+    if (replica.hasWorked()) {
+      headway.worked(System.nanoTime());
+    }
     boolean stuck =
         headway.isStuck(
             info.isLeader(),

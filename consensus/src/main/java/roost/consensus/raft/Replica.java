@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -29,6 +30,7 @@ public final class Replica implements AutoCloseable {
 
   private final StateMachine machine;
   private final Object progress = new Object();
+  private final AtomicBoolean worked = new AtomicBoolean();
   private RocksStore store;
   private volatile TermIndex applied = TermIndex.INITIAL_VALUE;
   private volatile Roster roster = Roster.getDefaultInstance();
@@ -108,6 +110,11 @@ public final class Replica implements AutoCloseable {
     return applied;
   }
 
+  /** Whether the work on an entry has got any further since the last call. */
+  boolean hasWorked() {
+    return worked.getAndSet(false);
+  }
+
   Roster roster() {
     return roster;
   }
@@ -118,7 +125,7 @@ public final class Replica implements AutoCloseable {
     byte[] reply = position;
     boolean command = !entry.isEmpty() && entry.byteAt(0) == COMMAND;
     try (View.Snapshot before = snapshot()) {
-      BufferedTransaction transaction = new BufferedTransaction(before);
+      BufferedTransaction transaction = new BufferedTransaction(before, () -> worked.lazySet(true));
       if (command) {
         reply =
             machine.apply(

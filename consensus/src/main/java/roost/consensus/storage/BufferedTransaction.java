@@ -15,28 +15,38 @@ import roost.consensus.View;
 /** Changes kept in memory, over a view. */
 public final class BufferedTransaction implements Transaction {
   private final View base;
+  private final Runnable onStep;
 
   /** An empty value is a deletion. */
   private final NavigableMap<byte[], Optional<byte[]>> changes =
       new TreeMap<>(Arrays::compareUnsigned);
 
   public BufferedTransaction(View base) {
+    this(base, () -> {});
+  }
+
+  /** {@code onStep} runs for each key that is read or changed. */
+  public BufferedTransaction(View base, Runnable onStep) {
     this.base = base;
+    this.onStep = onStep;
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    onStep.run();
     Optional<byte[]> change = changes.get(key);
     return change == null ? base.get(key) : change.map(byte[]::clone).orElse(null);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
+    onStep.run();
     changes.put(key.clone(), Optional.of(value.clone()));
   }
 
   @Override
   public void delete(byte[] key) {
+    onStep.run();
     changes.put(key.clone(), Optional.empty());
   }
 
@@ -52,6 +62,7 @@ public final class BufferedTransaction implements Transaction {
 
   void addTo(WriteBatch batch) throws RocksDBException {
     for (Map.Entry<byte[], Optional<byte[]>> change : changes.entrySet()) {
+      onStep.run();
       if (change.getValue().isPresent()) {
         batch.put(change.getKey(), change.getValue().get());
       } else {
@@ -83,6 +94,7 @@ public final class BufferedTransaction implements Transaction {
     public boolean next() {
       value = null;
       while (value == null) {
+        onStep.run();
         Map.Entry<byte[], Optional<byte[]>> change =
             started ? changes.higherEntry(key) : changes.ceilingEntry(key);
         started = true;
