@@ -221,3 +221,11 @@ Every line that a test has lost or changed since `643883c7` was read too.
 | `RowChoiceTest` | As strict. The old heap is still refused, and both old refusals are still demanded |
 | `RunnerPoolTest`, `SecurityTest`, `StreamJobTest`, `VariantIdentityTest` | Stricter: known bugs became tests, and rows were added |
 | `ThrottleTest`, `ChunkCacheTest`, `LargeTableTest`, the scan's fixtures | New signatures. As strict |
+
+## Changes that came with witnesses of commits
+Not yet checked.
+
+| Test | Change |
+|---|---|
+| `IdsTest.theLossOfACommitSinceTheWorkersLastReportShows` | Removed. This known bug's test asked for a loss to show from a report that is the same as after any election. `LostChangesTest.theLossOfOnlyTheLastCommitShowsThoughAllWorkersDiedAtOnce` asks it of real processes |
+| `TestCluster` of `meta` | Its workers copy from standbys too, as real ones do, and its leader is told when a resume is due |

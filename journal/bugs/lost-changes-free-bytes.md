@@ -18,8 +18,9 @@ Saving the index before each ack would catch the last second too, for a sync on 
 **Later.** Workers hear of a commit only with their next report, so a recovery that lost just the last second passed unnoticed. Now every recovery holds deletion until the resume.
 And a leader's first answer to a worker named a horizon below the skip that was due, so a job of its first second had no witness. The answer now covers the skip.
 
-**Left.** A full start on folders that lack only the last second, or 6 s if all workers stopped too. On the workers it looks just like a power cut with writes in flight, and holding deletion after
-each of those would need an operator at every start. A job's id without a witness is kept from repeating by chance, not by proof.
+**Later still.** The loss of only the last second [now shows too](last-second-passes-unnoticed.md).
+
+**Left.** A job's id without a witness is kept from repeating by chance, not by proof.
 
 **Tests.** `LostChangesTest` on real processes, `IdsTest`, `IdMemoryTest` and `RelocationTest`.
 

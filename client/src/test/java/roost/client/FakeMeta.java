@@ -211,6 +211,7 @@ final class FakeMeta {
           WorkerState.newBuilder()
               .setWorker(worker.info.toBuilder().setCutOff(worker.listedAsCutOff))
               .setUnsteady(worker.unsteady)
+              .setHung(worker.listedAsHung)
               .setFull(worker.full));
     }
     return list.build();

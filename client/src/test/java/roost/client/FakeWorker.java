@@ -60,6 +60,7 @@ final class FakeWorker implements AutoCloseable {
   volatile Duration refusalDelay = Duration.ZERO;
   volatile boolean full;
   volatile boolean unsteady;
+  volatile boolean listedAsHung;
   volatile boolean cutOff;
   volatile boolean listedAsCutOff;
   private boolean stopped;

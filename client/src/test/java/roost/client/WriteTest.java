@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.FakeWorker.Fault;
 import roost.client.cluster.Namespace;
+import roost.client.cluster.Workers;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
@@ -232,6 +233,14 @@ class WriteTest extends ClusterTestBase {
     for (int i = 0; i < 3; i++) {
       write(client, "/f" + i, bytes(1000));
     }
+  }
+
+  @Test
+  void aWorkerWhoseDiskHangsIsNotSteady() throws IOException {
+    cluster.workers.subList(0, 5).forEach(worker -> worker.unsteady = true);
+    worker(5).listedAsHung = true;
+
+    assertThat(Workers.near(client.meta(), null).heads()).hasSize(6);
   }
 
   @Test

@@ -7,11 +7,14 @@ import roost.meta.blocks.Eras;
 import roost.meta.blocks.Groups;
 import roost.meta.stored.ClusterRecord;
 import roost.wire.Horizons;
+import roost.wire.proto.AppliedIndex;
+import roost.wire.proto.Command;
 import roost.wire.proto.Era;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.IdFloor;
+import roost.wire.proto.RedoOpenWork;
 
 /**
  * Keeps one leader from giving out an id that a lost history has used. Leaders tell workers how far
@@ -40,6 +43,8 @@ public final class IdGuard {
   private final long unwitnessedJob;
   private Horizon spent;
   private boolean lossToLog;
+  private boolean lostAgain;
+  private boolean redone;
 
   public IdGuard(MetaState state, long term, RandomGenerator random) {
     this.state = state;
@@ -64,6 +69,8 @@ public final class IdGuard {
     if (state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
         && examined.add(beat.getWorker())) {
       lossToLog |= showsLoss(beat);
+      // A lost era shows to every leader until the resume, a later index only to the first.
+      lostAgain |= showsLoss(beat) && beat.getAppliedIndex() > inheritedIndex;
     }
     Eras eras = state.topology().eras();
     // Beyond the skip that is due, since a job may get its id there before the next report.
@@ -82,6 +89,15 @@ public final class IdGuard {
       told.addAllEras(eras.all());
     }
     return told.build();
+  }
+
+  /** Only for workers that have reported to this leader: in a first report it shows a loss. */
+  public AppliedIndex applied() {
+    ClusterRecord cluster = state.cluster();
+    return AppliedIndex.newBuilder()
+        .setClusterId(cluster.getId())
+        .setIndex(cluster.getLastIndex())
+        .build();
   }
 
   /** For this leader's commands. It is only as good as the reports that have come so far. */
@@ -111,6 +127,42 @@ public final class IdGuard {
   public synchronized boolean hasLossToLog() {
     lossToLog &= !state.cluster().getChangesLost();
     return lossToLog;
+  }
+
+  /**
+   * Whether open writes and running jobs may rest on bytes that lost changes have freed.
+   *
+   * @param recovery the mark of the log's last one, or 0
+   */
+  public synchronized boolean isRedoDue(long recovery) {
+    ClusterRecord cluster = state.cluster();
+    boolean recovered =
+        recovery != 0
+            && recovery != cluster.getResumedRecovery()
+            && recovery != cluster.getRedoneRecovery();
+    return !cluster.getFrozen() && (recovered || hasLossToLog() || (lostAgain && !redone));
+  }
+
+  /** The command for that. Its floor starts a new scheduler, which knows of no result. */
+  public synchronized Command.Builder redo() {
+    IdFloor.Builder floor = floor().toBuilder();
+    floor.getLeastBuilder().setEpoch(Math.max(spent.getEpoch(), state.epoch(term) + 1));
+    return Command.newBuilder().setFloor(floor).setRedoOpenWork(RedoOpenWork.getDefaultInstance());
+  }
+
+  /** It has been applied. Whatever shows later in this term is of the same loss. */
+  public synchronized void noteRedone() {
+    redone = true;
+  }
+
+  /** Whether the job is older than this leader. A loss of its results may have yet to show. */
+  public boolean isInherited(long job) {
+    return job <= inheritedIndex;
+  }
+
+  /** Whether some worker has said how far it knows the log to have got, or there is none. */
+  public synchronized boolean hasWitness() {
+    return !examined.isEmpty() || state.topology().workers().isEmpty();
   }
 
   /**

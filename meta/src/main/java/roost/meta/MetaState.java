@@ -181,6 +181,10 @@ public final class MetaState implements StateMachine {
       case RELOCATE ->
           new Relocation(topology, groups)
               .apply(command.getRelocate(), cluster.getFrozen(), command.getTimeMillis());
+      case REDO_OPEN_WORK -> {
+        topology.groups().forEach(group -> group.getOpenList().forEach(groups::seal));
+        jobs.withdrawAllResults();
+      }
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();
         upkeep.getSealList().forEach(groups::seal);

@@ -65,6 +65,16 @@ public final class Restoration {
     return cluster.getChangesLost() || (recovery != 0 && recovery != cluster.getResumedRecovery());
   }
 
+  /** Whether the workers must keep all that they have, since the log may not know what that is. */
+  public static boolean awaitsResume(View state, long recovery) {
+    return isFrozen(state) || mayHaveLostChanges(state, recovery);
+  }
+
+  /** Whether a resume is over, and none is due. A worker may have missed it. */
+  public static boolean hasResumed(View state, long recovery) {
+    return MetaState.cluster(state).getResumedIndex() > 0 && !awaitsResume(state, recovery);
+  }
+
   /** Ends the jobs that were running: what their tasks had saved may have been freed since. */
   private static void freeze(long raftIndex, Transaction state) throws RoostException {
     ClusterRecord cluster = MetaState.cluster(state);
@@ -113,6 +123,12 @@ public final class Restoration {
 
   /** The cluster once a command has succeeded. */
   static ClusterRecord after(Command command, ClusterRecord cluster) {
+    if (command.hasRedoOpenWork()) {
+      return cluster.toBuilder()
+          .setChangesLost(true)
+          .setRedoneRecovery(command.getRecovery())
+          .build();
+    }
     if (command.getUpkeep().getChangesLost()) {
       return cluster.toBuilder().setChangesLost(true).build();
     }

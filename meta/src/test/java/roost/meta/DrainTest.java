@@ -65,7 +65,7 @@ class DrainTest {
     workers.getWorkersBuilder(0).getWorkerBuilder().setSilent(silent);
     workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
 
-    Drain drain = Drains.heldUpBy(Long.MAX_VALUE, workers.build()).getWorkers(0).getDrain();
+    Drain drain = Drains.heldUpBy(Long.MAX_VALUE, false, workers.build()).getWorkers(0).getDrain();
 
     assertThat(drain.getDone()).isFalse();
     assertThat(drain.getBlocker()).contains("meta resume");
@@ -143,6 +143,18 @@ class DrainTest {
     cluster.writeEverywhere(8);
     cluster.start("r1w1");
     assertThat(cluster.write("r1w1").getHolders(0)).isEqualTo("r1w1");
+  }
+
+  @Test
+  void noWorkerIsForgottenBetweenLostChangesAndTheResume() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    cluster.log.upkeep(Upkeep.newBuilder().setChangesLost(true));
+    cluster.setDraining(true, "r1w1");
+    cluster.stop("r1w1");
+
+    cluster.run(2 * REPAIR_SECONDS);
+
+    assertThat(names(cluster)).contains("r1w1");
   }
 
   @Test

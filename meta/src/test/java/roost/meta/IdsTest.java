@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -178,16 +177,32 @@ class IdsTest {
   }
 
   @Test
-  @KnownBug("a full start on folders that lack only the last second looks like any other")
-  void theLossOfACommitSinceTheWorkersLastReportShows() throws RoostException {
-    Leader lost = new Leader(TestLog.withBlock());
-    long known = lost.log.state.lastIndex();
-    lost.log.put("/lost");
-    Leader next = new Leader(TestLog.withBlock());
+  void eachRecoveryHasOpenWorkRedoneOnceAndByANewScheduler() throws RoostException {
+    Leader leader = new Leader(TestLog.withBlock());
+    long epoch = leader.log.state.epoch(leader.log.term);
+    assertThat(leader.ids.isRedoDue(0)).isFalse();
+    assertThat(leader.ids.isRedoDue(7)).isTrue();
 
-    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(known));
+    leader.log.run(leader.ids.redo().setRecovery(7));
 
-    assertThat(next.ids.hasLossToLog()).isTrue();
+    assertThat(leader.log.state.epoch(leader.log.term)).isGreaterThan(epoch);
+    assertRefused(ErrorCode.BLOCK_SEALED, "sealed", () -> leader.log.put("/open"));
+    leader.log.failOver();
+    assertThat(new Leader(leader.log).ids.isRedoDue(7)).isFalse();
+    assertThat(new Leader(leader.log).ids.isRedoDue(9)).isTrue();
+  }
+
+  @Test
+  void aSecondLossBeforeTheResumeHasOpenWorkRedoneToo() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    log.upkeep(Upkeep.newBuilder().setChangesLost(true));
+    Leader leader = new Leader(log);
+
+    leader.hear("a", Heartbeat.newBuilder().setAppliedIndex(log.state.lastIndex() + 1));
+
+    assertThat(leader.ids.isRedoDue(0)).isTrue();
+    leader.ids.noteRedone();
+    assertThat(leader.ids.isRedoDue(0)).isFalse();
   }
 
   @Test

@@ -33,6 +33,7 @@ import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RecordResults;
+import roost.wire.proto.RedoOpenWork;
 import roost.wire.proto.SetBoundaries;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
@@ -123,6 +124,20 @@ class JobsTest {
     record(job, result(REDUCE, 0, 1, "part-0"));
     assertRefused(INVALID, "its gatherer", () -> succeed(job, 5, 1));
     log.cancel(job);
+    log.reap(3);
+    assertThat(log.liveBytes()).isZero();
+  }
+
+  @Test
+  void resultsFromBeforeALossOfChangesMakeNoOutput() throws IOException {
+    long job = log.submit(spec()).getId();
+    record(job, result(REDUCE, 0, 1, "part-0"));
+
+    log.run(Command.newBuilder().setRedoOpenWork(RedoOpenWork.getDefaultInstance()));
+
+    assertRefused(INVALID, "0 of its 1 REDUCE tasks", () -> succeed(job, 5, 1));
+    assertRefused(
+        ErrorCode.BLOCK_SEALED, "sealed", () -> record(job, result(REDUCE, 0, 1, "part-0")));
     log.reap(3);
     assertThat(log.liveBytes()).isZero();
   }

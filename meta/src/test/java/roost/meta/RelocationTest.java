@@ -164,6 +164,28 @@ class RelocationTest {
         .containsExactlyInAnyOrderElementsOf(group.getHoldersList());
   }
 
+  @Test
+  void aGroupWhoseOnlyLiveCopyIsAStandbysIsRepaired() throws RoostException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    List<String> holders = group.getHoldersList();
+    String standby =
+        cluster.workers.keySet().stream().filter(name -> !holders.contains(name)).toList().get(0);
+    cluster.workers.get(standby).copies.put(group.getId(), group.getEpoch());
+    resumeAfterLostChanges(
+        cluster,
+        Relocate.newBuilder()
+            .setResume(true)
+            .addInventories(hasBlock(holders.getFirst(), group, 1, 10))
+            .addInventories(hasBlock(standby, group, 1, 10)));
+    cluster.stop(holders.toArray(String[]::new));
+
+    cluster.run(3 * TestCluster.REPAIR_SECONDS);
+
+    assertThat(cluster.group(group.getId()).getHoldersList()).doesNotContainAnyElementsOf(holders);
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
   private static void resumeAfterLostChanges(TestCluster cluster, Relocate.Builder relocate)
       throws RoostException {
     CopyRanking.rank(relocate);

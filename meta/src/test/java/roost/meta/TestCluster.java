@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import roost.meta.blocks.Catalog;
+import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
@@ -158,7 +159,7 @@ final class TestCluster {
       for (long left = 1000; left > 0; left -= Controller.TICK.toMillis()) {
         nowMillis += Controller.TICK.toMillis();
         leader
-            .upkeep()
+            .upkeep(Restoration.awaitsResume(log.store, 0))
             .ifPresent(
                 upkeep -> {
                   steps.addAll(upkeep.getStepsList());
@@ -249,7 +250,7 @@ final class TestCluster {
   }
 
   private boolean hasSource(int id) {
-    return group(id).getHoldersList().stream()
+    return Topology.sources(group(id)).stream()
         .map(workers::get)
         .anyMatch(holder -> holder.up && holder.copies.containsKey(id) && holder.damaged.isEmpty());
   }

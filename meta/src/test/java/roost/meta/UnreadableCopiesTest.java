@@ -5,10 +5,12 @@ import static roost.meta.TestCluster.REPAIR_SECONDS;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.TestCluster.Worker;
+import roost.wire.Frames;
 import roost.wire.proto.WorkerState;
 
 /** Worker r1w1 is in touch with the leader, but its copy can't be read. */
@@ -29,6 +31,7 @@ class UnreadableCopiesTest {
 
     assertThat(cluster.health().getUnderReplicated()).isEqualTo(1);
     assertThat(state()).matches(state -> state.getHung() && !state.getCaughtUp());
+    assertThat(cluster.leader.peers().getWorkers(0).getHung()).isTrue();
     assertThat(cluster.leader.objectionsToStopping(holders.subList(1, 2)).getReasonsList())
         .isNotEmpty();
     assertThat(cluster.steps).isEmpty();
@@ -73,6 +76,27 @@ class UnreadableCopiesTest {
 
     assertThat(cluster.isHealthy()).isTrue();
     assertThat(cluster.group(1).getJoining()).isEmpty();
+  }
+
+  @Test
+  void aWriteNeedsNoSecondRackWhoseOnlyWorkerComesAndGoes() throws IOException {
+    cluster.workers.keySet().stream().filter(name -> !name.equals("r1w1")).forEach(cluster::stop);
+    List<String> steady = List.of("r9w1", "r9w2", "r9w3");
+    for (String name : steady) {
+      cluster.start(name);
+    }
+    restartInALoop(6, 2 * REPAIR_SECONDS);
+    long whileAway = openBlockOn("r9w1");
+    cluster.start("r1w1");
+    cluster.run(1);
+
+    assertThat(cluster.leader.unsafeAmong(Set.of(whileAway))).contains(List.of());
+    assertThat(cluster.group(Frames.group(openBlockOn("r9w1"))).getHoldersList())
+        .containsExactlyInAnyOrderElementsOf(steady);
+  }
+
+  private long openBlockOn(String head) throws IOException {
+    return cluster.log.openBlock(cluster.leader.place(cluster.request(head).build()).orElseThrow());
   }
 
   @Test

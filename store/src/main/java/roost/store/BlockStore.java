@@ -24,7 +24,10 @@ import roost.wire.AwakeClock;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
+import roost.wire.methods.StoreMethods;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
+import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
@@ -48,6 +51,7 @@ public final class BlockStore implements AutoCloseable {
 
   private final LocalWorker localWorker;
   private final DiskSet disks;
+  private final String clusterId;
   private final long incarnation;
   private final IdMemory ids;
   private final Heartbeats heartbeats;
@@ -77,6 +81,7 @@ public final class BlockStore implements AutoCloseable {
       throws IOException {
     this.localWorker = localWorker;
     this.disks = disks;
+    clusterId = registration.getClusterId();
     incarnation = registration.getIncarnation();
     ids =
         new IdMemory(localWorker.folder().disks(), localWorker.disk(), registration.getErasList());
@@ -173,7 +178,16 @@ public final class BlockStore implements AutoCloseable {
     reads.serveOn(server);
     fetches.serveOn(server);
     reconciler.serveOn(server);
+    server.handle(StoreMethods.WITNESS, this::witness);
     measureFreeSpace();
+  }
+
+  private Empty witness(AppliedIndex applied) throws IOException {
+    if (!applied.getClusterId().equals(clusterId)) {
+      throw new RoostException(ErrorCode.DENIED, "This worker belongs to another cluster");
+    }
+    ids.witness(applied.getIndex());
+    return Empty.getDefaultInstance();
   }
 
   /** Call it once the server runs: from the first report on, this worker's copies count. */

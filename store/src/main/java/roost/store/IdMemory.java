@@ -35,13 +35,16 @@ import roost.wire.proto.SpentIds;
 final class IdMemory implements EraWitness {
   static final String FILE = SpentIdsFile.NAME;
 
-  /** The applied index changes all the time, and no write waits for it. */
+  /** The applied index changes all the time. Only {@link #witness} saves it at once. */
   private static final long INDEX_SAVE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final List<Path> folders;
   private final Disk disk;
   private final IOPredicate<Path> isFull;
   private final ReentrantLock saving = new ReentrantLock();
+
+  /** Callers queue here, and not on the disk's threads. It guards {@link #witnessedIndex}. */
+  private final ReentrantLock witnessing = new ReentrantLock();
 
   /** By their first ids. They never overlap. */
   private final NavigableMap<Integer, Era> eras = new TreeMap<>();
@@ -54,6 +57,7 @@ final class IdMemory implements EraWitness {
   private long appliedIndex;
   private long changes = 1;
   private long savedIndex;
+  private long witnessedIndex;
   private long indexSavedNanos = System.nanoTime() - INDEX_SAVE_NANOS;
 
   /**
@@ -118,6 +122,44 @@ final class IdMemory implements EraWitness {
     appliedIndex = Math.max(appliedIndex, index);
   }
 
+  /** Returns once a disk has this index or a later one. Callers that wait share the next write. */
+  void witness(long index) throws IOException {
+    learnApplied(index);
+    witnessing.lock();
+    try {
+      if (index > witnessedIndex) {
+        long latest = appliedIndex();
+        disk.run(this::saveOnOneDisk);
+        witnessedIndex = latest;
+      }
+    } finally {
+      witnessing.unlock();
+    }
+  }
+
+  private synchronized long appliedIndex() {
+    return appliedIndex;
+  }
+
+  private void saveOnOneDisk() throws IOException {
+    saving.lock();
+    try {
+      for (Path folder : folders) {
+        if (!isFull.test(folder)) {
+          save(List.of(folder));
+          return;
+        }
+      }
+      throw noRoom();
+    } finally {
+      saving.unlock();
+    }
+  }
+
+  private static RoostException noRoom() {
+    return new RoostException(ErrorCode.NO_SPACE, "No disk has room for " + FILE);
+  }
+
   @Override
   public synchronized void note(Era era) throws RoostException {
     Era other = clashOf(era);
@@ -153,7 +195,7 @@ final class IdMemory implements EraWitness {
     return disk.start(
         () -> {
           if (!saveWhereThereIsRoom(this::behind)) {
-            throw new RoostException(ErrorCode.NO_SPACE, "No disk has room for " + FILE);
+            throw noRoom();
           }
         });
   }

@@ -148,6 +148,16 @@ class IdMemoryTest {
   }
 
   @Test
+  void aWitnessHasTheIndexOnDiskWhenItAnswers() throws IOException {
+    IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
+
+    for (long index : List.of(77L, 78L)) {
+      ids.witness(index);
+      assertThat(reportOf(root).getAppliedIndex()).isEqualTo(index);
+    }
+  }
+
+  @Test
   void anEraIsNotCalledSavedWhileItsDiskIsFull() throws IOException {
     AtomicBoolean full = new AtomicBoolean(true);
     IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of(LOST), _ -> full.get());

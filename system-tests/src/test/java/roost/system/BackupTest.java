@@ -13,7 +13,11 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.client.RoostClient;
 import roost.system.TestCluster.Outcome;
+import roost.wire.methods.MetaMethods;
+import roost.wire.proto.Drain;
+import roost.wire.proto.Empty;
 
 class BackupTest {
   private static final int FILE_BYTES = 400_000;
@@ -107,6 +111,58 @@ class BackupTest {
       assertThat(refused.err()).contains("--anyway");
       assertThat(cluster.roost("fsck", "--files").out()).isEqualTo("/lost\n");
       assertHolds(cluster, "/kept", kept);
+    }
+  }
+
+  @Test
+  void workersThatMissTheResumeKeepTheOnlyCopiesOfAGroupThatMovedToThem() throws Exception {
+    Path backup = scratch.resolve("backup.gz");
+    try (TestCluster cluster =
+        TestCluster.start(scratch, "--racks=2", "--workers-per-rack=4", "--delete-delay=1")) {
+      cluster.ok("drain", "r2w4");
+      Path kept = put(cluster, "kept");
+      cluster.ok("meta", "backup", backup);
+      List<String> early = firstHolders(cluster, "/kept");
+      for (String holder : early) {
+        cluster.ok("drain", holder);
+      }
+      List<String> late = firstHolders(cluster, "/kept");
+      cluster.stopNodes();
+      for (String node : early) {
+        Files.move(cluster.dir().resolve(node), scratch.resolve(node));
+      }
+      for (int i = 1; i <= 5; i++) {
+        Files.move(cluster.dir().resolve("meta" + i), scratch.resolve("lost" + i));
+      }
+      cluster.ok("meta", "restore", backup, "--dir", cluster.dir().resolve("meta1"));
+      cluster.startNodes();
+      assertThat(drainOf(cluster, "r2w4").getBlocker()).contains("roost meta resume");
+      TestCluster.kill(cluster.processes(late));
+      assertThat(cluster.roost("fsck", "--files").out()).isEqualTo("/kept\n");
+      cluster.ok("meta", "resume", "--anyway");
+
+      cluster.startNodes();
+
+      cluster.awaitInStatus("they delete nothing");
+      cluster.ok("meta", "resume");
+      assertHolds(cluster, "/kept", kept);
+      assertThat(cluster.ok("status").out()).doesNotContain("roost meta resume");
+    }
+  }
+
+  private static Drain drainOf(TestCluster cluster, String worker) throws IOException {
+    try (RoostClient client = cluster.client()) {
+      // It waits for the workers' reports.
+      client.health();
+      return client
+          .meta()
+          .call(MetaMethods.WORKERS, Empty.getDefaultInstance())
+          .getWorkersList()
+          .stream()
+          .filter(state -> state.getWorker().getName().equals(worker))
+          .findFirst()
+          .orElseThrow()
+          .getDrain();
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Random;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.client.RoostClient;
 import roost.folders.Trees;
 
 /** All five metadata nodes go back to old folders, while the workers run on. */
@@ -69,6 +70,46 @@ class LostChangesTest {
         Thread.sleep(100);
       }
       assertThat(names(cluster.blockFiles())).doesNotContainAnyElementsOf(names(lost));
+    }
+  }
+
+  @Test
+  void theLossOfOnlyTheLastCommitShowsThoughAllWorkersDiedAtOnce() throws Exception {
+    List<String> members = List.of("meta1", "meta2", "meta3", "meta4", "meta5");
+    try (TestCluster cluster = TestCluster.start(scratch, "--racks=4", "--workers-per-rack=1")) {
+      List<ProcessHandle> workers = cluster.processes(WORKERS);
+      List<ProcessHandle> metadata = cluster.processes(members);
+      try (RoostClient client = cluster.client()) {
+        client.makeFolder("/early");
+        signal("STOP", metadata);
+        try {
+          for (String name : members) {
+            PathUtils.copyDirectory(cluster.dir().resolve(name), scratch.resolve(name));
+          }
+        } finally {
+          signal("CONT", metadata);
+        }
+        client.health();
+        client.makeFolder("/last");
+        TestCluster.kill(workers);
+      }
+      TestCluster.kill(metadata);
+      for (String name : members) {
+        Trees.delete(cluster.dir().resolve(name));
+        Files.move(scratch.resolve(name), cluster.dir().resolve(name));
+      }
+
+      cluster.startNodes();
+
+      assertThat(cluster.roost("ls", "/last").exitCode()).isEqualTo(3);
+      cluster.awaitInStatus("they delete nothing");
+    }
+  }
+
+  private static void signal(String name, List<ProcessHandle> processes) throws Exception {
+    for (ProcessHandle process : processes) {
+      String command = "kill -" + name + " " + process.pid();
+      assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
   }
 

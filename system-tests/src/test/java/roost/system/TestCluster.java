@@ -117,6 +117,29 @@ public final class TestCluster implements AutoCloseable {
     return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
   }
 
+  /** The processes of those of these nodes that run. */
+  public List<ProcessHandle> processes(List<String> names) {
+    return nodes().stream()
+        .filter(node -> names.contains(node.get("name").getAsString()))
+        .flatMap(node -> ProcessHandle.of(node.get("pid").getAsLong()).stream())
+        .toList();
+  }
+
+  public static void kill(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
+  }
+
+  public void awaitInStatus(String text) throws InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (!roost("status").out().contains(text)) {
+      if (System.nanoTime() > deadline) {
+        throw new AssertionError("`roost status` never said: " + text);
+      }
+      Thread.sleep(200);
+    }
+  }
+
   public void stopNodes() {
     ok("cluster", "stop", "--dir", dir());
   }

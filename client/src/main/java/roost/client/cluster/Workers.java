@@ -91,13 +91,16 @@ public final class Workers {
     List<WorkerInfo> roomy = new ArrayList<>();
     List<WorkerInfo> unsteady = new ArrayList<>();
     List<WorkerInfo> full = new ArrayList<>();
+    boolean anyReliable = false;
     for (WorkerState state : within(USABLE_NANOS).list().getWorkersList()) {
       WorkerInfo worker = state.getWorker();
       if (!worker.getSilent() && !worker.getDraining()) {
         (state.getFull() ? full : state.getUnsteady() ? unsteady : roomy).add(worker);
+        anyReliable |=
+            !(state.getFull() || state.getUnsteady() || state.getHung() || worker.getCutOff());
       }
     }
-    if (roomy.stream().allMatch(WorkerInfo::getCutOff)) {
+    if (!anyReliable) {
       roomy.addAll(unsteady);
     }
     return roomy.isEmpty() ? full : roomy;

@@ -43,14 +43,14 @@ public final class Drains {
    * not done until that job ends. Later jobs never use the worker. Nor is it done before a resume,
    * since the worker may hold copies that the log has lost track of.
    */
-  public static WorkerList heldUpBy(long oldestJob, WorkerList workers) {
+  public static WorkerList heldUpBy(long oldestJob, boolean frozen, WorkerList workers) {
     WorkerList.Builder list = workers.toBuilder();
     for (WorkerState.Builder state : list.getWorkersBuilderList()) {
       Drain drain = state.getDrain();
       if (!drain.getDone()) {
         continue;
       }
-      if (!workers.getDeletionObstacle().isEmpty()) {
+      if (frozen || !workers.getDeletionObstacle().isEmpty()) {
         holdUp(state, "it may have the only copies of moved data. Run `roost meta resume`");
       } else if (oldestJob < drain.getSince() && !state.getWorker().getSilent()) {
         holdUp(state, "job " + oldestJob + " began before the drain, and may have work here");

@@ -247,6 +247,13 @@ public final class Jobs {
     return save(ended);
   }
 
+  /** The scheduler must then start again, and runs those tasks anew. */
+  public void withdrawAllResults() throws RoostException {
+    for (RunningJob job : records.index().getRunningList()) {
+      new Results(store, index, job, blocks, actor).withdrawAll();
+    }
+  }
+
   /** Deletes up to {@code budget} task results of ended jobs. */
   public void sweep(int budget) {
     Results.sweep(store, budget, actor.legacy() ? Long.MAX_VALUE : MOST_SWEPT_BYTES);

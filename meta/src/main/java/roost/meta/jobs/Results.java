@@ -166,7 +166,7 @@ final class Results {
   }
 
   /** Gives the job a new folder, since one entry can't afford to take each file out of the old. */
-  private void withdrawAll() throws RoostException {
+  void withdrawAll() throws RoostException {
     List<Task> tasks = new ArrayList<>();
     try (View.Cursor results = Table.RESULTS.scan(store, job, new byte[0])) {
       while (results.next()) {

@@ -1,7 +1,9 @@
 package roost.meta.leader;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
@@ -62,6 +65,7 @@ public final class Controller {
   private final Topology topology;
   private final Settings settings;
   private final LongSupplier monotonicMillis;
+  private final RandomGenerator random;
   private final Roster roster;
   private final Copies copies;
   private final LinkChecks links;
@@ -76,6 +80,7 @@ public final class Controller {
     this.topology = topology;
     this.settings = settings;
     this.monotonicMillis = monotonicMillis;
+    this.random = random;
     roster =
         new Roster(
             topology, 2 * settings.blockSize, settings.repairDelay, monotonicMillis.getAsLong());
@@ -189,6 +194,11 @@ public final class Controller {
 
   /** The seals and moves that are due, if any. */
   public Optional<Upkeep> upkeep() {
+    return upkeep(false);
+  }
+
+  /** Until a resume no worker is forgotten: it may hold groups that the log has lost track of. */
+  public Optional<Upkeep> upkeep(boolean awaitsResume) {
     readClock();
     roster.findCuts();
     writes.look();
@@ -197,6 +207,9 @@ public final class Controller {
     leases.expire(roster.nowMillis(), upkeep);
     moves.plan().stream().filter(step -> !writes.holdUp(step)).forEach(upkeep::addSteps);
     Forgetting.plan(topology, roster, settings.repairDelay, upkeep);
+    if (awaitsResume) {
+      upkeep.clearForgetWorkers().clearKeepMounts();
+    }
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }
 
@@ -269,6 +282,7 @@ public final class Controller {
           WorkerState.newBuilder()
               .setWorker(withHint(worker))
               .setFull(full)
+              .setHung(roster.isHung(worker.getName()))
               .setUnsteady(roster.isUnsteady(worker.getName())));
     }
     return list.build();
@@ -318,6 +332,31 @@ public final class Controller {
       }
     }
     return hinted.build();
+  }
+
+  /** See {@link Copies#unserved}. The answer doesn't change, and any thread may ask it. */
+  public LongPredicate unserved(int id) {
+    readClock();
+    GroupRecord group = topology.findGroup(id);
+    return group == null ? _ -> false : copies.unserved(group);
+  }
+
+  /** See {@link Copies#hasStrayOfMissingBlock}. */
+  public boolean hasStrayOfMissingBlock() {
+    readClock();
+    return copies.hasStrayOfMissingBlock();
+  }
+
+  /** The addresses of a few workers that have reported to this leader, and work. */
+  public List<String> witnesses() {
+    readClock();
+    List<String> names = new ArrayList<>(working().toList());
+    Collections.shuffle(names, random);
+    names.sort(Comparator.comparing(roster.cutOff()::contains));
+    return names.stream()
+        .limit(Groups.COPIES)
+        .map(name -> topology.info(name).getAddress())
+        .toList();
   }
 
   private WorkerInfo withHint(WorkerInfo worker) {

@@ -3,7 +3,6 @@ package roost.meta.liveness;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
@@ -11,7 +10,6 @@ import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.proto.KeepBlocks;
 import roost.wire.proto.KeptBlocks;
-import roost.wire.proto.WorkerInfo;
 
 /**
  * Says which blocks may take a commit now. A receipt shows only that three workers once synced the
@@ -23,7 +21,7 @@ public final class CommitCheck {
   private final Topology topology;
   private final Roster roster;
   private final Copies copies;
-  private Set<String> liveRacks = Set.of();
+  private boolean spanRacks;
 
   public CommitCheck(Topology topology, Roster roster) {
     this.topology = topology;
@@ -33,11 +31,11 @@ public final class CommitCheck {
 
   /** Call it at each tick. */
   public void look() {
-    liveRacks =
-        topology.workers().stream()
-            .filter(worker -> roster.isWorking(worker.getName()) && !worker.getDraining())
-            .map(WorkerInfo::getRack)
-            .collect(Collectors.toSet());
+    spanRacks =
+        roster.spansRacks(
+            topology.workers().stream()
+                .filter(worker -> roster.isWorking(worker.getName()) && !worker.getDraining())
+                .toList());
   }
 
   /** Whether a block is sealed, or lacks three live machines or a second rack. */
@@ -49,7 +47,7 @@ public final class CommitCheck {
     List<String> holders = group.getHoldersList();
     return holders.stream().anyMatch(this::isLost)
         || copies.machines(holders) < Groups.COPIES
-        || (copies.racks(holders) == 1 && liveRacks.size() > 1);
+        || (copies.racks(holders) == 1 && spanRacks);
   }
 
   /** The open blocks that must refuse a command. Empty until their holders' fate is known. */

@@ -9,6 +9,7 @@ import java.util.function.LongPredicate;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.proto.Health;
 import roost.wire.proto.WorkerInfo;
 
@@ -58,6 +59,35 @@ public final class Copies {
     List<String> holders = serving(group);
     return machines(holders) <= 1
         || damaged(holders, group).stream().anyMatch(block -> of(block, holders, group) <= 1);
+  }
+
+  /** The blocks of the group of which no live worker of it has a good copy at this moment. */
+  public LongPredicate unserved(GroupRecord group) {
+    List<Set<Long>> lacking =
+        serving(group).stream().map(name -> roster.damagedBlocks(name, group)).toList();
+    return block -> lacking.stream().allMatch(blocks -> blocks.contains(block));
+  }
+
+  /** Whether a worker has a missing block of a group that it is not in. */
+  public boolean hasStrayOfMissingBlock() {
+    return topology.workers().stream()
+        .map(WorkerInfo::getName)
+        .anyMatch(
+            name ->
+                roster.strayBlocks(name).stream().anyMatch(block -> isOnlyOutside(block, name)));
+  }
+
+  private boolean isOnlyOutside(long block, String worker) {
+    GroupRecord group = topology.findGroup(Frames.group(block));
+    return group != null
+        && !Topology.members(group).contains(worker)
+        && Topology.sources(group).stream().allMatch(name -> isKnownToLack(name, block, group));
+  }
+
+  private boolean isKnownToLack(String source, long block, GroupRecord group) {
+    return roster.isWorking(source)
+        ? roster.damagedBlocks(source, group).contains(block)
+        : !roster.mayBeBackSoon(source);
   }
 
   /** Copies that are cut off start no repair, but readers can't count on them. */

@@ -78,6 +78,7 @@ public final class Roster {
     long capacityBytes;
     boolean hung;
     List<String> lostDisks = List.of();
+    List<Long> strayBlocks = List.of();
     Map<Integer, GroupCopy> complete = Map.of();
     Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
 
@@ -146,6 +147,7 @@ public final class Roster {
     contact.capacityBytes = beat.getCapacityBytes();
     contact.hung = beat.getHung();
     contact.lostDisks = beat.getLostDisksList();
+    contact.strayBlocks = beat.getStrayBlocksList();
     Map<Integer, GroupCopy> complete = HashMap.newHashMap(beat.getCompleteCount());
     beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
     contact.complete = complete;
@@ -162,7 +164,7 @@ public final class Roster {
   /** Bytes that no other holder serves would be just as far out of a new worker's reach. */
   private boolean couldGain(Contact member, GroupRecord group) {
     Set<Long> lacking = damagedBlocks(member, group);
-    return group.getHoldersList().stream()
+    return Topology.sources(group).stream()
         .map(this::contact)
         .filter(other -> !other.equals(member) && serves(other, group))
         .anyMatch(
@@ -271,6 +273,16 @@ public final class Roster {
     return contact(worker).absence.isLoop(nowMillis);
   }
 
+  /**
+   * Whether new data must lie in two racks, with these workers up. Those that come and go make no
+   * rack count while another is steady: repair would only take the data off them again.
+   */
+  public boolean spansRacks(List<WorkerInfo> up) {
+    List<WorkerInfo> steady = up.stream().filter(each -> !isUnsteady(each.getName())).toList();
+    return (steady.isEmpty() ? up : steady).stream().map(WorkerInfo::getRack).distinct().count()
+        > 1;
+  }
+
   /** Whether a member's last try to get bytes of the group failed, though another serves them. */
   public boolean isFailing(String member, GroupRecord group) {
     return contact(member).stalls.isFailing(group.getId());
@@ -336,6 +348,11 @@ public final class Roster {
   /** Empty unless the worker is live. */
   public List<String> lostDisks(String worker) {
     return isLive(worker) ? contact(worker).lostDisks : List.of();
+  }
+
+  /** What a worker keeps of groups that it was not in. Empty unless it is working. */
+  public List<Long> strayBlocks(String worker) {
+    return isWorking(worker) ? contact(worker).strayBlocks : List.of();
   }
 
   /** If so, its free bytes say nothing of its space. */

@@ -3,6 +3,7 @@ package roost.meta.node;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongPredicate;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.MetaState;
@@ -75,6 +76,7 @@ final class LeaderService {
     Term current = leadership.term();
     if (command.getId().size() != COMMAND_ID_BYTES
         || command.hasUpkeep()
+        || command.hasRedoOpenWork()
         || command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
       return refusal(
           new RoostException(
@@ -107,7 +109,11 @@ final class LeaderService {
     if (command.hasRelocate()) {
       complete.getRelocateBuilder().setBlockHorizon(floor.getLeast().getBlock());
     }
-    return inTurn(current, complete.setFloor(floor), bulkOf(command));
+    Reply reply = inTurn(current, complete.setFloor(floor), bulkOf(command));
+    if ((command.hasCreateFiles() || command.hasSubmitJob()) && !reply.hasFailure()) {
+      current.awaitWitness();
+    }
+    return reply;
   }
 
   /** Tells a writer that lacks space why none returns. */
@@ -173,18 +179,20 @@ final class LeaderService {
   }
 
   private Manifest manifest(ManifestRequest request) throws RoostException {
-    boolean unlogged = leadership.term().ids().hasLossToLog();
+    Term current = leadership.term();
+    boolean unlogged = current.ids().hasLossToLog();
     try (View.Snapshot snapshot = log.readLatest()) {
       Manifest.Builder manifest = new Catalog(snapshot).manifest(request.getGroup());
-      boolean keepsAll =
-          unlogged
-              || Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())
-              || Restoration.isFrozen(snapshot);
+      boolean keepsAll = unlogged || Restoration.awaitsResume(snapshot, log.lastRecovery());
       if (keepsAll && manifest.getLocation().getHoldersCount() == 0) {
         // No heartbeat will tell of a resume in this group, so its worker must keep asking.
         throw new RoostException(
             ErrorCode.NOT_FOUND, "There is no placement group " + request.getGroup());
       }
+      LongPredicate unserved = current.call(leader -> leader.unserved(request.getGroup()));
+      manifest
+          .getBlocksBuilderList()
+          .forEach(block -> block.setUnserved(unserved.test(block.getBlock())));
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))
           .setLocation(leadership.withHints(manifest.getLocation()))

@@ -34,13 +34,14 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
       if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
         workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
       }
-      WorkerList list = workers.build();
-      if (Restoration.isFrozen(snapshot)) {
-        return list.toBuilder().setWriteObstacle(Restoration.WHY_FROZEN).build();
+      boolean frozen = Restoration.isFrozen(snapshot);
+      if (frozen) {
+        workers.setWriteObstacle(Restoration.WHY_FROZEN);
       }
+      WorkerList list = workers.build();
       return state.topology().draining().isEmpty()
           ? list
-          : Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), list);
+          : Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), frozen, list);
     }
   }
 

@@ -24,10 +24,13 @@ import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.WalkMemory;
 import roost.scheduler.core.Room;
 import roost.wire.RoostException;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.IdFloor;
+import roost.wire.proto.JobState;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.RoomRequest;
 import roost.wire.proto.Upkeep;
@@ -139,14 +142,41 @@ final class Term implements AutoCloseable {
     }
   }
 
-  /** Stamps a command with the blocks that must refuse it. Comes just before it is logged. */
+  /**
+   * Stamps a command with the blocks that must refuse it, or holds it back while the log may lack
+   * changes that it depends on. Comes just before it is logged.
+   */
   Command.Builder checkHolders(Command.Builder command) throws RoostException {
     Set<Long> blocks = Blocks.namedBy(command);
     command.clearUnsafeBlocks();
-    return blocks.isEmpty()
-        ? command
-        : command.addAllUnsafeBlocks(
-            call(leader -> leader.unsafeAmong(blocks)).orElseThrow(Term::stillListening));
+    if (!blocks.isEmpty()) {
+      command.addAllUnsafeBlocks(
+          call(leader -> leader.unsafeAmong(blocks)).orElseThrow(Term::stillListening));
+    }
+    // In this order, since the reports that let it pass may have shown a loss.
+    if (succeedsUnwitnessed(command.getEndJob()) || isRedoDue()) {
+      throw stillListening();
+    }
+    return command;
+  }
+
+  private boolean succeedsUnwitnessed(EndJob end) {
+    return end.getState() == JobState.SUCCEEDED
+        && ids.isInherited(end.getJob())
+        && !(ids.hasWitness() && call(Controller::isReadyToPlace));
+  }
+
+  private boolean isRedoDue() {
+    return ids.isRedoDue(proposer.log().lastRecovery());
+  }
+
+  /** See {@link Witnesses}. */
+  void awaitWitness() throws InterruptedException {
+    AppliedIndex applied = ids.applied();
+    // An index from a later term would look like a loss to that term's leader.
+    if (over.getCount() > 0) {
+      Witnesses.tell(call(Controller::witnesses), applied, rpc);
+    }
   }
 
   void noteWrite() {
@@ -184,19 +214,22 @@ final class Term implements AutoCloseable {
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {
-    if (ids.hasLossToLog() || ids.isSkipDue()) {
-      // Read first: a skip would hide from the next leader what a worker has just shown.
-      IdFloor floor = ids.floor();
-      boolean lost = ids.hasLossToLog();
-      proposer.await(
-          Command.newBuilder().setFloor(floor).setUpkeep(Upkeep.newBuilder().setChangesLost(lost)));
-      if (lost && !ids.hasLossToLog()) {
+    // Read first: a skip would hide from the next leader what a worker has just shown.
+    IdFloor floor = ids.floor();
+    boolean skipDue = ids.isSkipDue();
+    if (isRedoDue()) {
+      if (!proposer.await(ids.redo()).hasFailure()) {
+        ids.noteRedone();
         LOG.error(Restoration.WHY_NOTHING_IS_DELETED);
       }
+    } else if (skipDue) {
+      proposer.await(Command.newBuilder().setFloor(floor).setUpkeep(Upkeep.getDefaultInstance()));
     }
+    askForResumeIfOneWasMissed();
     onTick.run();
     Set<String> before = cutOff();
-    Optional<Upkeep> work = call(Controller::upkeep);
+    boolean awaitsResume = awaitsResume();
+    Optional<Upkeep> work = call(leader -> leader.upkeep(awaitsResume));
     if (!cutOff().equals(before)) {
       LOG.info("Workers that have lost their links to others: {}", new TreeSet<>(cutOff()));
     }
@@ -206,6 +239,26 @@ final class Term implements AutoCloseable {
       proposer.await(Command.newBuilder().setUpkeep(work.get()));
     }
     return false;
+  }
+
+  private boolean awaitsResume() throws RoostException {
+    boolean unlogged = ids.hasLossToLog();
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      return unlogged || Restoration.awaitsResume(snapshot, proposer.log().lastRecovery());
+    }
+  }
+
+  /** Only a resume brings a worker into a group that it got in the changes that were lost. */
+  private void askForResumeIfOneWasMissed() throws RoostException, InterruptedException {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      if (!Restoration.hasResumed(snapshot, proposer.log().lastRecovery())) {
+        return;
+      }
+    }
+    if (call(Controller::hasStrayOfMissingBlock)) {
+      proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setChangesLost(true)));
+      LOG.error("A worker has blocks that were missing. {}", Restoration.WHY_NOTHING_IS_DELETED);
+    }
   }
 
   private boolean ping() {

@@ -115,15 +115,13 @@ public final class Placement {
   }
 
   private Pool pool() {
-    long racks =
+    List<WorkerInfo> up =
         topology.workers().stream()
             .filter(worker -> roster.status(worker.getName()) != Roster.Status.SILENT)
             .filter(worker -> !roster.isHung(worker.getName()))
             .filter(worker -> !worker.getDraining())
-            .map(WorkerInfo::getRack)
-            .distinct()
-            .count();
-    return new Pool(new Candidates(roster.workersTakingData()), racks > 1);
+            .toList();
+    return new Pool(new Candidates(roster.workersTakingData()), roster.spansRacks(up));
   }
 
   private Optional<Trio> preferred(OpenBlock request, List<String> avoid, Pool pool) {

@@ -132,7 +132,7 @@ public final class Repair {
     boolean urgent =
         copies.isUrgent(group)
             && roster.nowMillis() >= Math.min(round.delayMillis, LONGEST_START_MILLIS);
-    return holders.stream().anyMatch(roster::isWorking)
+    return Topology.sources(group).stream().anyMatch(roster::isWorking)
         && holders.stream().anyMatch(holder -> isLost(holder, group, urgent));
   }
 

@@ -163,6 +163,6 @@ final class Round {
   }
 
   boolean hasSource(GroupRecord group) {
-    return group.getHoldersList().stream().anyMatch(holder -> roster.isWhole(holder, group));
+    return Topology.sources(group).stream().anyMatch(source -> roster.isWhole(source, group));
   }
 }

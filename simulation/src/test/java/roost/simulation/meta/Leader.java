@@ -178,7 +178,8 @@ public final class Leader {
   }
 
   public WorkerList workers() {
-    return Drains.heldUpBy(new JobRecords(replica.view()).oldestRunning(), controller.workers());
+    return Drains.heldUpBy(
+        new JobRecords(replica.view()).oldestRunning(), false, controller.workers());
   }
 
   /** Says, once every worker has reported or is silent, whether this one may stop. */

@@ -15,13 +15,15 @@ import roost.wire.RoostException;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Manifest;
+import roost.wire.proto.WorkerInfo;
 
 /**
  * Decides what one group's folder needs, from its manifest, its files and the time. Does no I/O,
  * and is owned by one thread.
  *
  * <p>Bytes are destroyed only if two manifests of this worker's own cluster, at one epoch and the
- * delete delay apart, both call them garbage. Nothing of that survives a restart.
+ * delete delay apart, both call them garbage. Nothing of that survives a restart. Outside the group
+ * a worker keeps the live bytes of blocks that nobody in it serves.
  */
 public final class GroupPlanner {
   /** Changes arrive through heartbeats, so this is only a safety net. */
@@ -34,6 +36,8 @@ public final class GroupPlanner {
   static final long ANYWHERE = -1;
 
   private static final List<Range> WHOLE_FILE = List.of(new Range(0, Long.MAX_VALUE));
+  private static final Copy NO_COPY = new Copy(0, false);
+  private static final int HOLDERS = 3;
 
   /**
    * A block's file.
@@ -55,6 +59,11 @@ public final class GroupPlanner {
   private final Set<Long> verified = new HashSet<>();
 
   private long epoch;
+
+  /** Whether a round as a member has ended. The first goes by lengths, so the copy soon counts. */
+  private boolean measured;
+
+  private List<Long> keptForOthers = List.of();
 
   GroupPlanner(String self, String clusterId) {
     this.self = self;
@@ -92,13 +101,18 @@ public final class GroupPlanner {
     Map<Long, BlockState> listed = new HashMap<>();
     manifest.getBlocksList().forEach(state -> listed.put(state.getBlock(), state));
 
+    keptForOthers = member ? List.of() : unservedAmong(copies, manifest);
+    Set<Long> kept = Set.copyOf(keptForOthers);
+
     long delay = Duration.ofMillis(manifest.getDeleteDelayMillis()).toNanos();
     List<Long> deletes = new ArrayList<>();
     List<Punch> punches = new ArrayList<>();
     copies.forEach(
         (block, copy) -> {
           List<Range> garbage =
-              member ? garbage(block, copy, listed.get(block), manifest) : WHOLE_FILE;
+              member || kept.contains(block)
+                  ? garbage(block, copy, listed.get(block), manifest)
+                  : WHOLE_FILE;
           List<Range> due = confirm(block, garbage, askedAt - delay, now);
           if (due.equals(WHOLE_FILE)) {
             deletes.add(block);
@@ -106,7 +120,8 @@ public final class GroupPlanner {
             punches.add(new Punch(block, due));
           }
         });
-    boolean held = !member && !sightings.isEmpty() && delay > QUIET_PERIOD.toNanos();
+    boolean held =
+        !kept.isEmpty() || (!member && !sightings.isEmpty() && delay > QUIET_PERIOD.toNanos());
     long lookAgainAt = now + (held ? WHILE_HELD : QUIET_PERIOD).toNanos();
     for (Sighting sighting : sightings.values()) {
       lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
@@ -123,6 +138,18 @@ public final class GroupPlanner {
     verified.add(block);
   }
 
+  /** Ends a round, and returns whether it checked enough for the leader to act on. */
+  boolean finish(Manifest manifest) {
+    boolean enough = measured || manifest.getJoining().equals(self) || !hasStandbys(manifest);
+    measured = isMember(manifest);
+    return enough;
+  }
+
+  /** The blocks that the last plan kept outside the group, since nobody in it serves them. */
+  List<Long> keptForOthers() {
+    return keptForOthers;
+  }
+
   long bytesPunched() {
     return punchedBytes.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -131,6 +158,21 @@ public final class GroupPlanner {
     return manifest.getJoining().equals(self)
         || manifest.getLocation().getHoldersList().stream()
             .anyMatch(holder -> holder.getName().equals(self));
+  }
+
+  /** A location lists the standbys after the holders. Only a holder's word lets them go. */
+  private boolean hasStandbys(Manifest manifest) {
+    List<WorkerInfo> sources = manifest.getLocation().getHoldersList();
+    return sources.size() > HOLDERS
+        && sources.subList(0, HOLDERS).stream().anyMatch(holder -> holder.getName().equals(self));
+  }
+
+  private static List<Long> unservedAmong(Map<Long, Copy> copies, Manifest manifest) {
+    return manifest.getBlocksList().stream()
+        .filter(state -> state.getUnserved() && state.getLiveCount() > 0)
+        .filter(state -> copies.getOrDefault(state.getBlock(), NO_COPY).length() > state.getLive(0))
+        .map(BlockState::getBlock)
+        .toList();
   }
 
   private List<Range> garbage(
@@ -166,12 +208,13 @@ public final class GroupPlanner {
 
   private List<Mend> mends(
       Manifest manifest, Map<Long, Copy> copies, Map<Long, Set<Long>> suspects) {
+    // Another will leave on this worker's word, and a copy left from earlier may have gone bad.
+    boolean mustProve = manifest.getJoining().equals(self) || (measured && hasStandbys(manifest));
     List<Mend> mends = new ArrayList<>();
     for (BlockState state : manifest.getBlocksList()) {
-      Copy copy = copies.getOrDefault(state.getBlock(), new Copy(0, false));
+      Copy copy = copies.getOrDefault(state.getBlock(), NO_COPY);
       Set<Long> offsets = suspects.getOrDefault(state.getBlock(), Set.of());
-      // A holder will leave on a joiner's word, and a copy left from earlier may have gone bad.
-      boolean unproven = manifest.getJoining().equals(self) && !verified.contains(state.getBlock());
+      boolean unproven = mustProve && !verified.contains(state.getBlock());
       List<Range> doubtful =
           Range.live(state).stream()
               .filter(

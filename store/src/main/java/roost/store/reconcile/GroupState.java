@@ -3,6 +3,7 @@ package roost.store.reconcile;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +38,7 @@ public final class GroupState {
   private final Set<Long> damaged = new TreeSet<>();
   private @Nullable Assignment assignment;
   private @Nullable GroupCopy complete;
+  private List<Long> keptForOthers = List.of();
   private long usedBytes;
   private long liveBytes;
   private long gainedBytes;
@@ -93,6 +95,7 @@ public final class GroupState {
           .setGainedBytes(gainedBytes)
           .setFailures(failures);
     }
+    heartbeat.addAllStrayBlocks(keptForOthers);
     heartbeat.setUsedBytes(heartbeat.getUsedBytes() + usedBytes);
   }
 
@@ -127,6 +130,7 @@ public final class GroupState {
 
   private synchronized void adopt(Plan plan, SortedMap<Long, Copy> copies) {
     lookAgainAt = plan.lookAgainAt();
+    keptForOthers = planner.keptForOthers();
     Set<Long> toMend = new HashSet<>(plan.mends().stream().map(Mend::block).toList());
     unsettled.keySet().retainAll(toMend);
     if (!plan.member()) {
@@ -187,8 +191,11 @@ public final class GroupState {
       Manifest manifest, Plan plan, SortedMap<Long, Copy> left, long now) {
     usedBytes = left.values().stream().mapToLong(Copy::length).sum() - planner.bytesPunched();
     liveBytes = Range.liveByBlock(manifest).values().stream().mapToLong(Range::bytes).sum();
+    boolean conclusive = planner.finish(manifest);
+    changed |= !conclusive;
     if (plan.member()) {
-      GroupCopy copy = GroupCopy.newBuilder().setGroup(group).setEpoch(manifest.getEpoch()).build();
+      long epoch = conclusive ? manifest.getEpoch() : 0;
+      GroupCopy copy = GroupCopy.newBuilder().setGroup(group).setEpoch(epoch).build();
       news |= !copy.equals(complete);
       complete = copy;
     }

@@ -3,6 +3,7 @@ package roost.store.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,51 @@ class GroupStateTest {
     state.begin();
 
     assertThat(state.plan(smallFiles(40), ONE_BLOCK, 0, 0).mends().getFirst().ranges()).hasSize(40);
+  }
+
+  @Test
+  void aHolderReadsItsCopyBeforeAStandbyMayLeaveOnItsWord() throws RoostException {
+    Manifest.Builder withStandby = smallFiles(1).toBuilder();
+    for (String name : List.of("second", "third", "standby")) {
+      withStandby.getLocationBuilder().addHoldersBuilder().setName(name);
+    }
+    Manifest manifest = withStandby.build();
+    state.assign(Assignment.newBuilder().setGroup(1).setEpoch(1).build());
+
+    reconcile(manifest, ONE_BLOCK, 0);
+    assertThat(report().getComplete(0).getEpoch()).isZero();
+    assertThat(state.isDue(0)).isTrue();
+
+    state.begin();
+    Plan plan = state.plan(manifest, ONE_BLOCK, 0, 0);
+    assertThat(plan.mends()).extracting(Plan.Mend::block).containsExactly(7L);
+    state.mended(7);
+    state.finish(manifest, plan, ONE_BLOCK, 0);
+    assertThat(report().getComplete(0).getEpoch()).isEqualTo(1);
+    assertThat(state.isDue(0)).isFalse();
+  }
+
+  @Test
+  void outsideItsGroupAWorkerKeepsABlockUntilOneInsideServesIt() throws RoostException {
+    Manifest.Builder moved = smallFiles(1).toBuilder().clearLocation();
+    Manifest served = moved.build();
+    moved.getBlocksBuilder(0).setUnserved(true);
+    Manifest unserved = moved.build();
+
+    reconcile(unserved, ONE_BLOCK, 0);
+    assertThat(state.isDue(MINUTE)).isTrue();
+    assertThat(state.plan(unserved, ONE_BLOCK, MINUTE, MINUTE).deletes()).isEmpty();
+    assertThat(report().getStrayBlocksList()).containsExactly(7L);
+
+    reconcile(served, ONE_BLOCK, 2 * MINUTE);
+    assertThat(state.plan(served, ONE_BLOCK, 3 * MINUTE, 3 * MINUTE).deletes()).containsExactly(7L);
+    assertThat(report().getStrayBlocksList()).isEmpty();
+  }
+
+  private Heartbeat report() {
+    Heartbeat.Builder beat = Heartbeat.newBuilder();
+    state.report(beat);
+    return beat.build();
   }
 
   private static Manifest smallFiles(int count) {

@@ -15,7 +15,8 @@ final class CommandRoles {
       case CHOWN, SET_DRAINING, RELOCATE -> Role.ADMIN;
       case END_JOB ->
           command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;
-      case OPEN_BLOCK, REGISTER_WORKER, SET_BOUNDARIES, RECORD_RESULTS, UPKEEP -> Role.NODE;
+      case OPEN_BLOCK, REGISTER_WORKER, SET_BOUNDARIES, RECORD_RESULTS, UPKEEP, REDO_OPEN_WORK ->
+          Role.NODE;
       // A kind from a later version, which the leader refuses in its own words.
       case KIND_NOT_SET -> Role.ANALYST;
     };

@@ -1,6 +1,7 @@
 package roost.wire.methods;
 
 import roost.wire.access.Role;
+import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.DamageReport;
 import roost.wire.proto.Empty;
 import roost.wire.proto.FramePosition;
@@ -51,6 +52,10 @@ public final class StoreMethods {
   /** The first good frame that starts near the range's start, or else the range's end. */
   public static final Method<ReadRequest, FramePosition> FIND_FRAME =
       new Method<>(62, Role.NODE, ReadRequest::parser, FramePosition::parser);
+
+  /** Answers once the index is on a disk. */
+  public static final Method<AppliedIndex, Empty> WITNESS =
+      new Method<>(68, Role.NODE, AppliedIndex::parser, Empty::parser);
 
   public static final Method<Empty, Inventory> INVENTORY =
       new Method<>(69, Role.ADMIN, Empty::parser, Inventory::parser);
