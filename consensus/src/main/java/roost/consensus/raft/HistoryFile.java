@@ -1,10 +1,13 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.zip.CRC32C;
 import roost.consensus.admission.History;
 import roost.consensus.storage.MemberFolder;
@@ -19,6 +22,7 @@ final class HistoryFile {
   private final Engine.Listener listener;
   private volatile History history;
   private long begunTerm = -1;
+  private long begunMark;
 
   HistoryFile(MemberFolder.ReplicaFolder folder, Engine.Listener listener) throws IOException {
     this.folder = folder;
@@ -30,10 +34,16 @@ final class HistoryFile {
     return history;
   }
 
-  /** This member has won a term's ballot, with a log that ends at {@code last}. */
+  /**
+   * This member has won a term's ballot, with a log that ends at {@code last}. On a slow disk the
+   * election is over before the start is saved, so a start without entries serves the next one too.
+   */
   synchronized void begin(long term, LogPosition last, boolean recovery) throws IOException {
     if (term > begunTerm) {
-      save(history.then(ByteBuffer.wrap(Nonces.next()).getLong() | 1, last, recovery));
+      if (!history.equals(history.then(begunMark, last, recovery))) {
+        begunMark = ByteBuffer.wrap(Nonces.next()).getLong() | 1;
+        save(history.then(begunMark, last, recovery));
+      }
       begunTerm = term;
     }
   }
@@ -45,12 +55,23 @@ final class HistoryFile {
     }
   }
 
+  /** On a thread of its own: Ratis interrupts a late election, which would break a write off. */
   private void save(History next) throws IOException {
+    Runnable writing =
+        () -> {
+          try {
+            write(folder, next);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
     try {
-      write(folder, next);
-    } catch (IOException e) {
-      listener.failed(e);
-      throw e;
+      CompletableFuture.runAsync(writing, Thread.ofPlatform().daemon()::start).join();
+    } catch (CompletionException e) {
+      IOException failure =
+          new IOException("Cannot write " + folder.history() + ": " + e.getMessage(), e);
+      listener.failed(failure);
+      throw failure;
     }
     history = next;
   }

@@ -174,14 +174,19 @@ final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   private void beginHistory(RequestVoteRequestProto request, Ballot ballot) throws IOException {
-    DivisionInfo info = Objects.requireNonNull(server).getDivision(LogFolder.GROUP).getInfo();
-    if (info.getCurrentTerm() != request.getCandidateTerm()) {
-      throw new IOException("The votes for " + peers.self() + " came too late");
-    }
+    requireTermOf(request);
     history.begin(
         request.getCandidateTerm(),
         Positions.toWire(TermIndex.valueOf(request.getCandidateLastEntry())),
         ballot.electorate().size() < peers.names().size());
+    requireTermOf(request);
+  }
+
+  private void requireTermOf(RequestVoteRequestProto request) throws IOException {
+    DivisionInfo info = Objects.requireNonNull(server).getDivision(LogFolder.GROUP).getInfo();
+    if (info.getCurrentTerm() != request.getCandidateTerm()) {
+      throw new IOException("The votes for " + peers.self() + " came too late");
+    }
   }
 
   /**
