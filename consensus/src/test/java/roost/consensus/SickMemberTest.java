@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.consensus.raft.Limits;
 import roost.folders.Trees;
 
@@ -69,7 +71,7 @@ class SickMemberTest {
       fillATable(group);
       // A running database may be about to replace the table.
       group.stopAll();
-      damageLargestTable(group.folder("a"));
+      damageLargest(".sst", group.folder("a"));
       group.start(group.names);
       TestNode damaged = group.node("a");
 
@@ -83,15 +85,16 @@ class SickMemberTest {
     }
   }
 
-  @Test
-  void aLeaderWhoseSnapshotIsDamagedStops() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", "MANIFEST"})
+  void aLeaderWhoseSnapshotIsDamagedStops(String kindOfFile) throws IOException {
     try (TestGroup group = new TestGroup(root, 3, new Limits(8 << 10, 64 << 10)).startAll()) {
       fillATable(group);
       TestNode leader = group.leader();
       List<String> emptied = group.followers().subList(0, 1);
       group.stop(emptied);
       group.wipe(emptied);
-      damageLargestTable(group.folder(leader.name));
+      damageLargest(kindOfFile, group.folder(leader.name));
 
       group.start(emptied);
 
@@ -113,15 +116,17 @@ class SickMemberTest {
     group.startAll();
   }
 
-  private static void damageLargestTable(Path folder) throws IOException {
-    Path table =
+  private static void damageLargest(String kindOfFile, Path folder) throws IOException {
+    Path largest =
         Trees.list(folder.resolve("replica-1/state")).stream()
-            .filter(file -> file.toString().endsWith(".sst"))
+            .filter(file -> file.getFileName().toString().contains(kindOfFile))
             .max(Comparator.comparingLong(file -> file.toFile().length()))
             .orElseThrow();
-    try (RandomAccessFile bytes = new RandomAccessFile(table.toFile(), "rw")) {
+    try (RandomAccessFile bytes = new RandomAccessFile(largest.toFile(), "rw")) {
       bytes.seek(bytes.length() / 2);
-      bytes.writeLong(0);
+      long sound = bytes.readLong();
+      bytes.seek(bytes.length() / 2);
+      bytes.writeLong(~sound);
     }
   }
 }

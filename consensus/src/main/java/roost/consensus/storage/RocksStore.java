@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -151,14 +152,29 @@ public final class RocksStore implements AutoCloseable {
         });
   }
 
-  /** Makes a copy of the database, of hard links, in a directory that must not exist yet. */
+  /**
+   * Makes a copy of the database, of hard links, in a directory that must not exist yet. It gets
+   * our list of tables, which RocksDB reads only as it opens, so damage there first shows here.
+   */
   public void checkpoint(Path directory) {
+    AtomicLong written = new AtomicLong();
     use(
         () -> {
+          written.set(db.getLatestSequenceNumber());
           try (Checkpoint checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(directory.toString());
           }
         });
+    use(
+        () -> {
+          try (RocksDB copy = RocksDB.openReadOnly(options, directory.toString())) {
+            // Some damage passes for a torn end, and leaves an older state.
+            if (copy.getLatestSequenceNumber() < written.get()) {
+              throw new RocksDBException("its MANIFEST ends early");
+            }
+          }
+        },
+        this::unreadable);
   }
 
   /** Reads every block, and throws if one is damaged. */
