@@ -23,6 +23,8 @@ import roost.throttle.Throttle;
 import roost.wire.Frames;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
+import roost.wire.access.Security;
+import roost.wire.access.Tls;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
 import roost.wire.proto.Locality;
@@ -37,6 +39,7 @@ import roost.wire.rpc.RpcServer;
 /** Real block stores on loopback sockets. A worker's rack is the first letter of its name. */
 final class TestCluster implements AutoCloseable {
   static final String SECRET = "test";
+  private static final Security SECURITY = new Security(SECRET, Tls.OFF, List.of());
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   record Node(
@@ -53,7 +56,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   final FakeMeta meta = new FakeMeta();
-  final Rpc rpc = new Rpc(SECRET);
+  final Rpc rpc = new Rpc(SECURITY);
   private final Path root;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, WorkerFolder> folders = new HashMap<>();
@@ -76,7 +79,7 @@ final class TestCluster implements AutoCloseable {
   Node start(String name, Throttle.Limits limits) throws IOException {
     stop(name);
     DiskSet claim = DiskSet.acquire(folder(name).disks(), name, Map.of());
-    RpcServer server = new RpcServer("127.0.0.1:0", SECRET);
+    RpcServer server = new RpcServer("127.0.0.1:0", SECURITY);
     FaultyDisk disk = new FaultyDisk();
     Throttle throttle =
         Throttle.create(

@@ -1,0 +1,13 @@
+# One machine's power loss hung other machines' writes for five minutes
+
+Found by an independent model tester (`core6`).
+
+**How it showed.** A worker dropped off the network under 64 streams. A small `put` through a healthy worker then hung, with no error.
+
+**Cause.** A hop takes one of 32 shared buffers and then waits for its payload. Sessions that were cut in mid-payload held them all until their time-out, and those that
+waited showed life, so no writer went elsewhere. Reads had the same fault: 48 readers that stop, as in `cat | less`, held up all others for 30 s.
+
+**Fix.** Whoever has waited a second for a buffer gets a spare of one frame, and while that lasts nobody waits. A pool has 512 spares.
+Shorter time-outs were rejected, since full links look the same for seconds, and each queued dead session would take its own turn.
+
+**Test.** `LostPeersTest`, for writes and reads. **Cost.** Up to 32 MiB of heap for each pool, while its buffers are stuck. Over 544 lost sessions in one pool still hold it up.
