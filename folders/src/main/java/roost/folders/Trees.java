@@ -1,6 +1,5 @@
 package roost.folders;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -12,6 +11,9 @@ import java.util.stream.Stream;
 
 /** Trees of local files. */
 public final class Trees {
+  private static final String MODE = "unix:mode";
+  private static final int ALL_FOR_OWNER = 0b111_000_000;
+
   private Trees() {}
 
   /** A folder's entries, sorted. */
@@ -33,17 +35,31 @@ public final class Trees {
   /** Deletes all that a folder holds, in the same way. */
   public static void empty(Path path) throws IOException {
     if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-      File folder = path.toFile();
-      if (!(folder.setReadable(true) && folder.setWritable(true) && folder.setExecutable(true))) {
-        throw new IOException("Cannot gain access to " + path);
+      // Never by way of a File, which can't hold a name that isn't UTF-8.
+      int mode = (int) Files.getAttribute(path, MODE);
+      if ((mode & ALL_FOR_OWNER) != ALL_FOR_OWNER) {
+        Files.setAttribute(path, MODE, mode | ALL_FOR_OWNER);
       }
       try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
-        for (Path child : children) {
-          delete(child);
-        }
+        deleteEach(children);
       } catch (DirectoryIteratorException e) {
         throw new IOException("Cannot list " + path, e);
       }
+    }
+  }
+
+  /** One that can't be deleted keeps no other on the disk. */
+  private static void deleteEach(Iterable<Path> paths) throws IOException {
+    IOException failure = null;
+    for (Path path : paths) {
+      try {
+        delete(path);
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 }
