@@ -11,6 +11,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.tree.ImportEntry;
 import roost.client.tree.TreeImport;
 
@@ -35,6 +37,25 @@ class ImporterTest extends ClusterTestBase {
         .hasSize(2)
         .anyMatch(p -> p.contains("/hard: "))
         .anyMatch(p -> p.contains("/near: "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b2", "b2/one"})
+  void norByALinkToAnExcludedFileThatIsItselfALink(String excluded) throws IOException {
+    file(".store/content");
+    file("b1/kept");
+    Files.createDirectory(source.resolve("b2"));
+    link("b2/one", Path.of("../.store/content"));
+    link("b1/direct", Path.of("../b2/one"));
+    link("latest", Path.of("b2"));
+    link("b1/roundabout", Path.of("../latest/one"));
+    link("b1/wanted", Path.of("../b2/../b1/kept"));
+
+    assertThat(deal(excluded))
+        .extracting(ImportEntry::target)
+        .filteredOn(target -> !target.equals("/t/b2") && !target.equals("/t/latest"))
+        .containsExactlyInAnyOrder("/t/.store/content", "/t/b1/kept", "/t/b1/wanted");
+    assertThat(problems).isEmpty();
   }
 
   @Test

@@ -24,7 +24,7 @@ final class Exclusions {
 
   private final Set<Path> named = new HashSet<>();
 
-  /** Real paths of the excluded files and folders that are no links. */
+  /** Where the excluded files, folders and links lie, with no link above them. */
   private final Set<Path> own = new HashSet<>();
 
   /** Real paths outside the source, to which excluded links lead. */
@@ -42,9 +42,10 @@ final class Exclusions {
     for (Path relative : excluded) {
       Path path = source.resolve(relative);
       exclusions.named.add(path);
-      if (!Files.isSymbolicLink(path)) {
-        exclusions.own.add(path.toRealPath());
-      }
+      exclusions.own.add(
+          Files.isSymbolicLink(path)
+              ? path.resolveSibling("").toRealPath().resolve(path.getFileName())
+              : path.toRealPath());
       Files.walkFileTree(path, survey);
     }
     return exclusions;
@@ -60,7 +61,7 @@ final class Exclusions {
       return false;
     }
     Path real = path.toRealPath();
-    if (isWithin(real, own)) {
+    if (isWithin(real, own) || followsExcludedLink(path.toAbsolutePath())) {
       return true;
     }
     boolean shared = isWithin(real, linked) || fileKeys.contains(found.fileKey());
@@ -68,6 +69,20 @@ final class Exclusions {
       skips.add(path, "it is another name of something that is excluded. Exclude it too");
     }
     return shared;
+  }
+
+  /** An excluded file may be a link into a store, where the real path shows nothing of it. */
+  private boolean followsExcludedLink(Path path) throws IOException {
+    for (Path step = path; step != null; step = step.getParent()) {
+      if (Files.isSymbolicLink(step)) {
+        Path link = step.resolveSibling("").toRealPath().resolve(step.getFileName());
+        if (isWithin(link, own)
+            || followsExcludedLink(link.resolveSibling(Files.readSymbolicLink(link)))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean isWithin(Path path, Set<Path> roots) {
