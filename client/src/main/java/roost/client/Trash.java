@@ -93,7 +93,10 @@ public final class Trash {
   /** One step, unless the trash holds many thousands of removals. */
   void purge(String path, boolean recursive) throws IOException {
     Purge.Builder purge =
-        Purge.newBuilder().setPath(RoostPaths.normalize(path)).setRecursive(recursive);
+        Purge.newBuilder()
+            .setPath(RoostPaths.normalize(path))
+            .setRecursive(recursive)
+            .setRefuseIfBelow(!recursive);
     boolean changed = false;
     String doubtful = "";
     do {

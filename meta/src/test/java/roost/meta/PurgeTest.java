@@ -10,6 +10,7 @@ import static roost.meta.TestLog.remove;
 import static roost.meta.TestLog.restore;
 import static roost.meta.TestLog.toTrash;
 import static roost.wire.proto.ErrorCode.DENIED;
+import static roost.wire.proto.ErrorCode.INVALID;
 
 import java.io.IOException;
 import java.util.List;
@@ -205,6 +206,20 @@ class PurgeTest {
     log.cancel(first.getId());
     log.reap(100);
     assertThat(log.liveBytes()).isEqualTo(FILE_BYTES);
+  }
+
+  @Test
+  void anEmptiedFolderIsPurgedOnlyWithWhatWasRemovedFromIt() throws IOException {
+    log.put("/b/old/a");
+    discard("/b/old/a");
+    Command.Builder alone = purge("/b/old");
+    alone.getPurgeBuilder().setRecursive(false).setRefuseIfBelow(true);
+
+    assertRefused(INVALID, "The trash holds /b/old/a", () -> log.run(alone));
+
+    log.run(move("/b", "/c"));
+    log.run(purge("/c"));
+    assertThat(inTrash()).isEmpty();
   }
 
   private void discard(String... paths) throws RoostException {

@@ -100,7 +100,7 @@ public final class Pins {
     if (exists) {
       names.requirePurgeable(path, path, recursive);
     }
-    TrashSearch found = TrashSearch.of(store, path, recursive, request.getFromId());
+    TrashSearch found = TrashSearch.of(store, path, request);
     Purged.Builder purged = Purged.newBuilder().setDoubtful(found.doubtful());
     try {
       for (RemovedPart part : found.parts()) {

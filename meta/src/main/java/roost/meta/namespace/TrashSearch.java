@@ -8,6 +8,8 @@ import roost.consensus.View;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
 import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Purge;
 import roost.wire.proto.RemovedPart;
 
 /**
@@ -25,8 +27,9 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
 
   private static final int PATH_CHARS_PER_LOOK_UP = 64;
 
-  public static TrashSearch of(View view, FilePath path, boolean recursive, long fromId)
-      throws RoostException {
+  public static TrashSearch of(View view, FilePath path, Purge request) throws RoostException {
+    boolean recursive = request.getRecursive();
+    long fromId = request.getFromId();
     Tree tree = Tree.current(view, Trash.FOLDER);
     Lineage lineage = new Lineage(view, path);
     List<RemovedPart> parts = new ArrayList<>();
@@ -54,6 +57,12 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
           }
         }
         List<FilePath> meant = lineage.partsOf(removal, recursive);
+        if (request.getRefuseIfBelow() && !meant.equals(lineage.partsOf(removal, true))) {
+          throw new RoostException(
+              ErrorCode.INVALID,
+              "The trash holds %s from below %s. Restore it, or give -r to purge it too"
+                  .formatted(was, path));
+        }
         if (stray != null && link.hasFolder() && !meant.isEmpty()) {
           relatedFolders.add(link);
         }
