@@ -40,16 +40,19 @@ And `ERR` is off in all of a function whose status is tested (`clients3`: `strea
 - Rewriting `eval`'s and `source`'s text as it runs. A copy of a sourced file has another `BASH_SOURCE`. Capturing `eval`'s words first changes the `PIPESTATUS` and `set -e` that they see,
   and appended text turns an unfinished `a |` or here-document into something else. Refusing both would refuse `source activate`.
 
-**What the comparison with plain bash caught** in the new code: bash 5.2 runs its own print of a `$(...)`, and loses a `;` after a here-document, so those get no checks. Bash 5.1 lost the end of a `<(...)` at an added `case`, so patterns
+**What the comparison with plain bash caught** in the new code: bash 5.2 runs its own print of a `$(...)`, and loses a `;` after a here-document, so those get no checks. Bash 5.1 lost the end of a `<(...)` at a brace added before a `case`, so patterns
 get their opening parenthesis. `! a | (b)` fires `ERR`. In the old traps, a `$(...)` made bash 4.4 lose a stage's status.
 
-**Still open,** each with a `@KnownBug` test: the traps' gaps in text that gets no checks, and a function's last pipeline if only some calls test it, inside a caller that is tested.
-A bare `! a | (b)` or `! f` whose last stage fails is still taken for untested, which fails the attempt.
+**What it missed,** and cases written one by one found just after the first commit: a background pipeline's first stage lost its input to the added `&`, and an added `case` broke `$(( $(a | b) ))` in bash 5.2.
+The grammar has both forms now.
+
+**Still open,** with `@KnownBug` tests: the traps' gaps in text that gets no checks, and a function's last pipeline if only some calls test it, inside a caller that is tested.
+Under `lastpipe`, a last stage that leaves by `return` or `break` skips the check. A bare `! a | (b)` or `! f` whose last stage fails is still taken for untested, which fails the attempt.
 A `kill -KILL $!` in the instant between a background stage's start and its parent's being ready doesn't reach the stage. Other signals wait for that.
 A background process that only sleeps is killed, as the manual has always said: it can't be told from a daemon, and `jobs/background-process-hangs` demands that one doesn't hold the task up.
 
 **Tests.** `StreamJobTest.aCommandDoesWhatItDoesInPlainBash` and `aFailedStageFailsTheAttemptWhereverItStands`. `PlainBashTest` generates commands, each with and without a failed stage.
-The traps alone missed the failure in 93 of its first 400, and the parser misses none. Beyond seed 500, about one in 700 has a background pipeline in a substitution with a here-document, and is missed.
+With a slightly smaller grammar, the traps alone missed the failure in 93 of 400, and the parser in none. Long runs still miss about one in 500, all in a substitution that holds a here-document.
 
 **Cost.** A pipeline with a status other than 0 forks once or twice more for each stage, and a background stage has two more shells. Where the traps are set, one runs before each of the shell's own commands: a `while read` loop over 100,000 lines took 2.7 s for 0.6, in one run on a busy machine.
 Programs in a pipeline are not slowed.

@@ -41,6 +41,8 @@ record RandomCommand(String sound, String failing) {
           "seq 3 | tac >file% & wait $!; cat file%",
           "(echo out; echo err >&2) >file% |& cat & wait $!; cat file%",
           "seq 3 | while read n; do echo $n; done & wait $!",
+          "in%() { cat | wc -c & wait $!; }; in% <<<input",
+          "echo $(($(seq 3 | wc -l) | 4)); for ((k = $(yes | head -2 | wc -l); k; k--)); do echo; done",
           "seq 3 | (exit 5) & wait $! || echo $?",
           "sleep 100 & jobs -r | grep -c 'sleep 100'; kill -KILL $!; wait $! || :",
           "(shopt -s lastpipe; for i in 1 2; do seq 2 | { read n; break; }; done; echo $i $n)");
@@ -81,6 +83,8 @@ record RandomCommand(String sound, String failing) {
           "f%() { trap : RETURN; @; }; f%",
           "echo \"$( @ )\"",
           "cat <( @ )",
+          "echo $((1 + $({ @; } | wc -c)))",
+          "echo \"${u:-$( @ )}\"",
           "cat <<H%\n$( @ )\nH%\n:",
           "( set -eu; @ )",
           "( trap 'echo bye' EXIT; @ )",

@@ -274,6 +274,13 @@ class StreamJobTest {
         .hasMessageContaining("status");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"cat | wc -l & wait", "{ cat; } | wc -l & wait", "echo $(($(cat | wc -l)))"})
+  void aCheckedPipelineGetsTheInput(String mapper) throws IOException {
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("500000\n");
+  }
+
   @Test
   void aKillOfABackgroundStagesParentReachesTheStage() throws IOException {
     String mapper =

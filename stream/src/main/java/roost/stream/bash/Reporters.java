@@ -30,7 +30,7 @@ final class Reporters {
   }
 
   String addTo(StatusFlow flow) {
-    // Before 5.2, bash finds the end of a $(...) by a guess that a case within a case misleads.
+    // Before 5.2, bash finds the end of a $(...) by a guess that a brace before a case misleads.
     flow.barePatterns().forEach(offset -> insertions.put(offset, "("));
     for (Use use : flow.pipelines()) {
       String last = use.tested().getAsBoolean() ? "tested" : "untested";
@@ -39,7 +39,7 @@ final class Reporters {
         checkAfterwards(use.pipeline(), last);
       } else if (!mayKillElsewhere) {
         for (int i = 0; i < stages.size(); i++) {
-          giveAParent(stages.get(i), i > 0, i == stages.size() - 1 ? last : "untested");
+          giveAParent(stages.get(i), i == stages.size() - 1 ? last : "untested");
         }
       }
     }
@@ -63,16 +63,16 @@ final class Reporters {
         %s && { %s || :; }\
         """
             .formatted(last, replay, replay);
-    // A case that matches nothing leaves all as it was, at no cost. But `jobs` prints it as several
+    // A loop over no statuses leaves all as it was, at no cost. But `jobs` prints it as several
     // lines, which commands count.
     if (!pipeline.negated() && !listsJobs) {
-      check = "case ${PIPESTATUS[*]} in (*[1-9]*) " + check + " ;; esac";
+      check = "for roost_status in ${PIPESTATUS[@]#0}; do " + check + "; done";
     }
     surround(pipeline.start(), pipeline.stages().getLast().end(), "{ ", "; " + check + "; } ");
   }
 
   /** Bash keeps no statuses for a background pipeline, so each stage gets a shell that waits. */
-  private void giveAParent(Stage stage, boolean readsPipe, String status) {
+  private void giveAParent(Stage stage, String status) {
     if (stage.command().name().equals("jobs") || stage.command().text().contains("PIPESTATUS")) {
       return; // It would see the parent's state, not that of the command's shell.
     }
@@ -82,9 +82,10 @@ final class Reporters {
       text.setCharAt(stage.errorPipe(), ' ');
       close = " 2>&1";
     }
-    if (readsPipe && stage.command().kind() == Kind.SIMPLE) {
+    // Without a redirection, the added `&` would take its input away.
+    if (stage.command().kind() == Kind.SIMPLE) {
       open += "<&0 ";
-    } else if (readsPipe) {
+    } else {
       open += "{ ";
       close += "; } <&0";
     }
