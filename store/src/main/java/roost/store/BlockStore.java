@@ -173,13 +173,12 @@ public final class BlockStore implements AutoCloseable {
     }
   }
 
-  private void serveOn(RpcServer server) throws IOException {
+  private void serveOn(RpcServer server) {
     writes.serveOn(server);
     reads.serveOn(server);
     fetches.serveOn(server);
     reconciler.serveOn(server);
     server.handle(StoreMethods.WITNESS, this::witness);
-    measureFreeSpace();
   }
 
   private Empty witness(AppliedIndex applied) throws IOException {
@@ -192,6 +191,7 @@ public final class BlockStore implements AutoCloseable {
 
   /** Call it once the server runs: from the first report on, this worker's copies count. */
   public void startReporting() throws IOException {
+    measureFreeSpace();
     heartbeats.beat();
     reconciler.adoptFolders();
     heartbeatThread.start();

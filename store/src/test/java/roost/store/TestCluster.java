@@ -57,6 +57,7 @@ final class TestCluster implements AutoCloseable {
 
   final FakeMeta meta = new FakeMeta();
   final Rpc rpc = new Rpc(SECURITY);
+  volatile long keptBytes;
   private final Path root;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, WorkerFolder> folders = new HashMap<>();
@@ -87,6 +88,7 @@ final class TestCluster implements AutoCloseable {
     LocalWorker localWorker = new LocalWorker(info(name, server), claim.folder(), disk, throttle);
     BlockStore store =
         BlockStore.start(localWorker, claim, server, new MetaClient(rpc, List.of(meta.address())));
+    store.countAsFree(() -> keptBytes);
     server.start();
     store.startReporting();
     nodes.put(name, new Node(localWorker, claim, server, store, disk));
