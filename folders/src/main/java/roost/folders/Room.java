@@ -3,6 +3,7 @@ package roost.folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,10 @@ public final class Room {
       existing = existing.getParent();
     }
     return Files.isWritable(existing) ? existing.toFile().getUsableSpace() : 0;
+  }
+
+  public static Path roomiest(List<Path> folders) {
+    return Collections.max(folders, Comparator.comparingLong(Room::freeBytes));
   }
 
   /** One of these folders on different disks. Consecutive keys take turns among those with room. */

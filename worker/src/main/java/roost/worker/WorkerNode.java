@@ -131,6 +131,7 @@ public final class WorkerNode implements AutoCloseable {
             server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
+    identity.setDisks(folder.disks().size());
     identity.setDiskBytes(
         folder.disks().stream().mapToLong(disk -> disk.toFile().getTotalSpace()).sum());
     TaskAgent agent =

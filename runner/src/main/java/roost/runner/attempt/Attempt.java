@@ -68,7 +68,11 @@ public final class Attempt {
     this.job = job;
     this.launch = launch;
     jobFolders = job.setup().getScratchFoldersList().stream().map(Path::of).toList();
-    folder = Room.inTurn(jobFolders, launch.getAttempt().getTask()).resolve(name());
+    Path jobFolder =
+        launch.getRoomiestDisk()
+            ? Room.roomiest(jobFolders)
+            : Room.inTurn(jobFolders, launch.getAttempt().getTask());
+    folder = jobFolder.resolve(name());
     outputFiles = new OutputFiles(machine.client(), faults, progress, folder);
     context = new AttemptContext(this, List.of());
   }

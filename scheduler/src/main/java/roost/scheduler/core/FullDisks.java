@@ -58,11 +58,14 @@ final class FullDisks {
         Collections.max(jobs.planned(), Comparator.comparingLong(job -> job.space.heldBytes()));
     long heldByAll = jobs.planned().stream().mapToLong(job -> job.space.heldBytes()).sum();
     long soonFree = jobs.planned().stream().mapToLong(job -> job.space.bytesSoonFree()).sum();
+    boolean awaitsWorker = roster.awaitsWorker();
     for (Job job : jobs.planned()) {
       Space space = job.space;
       boolean blameless =
           space.isStuck()
-              && (!space.hasUsedItsRoom(heldByAll) || space.isWorthWaitingFor(soonFree));
+              && (awaitsWorker
+                  || !space.hasUsedItsRoom(heldByAll)
+                  || space.isWorthWaitingFor(soonFree));
       space.weigh(blameless, job.equals(largest));
     }
   }

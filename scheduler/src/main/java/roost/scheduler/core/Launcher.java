@@ -32,6 +32,7 @@ final class Launcher {
             .setNumber(nextNumber++)
             .build();
     Launch.Builder launch = Launch.newBuilder().setAttempt(id).setAtOnce(lane != Lane.SLOT);
+    launch.setRoomiestDisk(task.needsRoomiestDisk);
     Map<Integer, List<WorkerInfo>> kept = Map.of();
     if (task.phase == Phase.SAMPLE) {
       launch.setKeysPerSplit(job.plan.sample().keysPerWindow());

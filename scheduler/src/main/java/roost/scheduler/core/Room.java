@@ -9,8 +9,10 @@ import java.util.Map;
  * @param bytesByWorker what is free or holds kept output, on the workers whose disks answer
  * @param bytes their sum
  * @param age of the oldest of those figures
+ * @param awaitsWorker whether one is away, and its repair delay is not over
  */
-public record Room(Map<String, Long> bytesByWorker, long bytes, Duration age, Trash trash) {
+public record Room(
+    Map<String, Long> bytesByWorker, long bytes, Duration age, Trash trash, boolean awaitsWorker) {
   /** What the trash can still do for a job that finds no room. */
   public enum Trash {
     NOTHING,
@@ -22,7 +24,11 @@ public record Room(Map<String, Long> bytesByWorker, long bytes, Duration age, Tr
 
   public static Room of(Map<String, Long> bytesByWorker, Duration age, Trash trash) {
     long sum = bytesByWorker.values().stream().mapToLong(Long::longValue).sum();
-    return new Room(Map.copyOf(bytesByWorker), sum, age, trash);
+    return new Room(Map.copyOf(bytesByWorker), sum, age, trash, false);
+  }
+
+  public Room awaitingWorker(boolean awaits) {
+    return new Room(bytesByWorker, bytes, age, trash, awaits);
   }
 
   public static Room unknown(Trash trash) {

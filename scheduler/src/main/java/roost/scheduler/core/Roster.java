@@ -151,6 +151,13 @@ final class Roster {
     return room;
   }
 
+  /** Whether a worker is away that may come back with its room. The leader notices that later. */
+  boolean awaitsWorker() {
+    return room.awaitsWorker()
+        || room.bytesByWorker().keySet().stream()
+            .anyMatch(name -> find(name) == null && !draining.contains(name));
+  }
+
   /** Sums a figure over the live workers' disks. Workers on one host may share theirs. */
   long overDisks(ToLongFunction<Worker> bytes) {
     Map<String, Long> byHost = new HashMap<>();

@@ -3,10 +3,14 @@ package roost.scheduler.core;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import roost.wire.proto.TaskResult;
 
@@ -68,6 +72,9 @@ final class Space {
   /** What each task wrote there before it failed. All of a worker's slots write at once. */
   private final Map<Worker, Map<Task, Long>> failedBytes = new HashMap<>();
 
+  /** Workers whose roomiest disk has refused a task. */
+  private final Set<Worker> outgrown = new HashSet<>();
+
   private final Map<Task, Refusals> refusals = new HashMap<>();
   private final long began;
 
@@ -98,6 +105,10 @@ final class Space {
     failedBytes
         .computeIfAbsent(attempt.worker, _ -> new HashMap<>())
         .merge(attempt.task, writtenBytes, Math::max);
+    if (attempt.task.needsRoomiestDisk || attempt.worker.disks == 1) {
+      outgrown.add(attempt.worker);
+    }
+    attempt.task.needsRoomiestDisk = true;
     int tries = tasks.isLogged(attempt.stage) ? TRIES_FOR_A_FILE : TRIES_FOR_A_LOG;
     long now = context.now();
     Refusals after =
@@ -111,21 +122,13 @@ final class Space {
 
   /** Keeps a task to workers that have refused none and have more than it outgrew, if any have. */
   private boolean sendToRoomier(Task task) {
-    Room room = roster.room();
-    long outgrown = 0;
-    for (Map.Entry<Worker, Map<Task, Long>> on : failedBytes.entrySet()) {
-      Long written = on.getValue().get(task);
-      if (written != null) {
-        long had = Math.max(mostRoom.bytesOn(on.getKey()), room.bytesOn(on.getKey()));
-        outgrown = Math.max(outgrown, Math.max(written, had));
-      }
-    }
-    double least = FullWorkers.ROOMIER * outgrown;
+    // A work folder lies on one disk, but only each worker's sum is known. So both are tried.
+    Predicate<Worker> hasMore = hasMoreThanItOutgrew(task, _ -> 1);
     List<Worker> roomier =
         roster.inService().stream()
-            .filter(task::suits)
-            .filter(each -> !failedBytes.containsKey(each) && !fullHomes.containsKey(each))
-            .filter(each -> room.bytesOn(each) > least)
+            .filter(task::mayRunOn)
+            .filter(each -> !outgrown.contains(each) && !fullHomes.containsKey(each))
+            .filter(hasMore.or(hasMoreThanItOutgrew(task, each -> each.disks)))
             .toList();
     if (roomier.isEmpty()) {
       return false;
@@ -134,6 +137,24 @@ final class Space {
     roomier.forEach(each -> task.avoided.remove(each.name()));
     task.lackedRoom = true;
     return true;
+  }
+
+  private Predicate<Worker> hasMoreThanItOutgrew(Task task, ToIntFunction<Worker> parts) {
+    Room room = roster.room();
+    long most = 0;
+    for (Map.Entry<Worker, Map<Task, Long>> on : failedBytes.entrySet()) {
+      Worker worker = on.getKey();
+      Long written = on.getValue().get(task);
+      if (written != null) {
+        long had =
+            outgrown.contains(worker)
+                ? Math.max(mostRoom.bytesOn(worker), room.bytesOn(worker))
+                : 0;
+        most = Math.max(most, Math.max(written, had / parts.applyAsInt(worker)));
+      }
+    }
+    double least = FullWorkers.ROOMIER * most;
+    return each -> room.bytesOn(each) > least * parts.applyAsInt(each);
   }
 
   void homeIsFull(Worker home, long heldBytes) {
@@ -178,7 +199,7 @@ final class Space {
   /**
    * Call it each second. Room comes back when a wait for others ends, so its time starts again.
    *
-   * @param blameless whether others have its room, or will soon give some back
+   * @param blameless whether others have its room, or some will soon come back
    * @param largest whether no job holds more
    */
   void weigh(boolean blameless, boolean largest) {

@@ -31,6 +31,9 @@ final class Task {
   /** It has outgrown some workers, and a roomier one is better than a holder. */
   boolean lackedRoom;
 
+  /** It has been refused for space, so it no longer takes a worker's disks in turn. */
+  boolean needsRoomiestDisk;
+
   /** Kept output that it adopted was damaged. More may be, and one rerun must be enough. */
   boolean adoptsNothing;
 
@@ -80,8 +83,12 @@ final class Task {
 
   /** Whether a new attempt belongs on this worker. */
   boolean suits(Worker worker) {
+    return !avoided.contains(worker.name()) && mayRunOn(worker);
+  }
+
+  /** Whether a new attempt may go there, even if an earlier one failed there. */
+  boolean mayRunOn(Worker worker) {
     return crew.has(worker)
-        && !avoided.contains(worker.name())
         && (attempts.isEmpty() || attempts.stream().noneMatch(each -> each.isOn(worker)));
   }
 

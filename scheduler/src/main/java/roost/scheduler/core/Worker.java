@@ -33,6 +33,7 @@ final class Worker {
 
   long incarnation;
   long diskBytes;
+  int disks;
 
   Worker(WorkerInfo info) {
     this.info = info;
@@ -44,6 +45,7 @@ final class Worker {
     slots = Math.max(1, attach.getSlots());
     incarnation = attach.getIncarnation();
     diskBytes = attach.getDiskBytes();
+    disks = Math.max(1, attach.getDisks());
     live = true;
   }
 

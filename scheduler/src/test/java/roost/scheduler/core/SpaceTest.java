@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
@@ -403,6 +404,82 @@ class SpaceTest {
     script.pass(Duration.ofSeconds(1));
     assertThat(trash == Trash.NOTHING ? script.proposed.size() : script.roomWantedFor.size())
         .isPositive();
+  }
+
+  @Test
+  void aRefusedTaskGetsTheRoomiestDiskEvenOfTheWorkerThatRefusedIt() {
+    script.attach(Script.hello("a1").setDisks(2));
+    long small = DISK_BYTES / 8;
+    measure(Trash.NOTHING, DISK_BYTES, small, small);
+    script.submit(spec().setMaps(1).setReduces(0));
+    assertThat(script.only(MAP).worker()).isEqualTo("a1");
+    assertThat(script.only(MAP).launch().getRoomiestDisk()).isFalse();
+
+    failMapsTwice(small);
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("a1");
+    assertThat(script.only(MAP).launch().getRoomiestDisk()).isTrue();
+  }
+
+  @Test
+  void oneLargeDiskIsRoomierThanThreeSmallOnes() {
+    long small = DISK_BYTES / 4;
+    Stream.of("a1", "a2", "b1").forEach(name -> script.attach(Script.hello(name).setDisks(3)));
+    script.attach(Script.hello("b2"));
+    Map<String, Long> free =
+        Map.of("a1", 3 * small, "a2", 3 * small, "b1", 3 * small, "b2", 3 * small);
+    script.on(new Event.Measured(Room.of(free, Duration.ZERO, Trash.NOTHING)));
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    failMapsTwice(small);
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobOutlastsTheRestartOfTheOnlyWorkerWithRoomButNotItsLoss(boolean returns) {
+    long small = DISK_BYTES / 8;
+    script.attach(Script.hello("b2"));
+    Room all =
+        Room.of(
+            Map.of("a1", small, "a2", small, "b1", small, "b2", DISK_BYTES),
+            Duration.ZERO,
+            Trash.NOTHING);
+    script.on(new Event.Measured(all));
+    script.submit(spec().setMaps(1).setReduces(0));
+    failMapsTwice(small);
+
+    script.kill("b2");
+    eachSecond(10, () -> failMaps(small));
+    Room rest =
+        Room.of(Map.of("a1", small, "a2", small, "b1", small), Duration.ZERO, Trash.NOTHING);
+    script.on(new Event.Measured(rest.awaitingWorker(true)));
+    eachSecond(100, () -> failMaps(small));
+    assertThat(script.proposed).isEmpty();
+
+    if (returns) {
+      script.attach(Script.hello("b2"));
+    }
+    script.on(new Event.Measured(returns ? all : rest));
+    eachSecond(
+        60,
+        () ->
+            script.running(MAP).stream()
+                .filter(run -> !run.worker().equals("b2"))
+                .forEach(run -> script.failForSpace(run, small)));
+    assertThat(script.proposed).hasSize(returns ? 0 : 1);
+    assertThat(script.running(MAP)).hasSize(returns ? 1 : 0);
+  }
+
+  private void failMapsTwice(long writtenBytes) {
+    for (int tries = 0; tries < 2; tries++) {
+      script.pass(Duration.ofSeconds(8));
+      failMaps(writtenBytes);
+    }
+    script.pass(Duration.ofSeconds(8));
   }
 
   private void measure(Trash trash, long... free) {

@@ -4,9 +4,11 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import roost.folders.WorkerFolder;
@@ -71,9 +73,12 @@ public final class Disks {
   }
 
   public boolean crowded() {
-    return roots.stream()
-        .map(rooms)
-        .allMatch(room -> room.freeBytes < Math.min(CROWDED_BYTES, room.totalBytes / 4));
+    return IntStream.range(0, roots.size()).allMatch(this::isCrowded);
+  }
+
+  boolean isCrowded(int disk) {
+    Room room = rooms.apply(roots.get(disk));
+    return room.freeBytes < Math.min(CROWDED_BYTES, room.totalBytes / 4);
   }
 
   /** Whether no disk could take this much map output, once what has been removed is gone. */
@@ -114,14 +119,18 @@ public final class Disks {
     return throttle;
   }
 
-  /** Disks take turns, except for full ones. */
+  /** Disks take turns, except for full ones, and for crowded ones while others are not. */
   int choose() {
     int first = Math.floorMod(turns.getAndIncrement(), roots.size());
+    return firstFrom(first, disk -> !isCrowded(disk))
+        .orElseGet(() -> firstFrom(first, disk -> hasRoom(disk, RESERVE_BYTES)).orElse(first));
+  }
+
+  private OptionalInt firstFrom(int first, IntPredicate suits) {
     return IntStream.range(0, roots.size())
         .map(step -> (first + step) % roots.size())
-        .filter(disk -> isMounted(disk) && hasRoom(disk, RESERVE_BYTES))
-        .findFirst()
-        .orElse(first);
+        .filter(disk -> isMounted(disk) && suits.test(disk))
+        .findFirst();
   }
 
   void requireRoom(int disk, long bytes, Traffic traffic) throws RoostException {

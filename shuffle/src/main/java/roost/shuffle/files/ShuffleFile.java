@@ -35,7 +35,7 @@ public final class ShuffleFile {
 
   private void count(long bytes) {
     counted.addAndGet(bytes);
-    folder.bytes.addAndGet(bytes);
+    folder.bytesByDisk.addAndGet(disk, bytes);
   }
 
   public long id() {
@@ -98,7 +98,7 @@ public final class ShuffleFile {
 
   /** Doesn't wait for the disk. */
   public void delete() {
-    folder.bytes.addAndGet(-counted.getAndSet(0));
+    folder.bytesByDisk.addAndGet(disk, -counted.getAndSet(0));
     folder.disks.changes.removeSoon(path());
   }
 }

@@ -10,8 +10,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
 import roost.folders.Trees;
@@ -22,13 +23,14 @@ public final class ShuffleFolder {
   private static final SecureRandom IDS = new SecureRandom();
 
   final Disks disks;
-  final AtomicLong bytes = new AtomicLong();
+  final AtomicLongArray bytesByDisk;
   private final List<Path> paths;
   private boolean deleted;
 
   ShuffleFolder(Disks disks, List<Path> paths) {
     this.disks = disks;
     this.paths = paths;
+    bytesByDisk = new AtomicLongArray(paths.size());
   }
 
   public List<Path> paths() {
@@ -36,7 +38,13 @@ public final class ShuffleFolder {
   }
 
   public long bytes() {
-    return bytes.get();
+    return IntStream.range(0, paths.size()).mapToLong(bytesByDisk::get).sum();
+  }
+
+  /** A hundredth is passed over, since a small state file always lies on the first disk. */
+  public boolean usesCrowdedDisk() {
+    return IntStream.range(0, paths.size())
+        .anyMatch(disk -> 100 * bytesByDisk.get(disk) > bytes() && disks.isCrowded(disk));
   }
 
   /** An empty file with a new id. */

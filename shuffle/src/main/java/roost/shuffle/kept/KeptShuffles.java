@@ -36,6 +36,8 @@ import roost.wire.proto.SavedShuffle;
  * Thread-safe.
  */
 public final class KeptShuffles {
+  private static final Comparator<KeptShuffle> LEAST_RECENTLY_USED =
+      Comparator.comparingLong(shuffle -> shuffle.usedMillis);
   private static final Logger LOG = LoggerFactory.getLogger(KeptShuffles.class);
 
   /** A shuffle or an output that no job has used for this long goes. */
@@ -210,6 +212,12 @@ public final class KeptShuffles {
     while (evicted && !shuffles.isEmpty() && (weigh() > mostHeapBytes || disks.crowded())) {
       evicted = evictOne() || (disks.allLack(0) && shed(KeptShuffle::shedOutput));
     }
+    // A task's work folder lies on one disk, so room on the others is no use to it.
+    for (KeptShuffle shuffle : unused().sorted(LEAST_RECENTLY_USED).toList()) {
+      if (shuffle.folder().usesCrowdedDisk()) {
+        evict(shuffle);
+      }
+    }
   }
 
   private long weigh() {
@@ -222,10 +230,7 @@ public final class KeptShuffles {
   }
 
   private boolean evictOne() {
-    return unused()
-        .min(Comparator.comparingLong(shuffle -> shuffle.usedMillis))
-        .map(this::evict)
-        .orElse(false);
+    return unused().min(LEAST_RECENTLY_USED).map(this::evict).orElse(false);
   }
 
   /** Returns false if a job uses it. */

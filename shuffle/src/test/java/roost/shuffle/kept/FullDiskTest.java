@@ -50,17 +50,22 @@ class FullDiskTest {
     Files.createFile(root.resolve(WorkerFolder.IDENTITY));
     kept = new KeptShuffles(disks, outputs, memory, 1 << 20);
     for (int id = 1; id <= 3; id++) {
-      KeptShuffle shuffle = kept.acquire("form", KeptLayout.newBuilder().setId(id).build());
-      BatchIndex index = BatchIndex.getDefaultInstance();
-      OutputEnd end = OutputEnd.newBuilder().setBatches(1).build();
-      Output output =
-          Output.write(
-              id, shuffle.shelf(), null, end, _ -> new Batch(0, 0, index, new byte[30 * KB]));
-      outputs.add(output);
-      shuffle.keep(output, KeptCells.newBuilder().addCells(KeptCell.getDefaultInstance()).build());
+      KeptShuffle shuffle = keep(id, 30);
       shuffle.jobs.set(id == 1 ? 1 : 0);
       shuffle.usedMillis = System.currentTimeMillis() - (4 - id) * 60_000L;
     }
+  }
+
+  private KeptShuffle keep(int id, int kilobytes) throws IOException {
+    KeptShuffle shuffle = kept.acquire("form", KeptLayout.newBuilder().setId(id).build());
+    BatchIndex index = BatchIndex.getDefaultInstance();
+    OutputEnd end = OutputEnd.newBuilder().setBatches(1).build();
+    Output output =
+        Output.write(
+            id, shuffle.shelf(), null, end, _ -> new Batch(0, 0, index, new byte[kilobytes * KB]));
+    outputs.add(output);
+    shuffle.keep(output, KeptCells.newBuilder().addCells(KeptCell.getDefaultInstance()).build());
+    return shuffle;
   }
 
   @AfterEach
@@ -140,6 +145,34 @@ class FullDiskTest {
     }
     kept.trim();
     assertThat(ids()).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void ofSeveralDisksOneThatIsCrowdedLosesWhatItHoldsAndGetsNoMore(@TempDir Path other)
+      throws IOException {
+    List<Path> roots = List.of(other.resolve("crowded"), other.resolve("empty"));
+    for (Path each : roots) {
+      Files.createFile(Files.createDirectory(each).resolve(WorkerFolder.IDENTITY));
+    }
+    Disks two =
+        new Disks(
+            roots,
+            Throttle.NONE,
+            disk -> new Disks.Room(160 * KB, disk.endsWith("crowded") ? 20 * KB : 160 * KB));
+    kept.close();
+    kept = new KeptShuffles(two, outputs, memory, 1 << 20);
+    for (int id = 4; id <= 5; id++) {
+      KeptShuffle shuffle = keep(id, 1);
+      append(shuffle.folder().create(id - 4), 1);
+      shuffle.jobs.set(0);
+    }
+
+    kept.trim();
+
+    assertThat(ids()).containsExactly(5L);
+    for (int file = 0; file < roots.size(); file++) {
+      assertThat(two.folder(disk -> disk).create().path()).hasParent(roots.getLast());
+    }
   }
 
   private static void append(ShuffleFile file, int kilobytes) throws IOException {

@@ -69,7 +69,7 @@ final class RunnerFolders {
   private Stream<Path> temporaryFiles() {
     return all.stream()
         .flatMap(own -> TEMPORARY.stream().map(temporary -> standIn(own, temporary)))
-        .filter(Files::isDirectory)
+        .filter(folder -> !Files.notExists(folder))
         .flatMap(
             folder ->
                 Uncheck.get(() -> Files.walk(folder))
