@@ -8,7 +8,8 @@
 
 **Fix.** A runner with folders of its own serves one job at a time. It passes to the next only if all three were seen empty after its last attempt. Otherwise it goes.
 Killing a shared runner would have cost the other job its running tasks each time that a neighbour ended.
+An independent model tester (`jobs6`) saw that each expected job started a runner, with no bound until the next tick. None now starts ahead of need beside five idle ones.
 
-**Tests.** `RunnerPoolTest.anEndedJobsTemporaryFilesGoWhileAnotherJobRuns` and `onlyATidyRunnerPassesToTheNextJob`; `SecurityTest.whatAJobLeavesInSharedMemoryGoesWithIt`.
+**Tests.** `RunnerPoolTest.anEndedJobsTemporaryFilesGoWhileAnotherJobRuns`, `onlyATidyRunnerPassesToTheNextJob` and `hundredsOfExpectedJobsStartOnlyAFewRunners`; `SecurityTest.whatAJobLeavesInSharedMemoryGoesWithIt`.
 
 **Cost.** Under `worker.confine=full`, an analyst's jobs that run at once need a JVM each, as two analysts' do.

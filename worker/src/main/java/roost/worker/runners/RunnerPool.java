@@ -98,7 +98,10 @@ final class RunnerPool {
         runners.entrySet().stream()
             .filter(entry -> suits(job, entry.getKey(), entry.getValue()))
             .findFirst()
-            .orElseGet(() -> start(job.code()));
+            .orElseGet(() -> hasSparesEnough() ? null : start(job.code()));
+    if (chosen == null) {
+      return;
+    }
     Use use = chosen.getValue();
     if (job.description().getJob().hasBoundaries()
         && !use.exclusive
@@ -106,6 +109,11 @@ final class RunnerPool {
       describe(job, chosen.getKey(), use);
       chosen.getKey().send(RunnerOrder.newBuilder().setPrepareJob(job.id()).build());
     }
+  }
+
+  /** With the warm one. Any more would be stopped at the next tick. */
+  private boolean hasSparesEnough() {
+    return runners.values().stream().filter(use -> use.attempts == 0).count() > MOST_SPARE;
   }
 
   void giveBack(Runner runner) {

@@ -91,6 +91,14 @@ class RunnerPoolTest {
     assertThat(pool.take(jarJob(2), false)).isNotSameAs(first);
   }
 
+  @Test
+  void hundredsOfExpectedJobsStartOnlyAFewRunners() {
+    for (int jar = 0; jar < 300; jar++) {
+      pool.prepare(new RunnableJob(RunnerJob.getDefaultInstance(), "jar" + jar));
+    }
+    assertThat(runners).hasSizeBetween(1, 5);
+  }
+
   private static RunnableJob jarJob(long id) {
     RunnerJob.Builder job = RunnerJob.newBuilder();
     job.getJobBuilder().setId(id);
