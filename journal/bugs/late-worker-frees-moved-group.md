@@ -8,6 +8,8 @@
 
 **Fix.** A manifest marks each block that no live worker of the group serves. A worker outside keeps the live ranges of those, and reports them. If the cluster has been resumed before, and the group's own workers lack such a block or have been away for the repair delay, the leader holds deletion again. The next `resume` makes the worker a holder or a standby.
 
+`resume` also counts a worker that fails to answer as absent. Before, that ended the command even with `--anyway`.
+
 **Rejected.** Making every silent worker a standby of every group: no group would take blocks, and a worker that joined in the lost stretch is unknown.
 
 **Test.** `BackupTest.workersThatMissTheResumeKeepTheOnlyCopiesOfAGroupThatMovedToThem`, `GroupStateTest.outsideItsGroupAWorkerKeepsABlockUntilOneInsideServesIt`.

@@ -6,14 +6,17 @@ import java.util.random.RandomGenerator;
 import roost.meta.blocks.Eras;
 import roost.meta.blocks.Groups;
 import roost.meta.stored.ClusterRecord;
+import roost.meta.stored.WorkerRecord;
 import roost.wire.Horizons;
 import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
+import roost.wire.proto.EndJob;
 import roost.wire.proto.Era;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.Horizon;
 import roost.wire.proto.IdFloor;
+import roost.wire.proto.JobState;
 import roost.wire.proto.RedoOpenWork;
 
 /**
@@ -43,7 +46,7 @@ public final class IdGuard {
   private final long unwitnessedJob;
   private Horizon spent;
   private boolean lossToLog;
-  private boolean lostAgain;
+  private boolean sawLaterIndex;
   private boolean redone;
 
   public IdGuard(MetaState state, long term, RandomGenerator random) {
@@ -65,12 +68,13 @@ public final class IdGuard {
       unheard.remove(beat.getWorker());
       spent = Horizons.furthest(spent, beat.getHorizon());
     }
-    // An unknown worker may be another cluster's. It is fenced, and so hears no echo.
-    if (state.topology().isCurrent(beat.getWorker(), beat.getIncarnation())
-        && examined.add(beat.getWorker())) {
-      lossToLog |= showsLoss(beat);
+    // An unknown worker may be another cluster's. A fenced one hears no echo.
+    boolean isCurrent = state.topology().isCurrent(beat.getWorker(), beat.getIncarnation());
+    if ((isCurrent ? examined.add(beat.getWorker()) : startedInLostChanges(beat))
+        && showsLoss(beat)) {
+      lossToLog = true;
       // A lost era shows to every leader until the resume, a later index only to the first.
-      lostAgain |= showsLoss(beat) && beat.getAppliedIndex() > inheritedIndex;
+      sawLaterIndex |= beat.getAppliedIndex() > inheritedIndex;
     }
     Eras eras = state.topology().eras();
     // Beyond the skip that is due, since a job may get its id there before the next report.
@@ -140,7 +144,7 @@ public final class IdGuard {
         recovery != 0
             && recovery != cluster.getResumedRecovery()
             && recovery != cluster.getRedoneRecovery();
-    return !cluster.getFrozen() && (recovered || hasLossToLog() || (lostAgain && !redone));
+    return !cluster.getFrozen() && (recovered || hasLossToLog() || (sawLaterIndex && !redone));
   }
 
   /** The command for that. Its floor starts a new scheduler, which knows of no result. */
@@ -160,6 +164,18 @@ public final class IdGuard {
     return job <= inheritedIndex;
   }
 
+  /** Whether changes were certainly lost since the last leader, and the log has dealt with that. */
+  public synchronized boolean hasLoggedFreshLoss() {
+    return sawLaterIndex && redone;
+  }
+
+  /** The end of a job that ran through it. */
+  public EndJob failureOf(long job) {
+    EndJob.Builder end = EndJob.newBuilder().setJob(job).setState(JobState.FAILED);
+    end.getReportBuilder().setError("The metadata lost changes while this job ran. Run it again");
+    return end.setEpoch(state.epoch(term)).build();
+  }
+
   /** Whether some worker has said how far it knows the log to have got, or there is none. */
   public synchronized boolean hasWitness() {
     return !examined.isEmpty() || state.topology().workers().isEmpty();
@@ -170,6 +186,12 @@ public final class IdGuard {
    */
   public synchronized boolean isSkipDue() {
     return state.lastIndex() < spent.getIndex() || state.epoch(term) < spent.getEpoch();
+  }
+
+  private boolean startedInLostChanges(Heartbeat beat) {
+    WorkerRecord known = state.topology().findWorker(beat.getWorker());
+    return known != null
+        && beat.getIncarnation() > Math.max(known.getIncarnation(), inheritedIndex);
   }
 
   private boolean showsLoss(Heartbeat beat) {

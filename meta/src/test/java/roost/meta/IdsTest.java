@@ -206,6 +206,18 @@ class IdsTest {
   }
 
   @Test
+  void aWorkerThatStartedInTheLostChangesShowsThemThoughItIsFenced() throws RoostException {
+    Leader next = new Leader(TestLog.withBlock());
+    long later = next.log.state.lastIndex() + 1;
+    Heartbeat.Builder beat = Heartbeat.newBuilder().setIncarnation(later).setAppliedIndex(later);
+
+    next.ids.hear(beat.setWorker("stranger").build());
+    assertThat(next.ids.hasLossToLog()).isFalse();
+    next.ids.hear(beat.setWorker("a").build());
+    assertThat(next.ids.hasLossToLog()).isTrue();
+  }
+
+  @Test
   void anOrdinaryElectionShowsNoLoss() throws RoostException {
     Leader first = new Leader(TestLog.withBlock());
     first.open("a");

@@ -138,12 +138,12 @@ class BackupTest {
       cluster.startNodes();
       assertThat(drainOf(cluster, "r2w4").getBlocker()).contains("roost meta resume");
       TestCluster.kill(cluster.processes(late));
-      assertThat(cluster.roost("fsck", "--files").out()).isEqualTo("/kept\n");
       cluster.ok("meta", "resume", "--anyway");
+      assertThat(cluster.roost("fsck", "--files").out()).isEqualTo("/kept\n");
 
       cluster.startNodes();
 
-      cluster.awaitInStatus("they delete nothing");
+      cluster.awaitInOutput("they delete nothing", "status");
       cluster.ok("meta", "resume");
       assertHolds(cluster, "/kept", kept);
       assertThat(cluster.ok("status").out()).doesNotContain("roost meta resume");

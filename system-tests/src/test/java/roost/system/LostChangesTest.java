@@ -102,7 +102,32 @@ class LostChangesTest {
       cluster.startNodes();
 
       assertThat(cluster.roost("ls", "/last").exitCode()).isEqualTo(3);
-      cluster.awaitInStatus("they delete nothing");
+      cluster.awaitInOutput("they delete nothing", "status");
+    }
+  }
+
+  @Test
+  void aJobThatEndedInTheLostChangesDoesNotRunAgain() throws Exception {
+    try (TestCluster cluster = TestCluster.start(scratch, "--racks=4", "--workers-per-rack=1")) {
+      put(cluster, "early", "r1w1");
+      String[] stream = {
+        "stream", "--input=/early", "--output=/o", "--mapper=sleep 600", "--detach"
+      };
+      String job = cluster.ok((Object[]) stream).out().strip();
+      for (Path folder : stopMetadataNodes(cluster)) {
+        PathUtils.copyDirectory(folder, scratch.resolve(folder.getFileName()));
+      }
+      cluster.startNodes();
+      cluster.ok("job", "cancel", job);
+      put(cluster, "later", "r1w1");
+      for (Path folder : stopMetadataNodes(cluster)) {
+        Trees.delete(folder);
+        Files.move(scratch.resolve(folder.getFileName()), folder);
+      }
+
+      cluster.startNodes();
+
+      cluster.awaitInOutput("lost changes", "job", "status", job, "--json");
     }
   }
 

@@ -130,11 +130,11 @@ public final class TestCluster implements AutoCloseable {
     processes.forEach(process -> process.onExit().join());
   }
 
-  public void awaitInStatus(String text) throws InterruptedException {
+  public void awaitInOutput(String text, Object... args) throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-    while (!roost("status").out().contains(text)) {
+    while (!roost(args).out().contains(text)) {
       if (System.nanoTime() > deadline) {
-        throw new AssertionError("`roost status` never said: " + text);
+        throw new AssertionError(List.of(args) + " never said: " + text);
       }
       Thread.sleep(200);
     }

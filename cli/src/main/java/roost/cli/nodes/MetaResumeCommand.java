@@ -82,9 +82,16 @@ public final class MetaResumeCommand implements Callable<Integer> {
       WorkerInfo worker = state.getWorker();
       if (worker.getSilent()) {
         absent.add(worker.getName());
-      } else {
+        continue;
+      }
+      try {
         relocate.addInventories(
             meta.rpc().call(worker.getAddress(), StoreMethods.INVENTORY, nothing, LISTING_TIMEOUT));
+      } catch (RoostException e) {
+        if (e.code() == ErrorCode.DENIED) {
+          throw e;
+        }
+        absent.add(worker.getName() + " (" + e.getMessage() + ")");
       }
     }
     CopyRanking.rank(relocate);

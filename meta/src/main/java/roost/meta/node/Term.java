@@ -17,6 +17,7 @@ import roost.meta.IdGuard;
 import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Blocks;
+import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.leader.Shortage;
 import roost.meta.liveness.Roster;
@@ -225,6 +226,7 @@ final class Term implements AutoCloseable {
     } else if (skipDue) {
       proposer.await(Command.newBuilder().setFloor(floor).setUpkeep(Upkeep.getDefaultInstance()));
     }
+    failJobsIfChangesWereLost();
     askForResumeIfOneWasMissed();
     onTick.run();
     Set<String> before = cutOff();
@@ -239,6 +241,23 @@ final class Term implements AutoCloseable {
       proposer.await(Command.newBuilder().setUpkeep(work.get()));
     }
     return false;
+  }
+
+  /** Such a job may have ended since, and would wait for ever for files that were then freed. */
+  private void failJobsIfChangesWereLost() throws RoostException, InterruptedException {
+    if (!ids.hasLoggedFreshLoss()) {
+      return;
+    }
+    long oldest = oldestJob();
+    if (ids.isInherited(oldest)) {
+      proposer.await(Command.newBuilder().setEndJob(ids.failureOf(oldest)));
+    }
+  }
+
+  private long oldestJob() throws RoostException {
+    try (View.Snapshot snapshot = proposer.log().readLocal()) {
+      return new JobRecords(snapshot).oldestRunning();
+    }
   }
 
   private boolean awaitsResume() throws RoostException {
