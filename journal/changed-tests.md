@@ -223,7 +223,8 @@ Every line that a test has lost or changed since `643883c7` was read too.
 | `ThrottleTest`, `ChunkCacheTest`, `LargeTableTest`, the scan's fixtures | New signatures. As strict |
 
 ## Changes that came with witnesses of commits
-Not yet checked.
+A model that did not write the changes read them, and ran none. The first is as strict: the new case asks the same of real processes. The second follows the product's rules.
+`SickMemberTest` and `AdmissionTest` are stricter. `DrainTest`, `FullDiskTest` and the simulation's `Leader` have new signatures. The store's `TestCluster` now runs with `Tls.OFF`.
 
 | Test | Change |
 |---|---|
