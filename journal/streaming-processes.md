@@ -13,8 +13,9 @@ interrupted, `ProcessHandle.descendants` loses orphans, and nothing runs after `
   like `>(gzip)`, and is killed.
 - **A sweep of `/proc`** finds processes that left the group (`timeout` does) by their session, and those that left the
   session by an inherited descriptor. A daemon that does both `setsid` and closes its descriptors escapes; that needs cgroups.
-- **A look at every stage, without `pipefail`,** which fails `sort | head`. [The command is parsed](bugs/stream-pipelines.md) to add the checks.
-  The price is that a `grep` without matches fails its pipeline.
+- **`pipefail` with a look at every stage.** `pipefail` alone fails `sort | head`. Forgiving status 141 alone would pass
+  `false | yes | head`, since `pipefail` reports only the last failure. The price is that a `grep` without matches fails
+  its pipeline.
 - **The value keeps its tab and newline**, so `key`, `key TAB` and CRLF lines reach the reducer as they were written.
   Hadoop adds a tab to a line that has none.
 - **The combiner's output goes through `sort -s`.** An awk combiner writes keys in hash order, which would break the run's order.

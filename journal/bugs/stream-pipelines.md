@@ -23,36 +23,17 @@ So it is now set only in subshells and at an `eval`, until that shell's next `wa
 **A fix that was undone.** Aliases put loops and `if`s in braces, where bash runs the exit trap. That closed the piped loops, but a fourth tester (`limits4`) showed that it also brought to life the aliases
 of a sourced file: `mv -i` ate the task's input, and the job succeeded. Changing a command is worse than missing its failure.
 
-**Why traps can't be enough.** Bash keeps no statuses for `a | b &` (`wait` drops them before a `CHLD` trap sees them). No trap follows the last pipeline of a piped loop beside a `$(...)`, or runs in functions after a `RETURN` trap.
-And `ERR` is off in all of a function whose status is tested (`clients3`: `stream-last-stage-unnoticed`).
+**Still open,** with what was tried:
 
-**Second fix: parse the command.** `roost.stream.bash` finds each pipeline and only inserts text, on the same line. No well-kept Java parser of bash was found, and `declare -f` moves here-documents and line numbers.
+- `a | b &`. Run as a script, bash keeps the stages' statuses for `jobs -l`, but `wait` drops them before a `CHLD` trap sees them, and finished jobs then stay in `jobs | wc -l`, which changes commands that count them.
+- The end of an `eval` or of a piped loop, `if` or `case`, beside a `$(...)`, or straight after `wait`, when bash calls the `CHLD` trap too early. A function in `eval`'s place breaks `eval set --` and `eval local`.
+- Functions and subshells after a `RETURN` trap, and a subshell that is only a pipeline of compound commands: no trap runs in them.
+- A last stage inside a function, loop or group whose own status is tested (`clients3`: `stream-last-stage-unnoticed`). Bash turns `ERR` off there, as it did for the release, and no other trap can tell a tested status from an untested one.
 
-- A foreground pipeline stays as written, and a check follows it. A pipeline of `exit`s then brings back `$?` and `PIPESTATUS`. `ERR` remains, for the pipeline at which `set -e` ends a shell.
-- Each stage of a background pipeline gets a parent that waits for it, closes its own copies of the pipes and hands signals on.
-- Whether a last stage is tested is read from the syntax, through functions' calls.
-- The other traps are set only for a command that may run other text, or that the parser can't read.
-
-**Designs that were rejected,** on paper:
-
-- Watching from outside, with `ptrace`. A fork doesn't say whether it is a stage, nor whether its status is tested, and a traced program can't use a debugger or a leak checker.
-- A parent for every stage. `jobs | wc -l` would count nothing. One that waits in the foreground keeps pipes open and fires `ERR`; one that uses `&` makes its stage ignore `INT`.
-- Rewriting `eval`'s and `source`'s text as it runs. A copy of a sourced file has another `BASH_SOURCE`. Capturing `eval`'s words first changes the `PIPESTATUS` and `set -e` that they see,
-  and appended text turns an unfinished `a |` or here-document into something else. Refusing both would refuse `source activate`.
-
-**What the comparison with plain bash caught** in the new code: bash 5.2 runs its own print of a `$(...)`, and loses a `;` after a here-document, so those get no checks. Bash 5.1 lost the end of a `<(...)` at a brace added before a `case`, so patterns
-get their opening parenthesis. `! a | (b)` fires `ERR`. In the old traps, a `$(...)` made bash 4.4 lose a stage's status.
-
-**What it missed,** and cases written one by one found just after the first commit: a background pipeline's first stage lost its input to the added `&`, and an added `case` broke `$(( $(a | b) ))` in bash 5.2.
-The grammar has both forms now.
-
-**Still open,** with `@KnownBug` tests: the traps' gaps in text that gets no checks, and a function's last pipeline if only some calls test it, inside a caller that is tested.
-Under `lastpipe`, a last stage that leaves by `return` or `break` skips the check. A bare `! a | (b)` or `! f` whose last stage fails is still taken for untested, which fails the attempt.
-A `kill -KILL $!` in the instant between a background stage's start and its parent's being ready doesn't reach the stage. Other signals wait for that.
+Rewriting the command with a parser of bash would cover the first three, except inside `eval`. It was not tried.
 A background process that only sleeps is killed, as the manual has always said: it can't be told from a daemon, and `jobs/background-process-hangs` demands that one doesn't hold the task up.
 
-**Tests.** `StreamJobTest.aCommandDoesWhatItDoesInPlainBash` and `aFailedStageFailsTheAttemptWhereverItStands`. `PlainBashTest` generates commands, each with and without a failed stage.
-With a slightly smaller grammar, the traps alone missed the failure in 93 of 400, and the parser in none. Long runs still miss about one in 500, all in a substitution that holds a here-document.
+**Tests.** `StreamJobTest.aCommandDoesWhatItDoesInPlainBash` and `aFailedStageFailsTheAttemptWhereverItStands`.
 
-**Cost.** A pipeline with a status other than 0 forks once or twice more for each stage, and a background stage has two more shells. Where the traps are set, one runs before each of the shell's own commands: a `while read` loop over 100,000 lines took 2.7 s for 0.6, in one run on a busy machine.
+**Cost.** A trap runs before each of the shell's own commands: a `while read` loop over 100,000 lines took 2.7 s for 0.6, in one run on a busy machine.
 Programs in a pipeline are not slowed.

@@ -9,20 +9,17 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
-import roost.stream.bash.WatchedCommand;
 
 /** Where one of a task's commands runs: its working folder and environment. */
 final class Shell {
   private static final String SUPERVISOR = script("supervise.sh");
   private static final String WATCH = script("watch.sh");
-  private static final String WATCH_WITH_TRAPS = WATCH + script("traps.sh");
 
   private final StreamSpec spec;
   private final TaskContext context;
@@ -30,7 +27,6 @@ final class Shell {
   private final Path folder;
   private final Path marker;
   private final Set<String> olderProcesses = ProcessFamily.processIds();
-  private final Map<String, WatchedCommand> parsed = new HashMap<>();
 
   /** The role is "mapper", "combiner" or "reducer". */
   Shell(StreamSpec spec, TaskContext context, String role) throws IOException {
@@ -58,9 +54,7 @@ final class Shell {
   ProcessBuilder prepare(String command, List<String> args, @Nullable String inputPath) {
     List<String> line =
         new ArrayList<>(List.of("setsid", "setpriv", "--pdeathsig", "TERM", "bash", "-c"));
-    WatchedCommand watched = parsed.computeIfAbsent(command, WatchedCommand::of);
-    String watch = watched.needsTraps() || importsCode() ? WATCH_WITH_TRAPS : WATCH;
-    line.addAll(List.of(SUPERVISOR, role, watched.text(), marker.toString(), watch));
+    line.addAll(List.of(SUPERVISOR, role, command, marker.toString(), WATCH));
     line.addAll(args);
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());
     boolean isMap = !role.equals("reducer");
@@ -78,11 +72,6 @@ final class Shell {
     }
     environment.putAll(spec.variables());
     return process;
-  }
-
-  private boolean importsCode() {
-    return spec.variables().keySet().stream()
-        .anyMatch(name -> name.equals("BASH_ENV") || name.startsWith("BASH_FUNC_"));
   }
 
   /**

@@ -1,5 +1,5 @@
 # Runs one streaming command as the leader of a new session.
-# Arguments: the command, a marker file, the script that watches it, then the command's own arguments.
+# Arguments: the command, a marker file, the text of watch.sh, then the command's own arguments.
 roost_command=$1
 roost_watch=$3
 # Every process of the command inherits these, so one that leaves the session can still be found.
@@ -62,7 +62,5 @@ done
 if kill -KILL -- "-$roost_group" 2>/dev/null && ((status == 0)); then
   echo "roost: killed the processes that the command left running" >&2
 fi
-if read -r failed_stage <"$ROOST_COMMAND_MARKER"; then
-  echo "roost: a stage of a pipeline exited with status $failed_stage" >&2
-fi
+read -r failed_stage <"$ROOST_COMMAND_MARKER"
 exit "${failed_stage:-$status}"

@@ -1,77 +1,60 @@
-# Runs in the command's own shell, before it, and hears from the text that WatchedCommand adds.
-# pipefail would change the command's course after `... | head`, so this only watches, until a stage
-# of a pipeline has failed. Most functions take, last, the value that $_ must keep.
+# Runs in the command's own shell, before it. pipefail would change the command's course after
+# `... | head`, so these traps only watch, until a stage of a pipeline has failed.
 roost_fail() {
+  echo "roost: a stage of a pipeline exited with status $1" >&2
   # Not by exiting, since a subshell's status may be ignored.
-  builtin echo "$1" >>"$roost_marker"
-  builtin kill -KILL 0
+  echo "$1" >>"$ROOST_COMMAND_MARKER"
+  kill -KILL 0
 }
 
-# Takes whether the last stage is `tested`, then the statuses. 141: a later stage stopped reading.
-roost_check_stages() {
-  local unchecked=1
-  [[ $1 != tested ]] || unchecked=2
-  shift
-  while (($# > unchecked)); do
+# Both checks take a pipeline's statuses, then the value that $_ must keep. 141 means that a later
+# stage stopped reading.
+roost_check_early_stages() {
+  # An exit trap puts a command, and so this check, after a shell's last pipeline.
+  if [[ $roost_shell == unsure$BASHPID ]]; then
+    case `trap -p EXIT` in '' | "trap -- '' EXIT" | 'trap -- - EXIT') trap : EXIT ;; esac
+  elif [[ $roost_shell != "$BASHPID" ]]; then
+    trap : EXIT
+  fi
+  # Only CHLD comes after the last pipeline of an eval or of a piped loop. It disturbs wait, and
+  # bash 5.2 misreads a $(...) while it is due.
+  [[ $BASH_COMMAND != *[\$\<\>]\(* ]] || roost_substitutes=1
+  if [[ $roost_substitutes || " $BASH_COMMAND " == *\ wait\ * ]]; then
+    [[ $roost_hears_children != "$BASHPID" ]] || trap - CHLD
+    roost_hears_children=
+  elif [[ ($BASHPID != "$$" && ${roost_shell#unsure} != "$BASHPID") || " $BASH_COMMAND" == *\ eval\ * ]]; then
+    trap "$roost_check" CHLD
+    roost_hears_children=$BASHPID
+  fi
+  roost_earlier=$roost_statuses roost_statuses=${*:1:$#-1}
+  # functrace would hand the command's own RETURN trap down to the functions that it calls.
+  if [[ $BASH_COMMAND == trap\ *RETURN* ]]; then
+    set +o functrace
+  fi
+  roost_shell=$BASHPID
+  [[ $BASH_COMMAND != trap\ * ]] || roost_shell=unsure$BASHPID
+  while (($# > 2)); do
     (($1 == 0 || $1 == 141)) || roost_fail "$1"
     shift
   done
 }
 
-roost_judge() {
-  roost_earlier=${*:2:$#-2}
-  roost_check_stages "$@"
-}
-
-# Bash calls it for a status that the command doesn't test, and before `set -e` ends the shell.
-roost_check_error() {
+# Bash calls it only for a status that the command doesn't test itself.
+roost_check_last_stage() {
   (($# > 3)) || return 0
   # These two leave PIPESTATUS as an earlier pipeline set it: $1 is that of the command before.
   [[ ($BASH_COMMAND != '[['* && $BASH_COMMAND != '(('*) || $1 != "${*:2:$#-2}" ]] || return 0
-  roost_check_stages untested "${@:2}"
+  set -- "${@: -2:1}"
+  (($1 == 0 || $1 == 141)) || roost_fail "$1"
 }
 
-# The parent of a background pipeline's stage stands for it in $! and in jobs, so it hands signals on.
-roost_adopt() {
-  local status=$? signal
-  roost_child='' roost_signal=''
-  for signal in HUP INT QUIT TERM USR1 USR2 ALRM; do
-    trap "roost_signal=$signal; roost_hand_on" "$signal"
-  done
-  return "$status"
-}
-
-roost_hand_on() {
-  roost_interrupted=1
-  [[ -z $roost_child || -z $roost_signal ]] || builtin kill -s "$roost_signal" "$roost_child" || :
-}
-
-roost_await() {
-  local file status
-  set +ef
-  trap - ERR DEBUG RETURN CHLD EXIT
-  # A pipe must end when the stage closes it.
-  for file in /proc/self/fd/*; do
-    file=${file##*/}
-    ((file == 200)) || exec {file}>&-
-  done
-  exec 2>/dev/null
-  # KILL can't be trapped, but it closes this pipe.
-  exec 201> >(trap '' HUP TERM; TMOUT=0 read -r || builtin kill -KILL "$1")
-  roost_child=$1
-  roost_hand_on
-  while [[ $roost_interrupted ]]; do
-    roost_interrupted=''
-    builtin wait "$1"
-    status=$?
-  done
-  builtin echo >&201
-  # A stage that the command stops has not failed.
-  [[ $roost_signal ]] || roost_check_stages "$roost_stage" "$status" ''
-  builtin exit "$status"
-}
-
-roost_marker=$ROOST_COMMAND_MARKER roost_earlier=''
-roost_judge=roost_judge roost_adopt=roost_adopt roost_await=roost_await
-set -o errtrace
-trap 'roost_check_error "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR
+roost_check='roost_check_early_stages "${PIPESTATUS[@]}" "$_"'
+roost_shell='' roost_substitutes='' roost_hears_children='' roost_statuses='' roost_earlier=''
+[[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
+set -o errtrace -o functrace
+trap 'roost_check_last_stage "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR
+# A function's status replaces those of its last pipeline.
+trap "$roost_check" RETURN
+# The check is skipped where it has nothing to do, since a loop may run millions of commands.
+trap 'case ${PIPESTATUS[1]-}$BASHPID:$BASH_COMMAND in *\(* | *eval* | *wait* | *trap*) '"$roost_check"' ;;
+  "$roost_shell":*) ;; *) '"$roost_check"' ;; esac' DEBUG
