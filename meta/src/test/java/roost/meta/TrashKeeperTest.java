@@ -150,6 +150,19 @@ class TrashKeeperTest {
   }
 
   @Test
+  void aStuckJobAwaitsAWorkerForTheRepairDelay() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    cluster.run(2);
+    assertThat(cluster.leader.room(Room.Trash.NOTHING).awaitsWorker()).isFalse();
+
+    cluster.stop("r1w1");
+    cluster.run(10);
+    assertThat(cluster.leader.room(Room.Trash.NOTHING).awaitsWorker()).isTrue();
+    cluster.run(3 * TestCluster.REPAIR_SECONDS);
+    assertThat(cluster.leader.room(Room.Trash.NOTHING).awaitsWorker()).isFalse();
+  }
+
+  @Test
   void keptOutputInUseCountsAsFreeUntilWritesAreRefused() throws IOException {
     TestCluster cluster = new TestCluster(2, 3, 1);
     for (TestCluster.Worker worker : cluster.workers.values()) {

@@ -232,7 +232,11 @@ public final class Controller {
       bytes.put(name, roster.freeBytes(name) + roster.keptInUseBytes(name));
       oldest = Math.min(oldest, roster.measuredMillis(name));
     }
-    return Room.of(bytes, Duration.ofMillis(now - oldest), trash);
+    boolean awaits =
+        topology.workers().stream()
+            .map(WorkerInfo::getName)
+            .anyMatch(name -> roster.mayBeBackSoon(name) && !topology.draining().contains(name));
+    return Room.of(bytes, Duration.ofMillis(now - oldest), trash).awaitingWorker(awaits);
   }
 
   /** Whether every worker that is too full for a block has been found so since that moment. */
