@@ -6,6 +6,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A PLINK batch that was all G was missing for A>T](homozygous-batch-other-alts.md)
 - [A PLINK batch that was all homozygous for ALT was left out](provisional-no-alt.md)
 - [A PLINK insertion was turned into a deletion](provisional-indel-turned.md)
+- [A VCF in a wrapping that the scan couldn't open was skipped](wrapped-vcf-skipped.md)
 - [A VCF under another name was only counted as skipped](vcf-under-other-name.md)
 - [A background process in its own session hung the task](stream-background-process.md)
 - [A bare mount point passed beside a disk that had never seen it in use](mount-point-unknown-to-the-other-disk.md)
@@ -19,21 +20,29 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A copy that couldn't be opened was never replaced](bad-inode-never-repaired.md)
 - [A covariate without a name was dropped silently](nameless-covariate-dropped.md)
 - [A disk that hung under a reference's copy stopped its whole worker](hung-disk-never-lost.md)
+- [A drain let the only holders go before the resume, in two more ways](held-drain-ends-early.md)
 - [A drain that waited for a resume ended when its worker rebooted](held-drain-ends-at-a-restart.md)
 - [A failed import left an empty target](import-leaves-empty-target.md)
+- [A failed record without ALT let a PLINK record be turned round](failed-no-alt-turns-indel.md)
 - [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
 - [A flipped bit in the leader's plan file failed a running job](plan-file-fails-job.md)
 - [A former holder kept purged bytes for 30 minutes after a resume](former-holder-slept-through-resume.md)
+- [A full disk was measured in the wrong place, and for the wrong job](others-bytes-counted-as-a-tasks.md)
 - [A full local disk was blamed on the task, or on nobody](full-local-disk-misjudged.md)
+- [A full start on folders that lacked only the last seconds freed those files' bytes](last-second-passes-unnoticed.md)
 - [A full temporary folder emptied the trash, and a full data disk cost tries](full-tmp-empties-trash.md)
+- [A group whose only live copy was a standby's was never repaired](standby-alone-not-repaired.md)
 - [A helper's output was cut while storage stalled](stream-helper-cut.md)
+- [A job could crash or stall its worker through the budget files](budget-files-damaged.md)
 - [A job failed for disks that others had filled](job-blamed-for-full-disks.md)
+- [A job failed for space beside roomy disks of the same workers](task-tied-to-one-disk.md)
 - [A job failed for space that the trash held](trash-starves-jobs.md)
 - [A job succeeded on a failed attempt's kept output, or on a mix of two attempts](failed-attempt-kept.md)
 - [A job that waited for room failed when it got some](job-fails-when-room-returns.md)
 - [A job whose `Check` throws succeeded if it had nothing to sample](check-skipped.md)
 - [A job whose reference had a long name was retried for ever](long-reference-never-ends.md)
 - [A kept job's notices ended the workers, again after each restart](notices-kill-workers.md)
+- [A large commit made the leader step down](large-commit-deposes-leader.md)
 - [A later scan chose another cohort's shuffle, or failed for the space that it held](wrong-shuffle.md)
 - [A leader that could send only heartbeats stayed in office](leader-loses-large-packets.md)
 - [A leader whose log file hung never stepped down](leader-with-hung-disk.md)
@@ -48,13 +57,17 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A padded record without ALT did not count for shortened variants](no-alt-padded.md)
 - [A plotted scan's output depended on its submitter](points-depend-on-submitter.md)
 - [A power cut left an empty export](export-power-cut.md)
+- [A purge of a moved folder missed what had been removed from a purged one inside it](purge-loses-lineage.md)
 - [A purged file stayed on the disks while others wrote to its block](purged-bytes-stay.md)
 - [A purged file's notices and keys stayed in `kept/`](purged-text-stays.md)
+- [A recovery that was cut short blocked a later full start](cut-recovery-is-a-rival.md)
 - [A reference block with a real ALT was read as one site](block-beside-real-alt.md)
 - [A repair stayed for ever with a target that got nowhere](repair-without-progress.md)
 - [A repair went round between workers on which the group couldn't fit](repair-circles.md)
 - [A repeated call passed over its earlier failure](close-retried.md)
 - [A repeated write left a copy that outlived the file's purge](stray-copies-outlive-purge.md)
+- [A restart of the cluster purged the trash, with room to spare](restart-empties-trash.md)
+- [A restart of the only roomy worker failed a job for space](restart-fails-job-for-space.md)
 - [A restore gave groups to stale copies, and destroyed newer files](restore-prefers-stale-copies.md)
 - [A rolling restart went on past workers that nobody could reach](closed-port-on-a-quiet-cluster.md)
 - [A row of means hid ids and row numbers](summary-row-hides-ids.md)
@@ -64,6 +77,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A second column of ids was fitted as a covariate](second-id-column.md)
 - [A shipped program lost to the worker's](stream-shadowed-program.md)
 - [A sound zstd file with a long window was called damaged](zstd-window-called-damage.md)
+- [A standby left on the strength of the holders' file lengths](standby-leaves-on-lengths.md)
 - [A start that a power cut ended counted as a rival history](cut-start-counts-as-history.md)
 - [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
 - [A stray full stop made a level, and full-width digits a contig](near-twin-names.md)
@@ -73,17 +87,21 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A task that left its thread interrupted was tried for ever](interrupt-retried-for-ever.md)
 - [A task whose temporary file fitted nowhere was tried for ever](temp-file-fills-disks.md)
 - [A task's credential outlived its job, and acted for any job](task-credential-outlived-its-job.md)
+- [A task's folder whose name wasn't UTF-8 was never deleted](latin1-folder-stays.md)
 - [A vote during an append lost an acknowledged change](vote-during-append.md)
 - [A wildcard that matched only folders excluded nothing](wildcard-names-folder.md)
 - [A withdrawn analyst was served through a relay](relay-serves-withdrawn.md)
+- [A withdrawn batch came in by a link to one of its own links](link-through-excluded-link.md)
 - [A worker in a restart loop was never replaced](crash-loop-stops-repair.md)
 - [A worker lived on after one of its loops had died](store-loops-die.md)
 - [A worker that answered only pings was never cut off](port-shut-but-pinged.md)
 - [A worker that kept restarting made groups without end](flapping-piles-up-groups.md)
+- [A worker that missed `meta resume --anyway` deleted the only copies of saved files](late-worker-frees-moved-group.md)
 - [A worker whose only disk hung counted as a good copy for ever](hung-disk-counts-as-copy.md)
 - [A write was refused for space that had come back](refused-on-old-figures.md)
 - [A write was refused while other workers had room](write-gives-up-on-heads.md)
 - [After a failover no worker could attach](attach-too-large.md)
+- [After a recovery, a close and a job succeeded with bytes that were on no machine](recovered-work-without-bytes.md)
 - [After a recovery, one new write made `meta resume` free saved files](resume-frees-moved-files.md)
 - [After a recovery, one write purged the whole trash for nothing](recovery-empties-trash.md)
 - [After an upgrade from format 1, the metadata nodes disagreed and saved files vanished](upgrade-splits-members.md)
@@ -98,6 +116,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [An unrelated job kept purged bytes](purge-held-by-other-job.md)
 - [Another file system's "no space" purged the trash of well-filled disks](other-disk-empties-trash.md)
 - [Any process's file on a hung disk stalled streamed commands](stream-hung-stranger.md)
+- [At a full start, the node with the best log exited and said to empty its folder](full-start-kills-best-log.md)
 - [Blocks landed on a bare mount point once their worker was forgotten](bare-mount-point.md)
 - [Case/control rows missed their accuracy](case-control-shortcuts.md)
 - [Commands lost their result on a full disk](results-to-full-disk.md)
@@ -105,8 +124,10 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Copies that nobody could reach counted as healthy](cut-off-copies-counted.md)
 - [Covariates were dropped that weren't redundant](covariates-dropped.md)
 - [Damage that was met during another repair was not repaired](damage-report-ignored.md)
+- [Eight workers without runners failed a job that others could run](many-workers-without-runners.md)
 - [Empty splits of a gzip file started mappers](stream-gzip-splits.md)
 - [Files without genotypes failed a scan](sidecars-refused.md)
+- [Finds that are open, with their causes](open-finds.md)
 - [Firth's fit could stop short of its peak](firth-stops-early.md)
 - [Four small faults of `put`, `import` and `ls`](small-client-faults.md)
 - [GP that adds up to less than one gave too small a dosage](gp-not-normalised.md)
@@ -127,6 +148,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [ORC, Arrow and XLS files passed for text](binary-tables-as-text.md)
 - [One analyst's code could change another's scan](analysts-shared-runners-and-kept-output.md)
 - [One bad disk could stop a whole worker](one-bad-disk-stops-worker.md)
+- [One bit in the leader's MANIFEST kept every emptied node from catching up](damaged-manifest-stops-refill.md)
 - [One failed write left a hidden hole in a node's Raft log](failed-log-write-forgotten.md)
 - [One flipped bit in a runner's copy of a jar gave wrong output](jar-copy-unchecked.md)
 - [One flipped bit on one worker ended all writes](one-bit-ends-writes.md)
@@ -136,6 +158,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [One hung disk stopped a scan](hung-disk-stops-scan.md)
 - [One job's results exhausted each leader in turn](results-fill-the-leader.md)
 - [One legal commit ended every metadata node, at each start](one-commit-poisons-log.md)
+- [One machine's power loss hung other machines' writes for five minutes](lost-peers-hold-buffers.md)
 - [One missing block kept its group's other files at two copies](missing-block-stops-repair.md)
 - [One slow disk kept five metadata nodes from electing a leader](slow-disk-stops-restart.md)
 - [One worker whose runners didn't start failed a job during a drain](broken-holder-during-a-drain.md)
@@ -158,9 +181,11 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [The fault `flip-blocks` reran up to all of a scan's maps](flip-blocks-reruns.md)
 - [The launcher's locale overrode a command's](stream-locale.md)
 - [The manual contradicted itself in 17 places](pages-that-disagreed.md)
+- [The rack's cache waited for its owner's hung disk](cache-waits-for-hung-disk.md)
 - [The scan's temporary files had no checksums](scan-files-unchecked.md)
 - [The summary's skipped files depended on `--maps`](summary-depends-on-maps.md)
 - [The trash was purged with ample space, or when a clock leapt](trash-emptied-early.md)
+- [Thousands of phenotypes ran a small worker out of heap](many-phenotypes-small-heap.md)
 - [Three limits were lower than the manual's](limits-at-their-edges.md)
 - [Three spellings of other tools were misread](other-tools-spellings.md)
 - [Two full workers stopped a job that others had room for](two-full-homes.md)
@@ -169,7 +194,9 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Two tests of the scan's statistics had become weaker](weakened-statistics-tests.md)
 - [Unused kept output kept a job's reference out](kept-blocks-reference.md)
 - [VCF lines that end in a tab were refused](vcf-trailing-tab.md)
+- [What an ended job left in `/tmp` stayed while its analyst ran another](ended-jobs-temporary-files.md)
 - [With `--pass-only`, a batch's carriers were tested as 0/0](failed-record-becomes-reference.md)
+- [Writes insisted on a rack that came and went, or on a head whose disk hung](writes-need-unreliable-workers.md)
 - [`--whole-file` showed a file another's index](stream-stale-index.md)
 - [`/health` was 200 with no live worker](health-while-restarting.md)
 - [`cat` and `export` joined two jobs' parts](mixed-results.md)
@@ -185,4 +212,5 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [`put` saved a file that was rewritten meanwhile](torn-in-tree.md)
 - [`rm --purge` exited 0, and the file lived on](purge-misses.md)
 - [`verify` accepted any P where its own was too small for a double](verify-tiny-p.md)
+- [gVCFs with a record for each base were scanned as called VCFs](gvcf-for-each-base.md)
 - [pandas' default column names were refused](columns-numbered-from-zero.md)

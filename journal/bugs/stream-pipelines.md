@@ -37,3 +37,13 @@ A background process that only sleeps is killed, as the manual has always said: 
 
 **Cost.** A trap runs before each of the shell's own commands: a `while read` loop over 100,000 lines took 2.7 s for 0.6, in one run on a busy machine.
 Programs in a pipeline are not slowed.
+
+**A parser was tried, and undone.** `01929e71` to `fbc3479c` parsed the command and added a check to each pipeline. It passed the four expected failures, and missed none of 400 generated ones, where the traps miss 93.
+An independent model tester (`stream7`) then found that it changed sound commands:
+
+- With a read-only `file` or `status`, a helper's `local` failed, `wait` returned early, and the job succeeded without output. Its locals need a prefix.
+- `kill $!` reached only the added shell of a stage written `( ... )`, and `kill %1; wait` hung 3 times in 100.
+- `{(a) | b;}` became a syntax error, a tested loop's last pipeline failed the attempt, and `sh -c "$(declare -f g); g"` ran nothing.
+- `${v:-<(a | b)}` and a function's own here-document got no check.
+
+With or without it, a failed last stage in `paste <(a | b) f && c` is excused. The parser is worth another try with these mended.
