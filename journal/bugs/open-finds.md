@@ -11,5 +11,3 @@ Found by the independent model testers named here. None has a fix or a test yet.
 | `CA CG,<NON_REF>` beside another batch's SNP is refused | `runners7` | Since `36f11a5b`: the SNP's short form moves, and `Locus.onlyReference` sees only `<NON_REF>` |
 | Hung disks make the leader run out of open files | `core7` | Since `49579d9b`: calls to witnesses are unbounded, and last 20 s if the worker answers pings. Each worker needs one shared call |
 | A slow start passes for lost changes | `core7` | Since `49579d9b`: `Copies.isKnownToLack` counts a holder that has not reported yet |
-| Exit 5 after a job has committed, or while it goes on | `user6` | `ScanCommand.call` and `JobWait.awaitEnd` pass on a later error's code |
-| An interrupted call hides that it may have taken effect | `user6` | `MetaClient.retry` drops its verdict on an interrupt |

@@ -77,11 +77,16 @@ public final class MetaClient {
    *     or with OUTCOME_UNKNOWN
    */
   public Reply mutate(Command.Builder command) throws IOException {
-    Reply reply = retry(dates.tries(command), ErrorCode.OUTCOME_UNKNOWN);
+    Reply reply = change(dates.tries(command));
     if (reply.hasFailure()) {
       throw new RoostException(reply.getFailure());
     }
     return reply;
+  }
+
+  /** Makes a repeatable change. After a lost reply, it fails only with OUTCOME_UNKNOWN. */
+  public <R> R change(Attempt<R> attempt) throws IOException {
+    return retry(attempt, ErrorCode.OUTCOME_UNKNOWN);
   }
 
   /** Runs a repeatable conversation, such as a stream, against whichever member serves it. */
@@ -92,8 +97,8 @@ public final class MetaClient {
   private <R> R retry(Attempt<R> attempt, ErrorCode afterLostReply) throws IOException {
     long start = System.nanoTime();
     ErrorCode verdict = ErrorCode.UNAVAILABLE;
+    String address = choose();
     for (int tries = 0; ; tries++) {
-      String address = choose();
       try {
         return attempt.against(address);
       } catch (RoostException e) {
@@ -107,7 +112,12 @@ public final class MetaClient {
           throw gaveUp(verdict, e);
         }
         moveOn(address, e.failure().getLeader(), tries);
-        pause(tries);
+        try {
+          pause(tries);
+          address = choose();
+        } catch (InterruptedIOException interrupt) {
+          throw verdict == ErrorCode.OUTCOME_UNKNOWN ? gaveUp(verdict, interrupt) : interrupt;
+        }
       }
     }
   }
@@ -180,7 +190,7 @@ public final class MetaClient {
     return new InterruptedIOException("Interrupted while waiting for the metadata service");
   }
 
-  private static RoostException gaveUp(ErrorCode verdict, RoostException last) {
+  private static RoostException gaveUp(ErrorCode verdict, IOException last) {
     String state =
         verdict == ErrorCode.OUTCOME_UNKNOWN
             ? "The metadata service did not confirm the change, which may or may not have happened"

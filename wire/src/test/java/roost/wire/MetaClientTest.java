@@ -1,6 +1,7 @@
 package roost.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
@@ -61,6 +62,25 @@ class MetaClientTest {
     assertThat(outcome(follower)).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(outcome(deposed, follower)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(outcome(deposed, refusing)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void anInterruptDoesNotHideThatACommandMayHaveBeenApplied() throws IOException {
+    Thread caller = Thread.currentThread();
+    String deposed =
+        member(
+            _ -> {
+              caller.interrupt();
+              throw new RoostException(ErrorCode.OUTCOME_UNKNOWN, "lost");
+            });
+    MetaClient client = new MetaClient(rpc, List.of(deposed));
+
+    Throwable thrown = catchThrowable(() -> client.mutate(Command.newBuilder()));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(thrown)
+        .isInstanceOfSatisfying(
+            RoostException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
   }
 
   @Test

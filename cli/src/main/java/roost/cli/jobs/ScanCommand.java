@@ -114,15 +114,13 @@ public final class ScanCommand implements Callable<Integer> {
       int tested = allPhenotypes ? mostPhenotypesInTable(client) : phenotypes.size();
       job.setReduceCost(1 + (tested - 1) / 4.0);
       job.setFilesPerReduce(options.filters().writesPoints() ? 2 * tested : tested);
-    }
-    int exitCode =
-        job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);
-    if (exitCode == 0 && plotFolder != null) {
-      try (RoostClient client = job.connection.open()) {
+      int exitCode =
+          job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);
+      if (exitCode == 0 && plotFolder != null) {
         new ScanDrawing(client, plotFolder).draw(job.output(), options);
       }
+      return exitCode;
     }
-    return exitCode;
   }
 
   private int mostPhenotypesInTable(RoostClient client) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,19 @@ final class ScanDrawing {
     this.folder = folder;
   }
 
+  /** A failure loses its own code, which could tell the caller that the scan changed nothing. */
   void draw(String output, ScanOptions options) throws IOException {
+    try {
+      drawAll(output, options);
+    } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+      throw new IOException(
+          "The scan succeeded and %s is saved, but it can't be plotted. %s"
+              .formatted(output, e.getMessage()),
+          e);
+    }
+  }
+
+  private void drawAll(String output, ScanOptions options) throws IOException {
     System.setProperty("java.awt.headless", "true");
     if (options.filters().writesPoints()) {
       String points = output + "/" + RowWriter.POINTS_FOLDER;

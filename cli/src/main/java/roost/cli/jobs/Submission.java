@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import roost.client.RoostClient;
 import roost.client.jobs.JobClient;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
 
@@ -30,7 +32,15 @@ final class Submission {
       System.out.println(json ? JobJson.of(record) : Long.toString(record.getId()));
       return 0;
     }
-    return JobWait.follow(jobs, record.getId(), json);
+    try {
+      return JobWait.follow(jobs, record.getId(), json);
+    } catch (RoostException e) {
+      throw new RoostException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "Job %d was submitted and may go on, but can't be followed. %s"
+              .formatted(record.getId(), e.getMessage()),
+          e);
+    }
   }
 
   /** Quoted for a shell. */

@@ -35,7 +35,7 @@ public final class MetaRecoverCommand implements Callable<Integer> {
     try (Rpc rpc = config.rpc()) {
       reply =
           new MetaClient(rpc, config.metaAddresses(), PATIENCE)
-              .retry(
+              .change(
                   address ->
                       rpc.call(
                           address, MemberMethods.RECOVER, Empty.getDefaultInstance(), TIMEOUT));

@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import roost.cli.ConfOption;
+import roost.wire.MetaClient;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.ReplaceRequest;
 
@@ -29,7 +30,12 @@ public final class MetaReplaceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ReplaceRequest request = ReplaceRequest.newBuilder().setName(name).setAddress(address).build();
-    conf.onMeta(meta -> meta.call(MemberMethods.REPLACE, request));
+    conf.onMeta(
+        meta ->
+            meta.change(
+                at ->
+                    meta.rpc()
+                        .call(at, MemberMethods.REPLACE, request, MetaClient.MEMBER_TIMEOUT)));
     System.out.printf(
         "%s is now at %s. Put that address in all nodes' and clients' files.%n", name, address);
     return 0;

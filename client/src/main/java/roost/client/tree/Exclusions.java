@@ -42,10 +42,7 @@ final class Exclusions {
     for (Path relative : excluded) {
       Path path = source.resolve(relative);
       exclusions.named.add(path);
-      exclusions.own.add(
-          Files.isSymbolicLink(path)
-              ? path.resolveSibling("").toRealPath().resolve(path.getFileName())
-              : path.toRealPath());
+      exclusions.own.add(Files.isSymbolicLink(path) ? placeOf(path) : path.toRealPath());
       Files.walkFileTree(path, survey);
     }
     return exclusions;
@@ -75,7 +72,7 @@ final class Exclusions {
   private boolean followsExcludedLink(Path path) throws IOException {
     for (Path step = path; step != null; step = step.getParent()) {
       if (Files.isSymbolicLink(step)) {
-        Path link = step.resolveSibling("").toRealPath().resolve(step.getFileName());
+        Path link = placeOf(step);
         if (isWithin(link, own)
             || followsExcludedLink(link.resolveSibling(Files.readSymbolicLink(link)))) {
           return true;
@@ -83,6 +80,11 @@ final class Exclusions {
       }
     }
     return false;
+  }
+
+  /** Where a link itself lies, with no link above it. */
+  private static Path placeOf(Path link) throws IOException {
+    return link.resolveSibling("").toRealPath().resolve(link.getFileName());
   }
 
   private static boolean isWithin(Path path, Set<Path> roots) {
