@@ -230,3 +230,10 @@ A model that did not write the changes read them, and ran none. The first is as 
 |---|---|
 | `IdsTest.theLossOfACommitSinceTheWorkersLastReportShows` | Removed. This known bug's test asked for a loss to show from a report that is the same as after any election. `LostChangesTest.theLossOfOnlyTheLastCommitShowsThoughAllWorkersDiedAtOnce` asks it of real processes |
 | `TestCluster` of `meta` | Its workers copy from standbys too, as real ones do, and its leader is told when a resume is due |
+
+## Changes that came with judging row numbers by their heading
+
+| Test | Change |
+|---|---|
+| `ChoiceTest`: `anyOtherColumnNamedXIsACovariate`, `rowNumbersAreKnownAfterTheIdsToo`, `rowNumbersMayStartAgainWhereTablesWereJoined`, and two rows of `aSummaryRowMakesNoCovariateOfIdsOrRowNumbers` | They demanded the deleted guesses. Their successors demand an error where those columns were fitted or dropped, and that a blank in a row of means changes nothing |
+| `CovariatesTest.takesCovariatesFromASecondTableByTheirIds` | Its covariate `X` is now `C` |

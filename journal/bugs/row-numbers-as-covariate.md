@@ -6,12 +6,13 @@ Found by an independent model tester (`inputs2`).
 
 **Cause.** Only nameless columns were left out.
 
-**Fix.** A column before the ids with such a heading, and whole numbers that never repeat, is used only by name. The summary says so.
+**Failed attempts.** Three rules tried to know row numbers by their values: they never repeat; they lie too close for measurements (for R's `merge`, which moves the ids to the front);
+they mostly count on by one (for stacked tables, found by `clients6`). An independent model tester (`runners7`) defeated them with `1.0`, R's `10.1`, a shuffle after stacking, and one row without genotypes.
+It also found that the check among rows with genotypes ran only for two tables, so one table as both `--pheno` and `--covar` gave P = 0.01 for 2e-9.
 
-**Test.** `ChoiceTest.rowNumbersAreTakenOnlyByName`. **Cost.** None.
+**Fix.** The heading decides (`RowNumbers`). Under one that R or pandas gives, a column with any whole number is never a default covariate: it is left out if it plainly numbers the rows, and is otherwise an error.
+The guesses are deleted. A second column of ids is checked with one table as with two. The summary names the covariates.
 
-**A second case.** R's `merge` moves the ids to the front and renames the column `X.x`, so it was fitted again. There `X` may as well be a coordinate, so more proof is asked:
-the numbers lie so close that measurements would have repeated one. `ChoiceTest.rowNumbersAreKnownAfterTheIdsToo` shows it. Row numbers of under 20 rows, or of a thin subset, still pass there.
+**Test.** `ChoiceTest.rowNumbersAreKnownByTheirHeadingInAnyPattern` and those beside it, `RowsWithoutGenotypesTest.aSummaryMakesNoCovariateOfNumbersInTheOnlyTable`, `FileRulesTest.theSummaryNamesTheCovariates`.
 
-**A third,** from an independent model tester (`clients6`): stacked tables start their numbers again, and the first repeat ended the search. Numbers that mostly count on by one now pass for row numbers too,
-as do those before the ids that seldom repeat. `ChoiceTest.rowNumbersMayStartAgainWhereTablesWereJoined` shows it.
+**Cost.** A true covariate named `X`, `row` or `index` needs `--covar-name`, and so does a table with row numbers after the ids, which `--all-phenotypes` now tests under their heading. Row numbers under a heading of the user's own are fitted.

@@ -119,6 +119,8 @@ final class ScanSummary {
         counted(count.counter(), "");
       }
     }
+    List<String> covariates = table.covariates().names();
+    text.note("Covariates: " + (covariates.isEmpty() ? "none" : String.join(", ", covariates)));
     table.notes().forEach(text::note);
   }
 

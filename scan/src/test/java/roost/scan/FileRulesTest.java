@@ -209,6 +209,15 @@ class FileRulesTest extends ScanFixture {
   }
 
   @Test
+  void theSummaryNamesTheCovariates() throws IOException {
+    records(record(1, "GT 0/0 0/1 0/1 0/0 1/1 1/1"));
+    table = ",IID,Y,AGE,PC\n0,A,1.5,3,1\n1,B,2,4,0\n2,C,4,1,5\n3,D,3,9,2\n4,E,7,2,2\n5,F,5,6,1\n";
+    assertThat(run().summary()).contains("\nCovariates: none\n");
+    flags += " --covar pheno.tsv";
+    assertThat(run().summary()).contains("\nCovariates: AGE, PC\n");
+  }
+
+  @Test
   void refusesAScanWithNothingToTest() {
     file("a.txt", "");
     assertFails("no *.vcf", "--input");

@@ -52,6 +52,15 @@ class RowsWithoutGenotypesTest extends ScanFixture {
     assertThat(run().summary()).contains("Skipped eid");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"X", "eid"})
+  void aSummaryMakesNoCovariateOfNumbersInTheOnlyTable(String heading) {
+    numberTheSamples();
+    flags += " --covar pheno.tsv";
+    table = heading + ",IID,Y\n1,1,1.5\n2,2,2\n3,3,4\n4,4,3\n5,5,7\n6,6,5\n3.5,Schnitt,3.75\n";
+    assertFails("column " + heading, "--covar-name");
+  }
+
   private void numberTheSamples() {
     files.clear();
     file("a.vcf", vcf("1 2 3 4 5 6", record(1, "GT 0/0 0/1 0/1 0/0 1/1 1/1")));

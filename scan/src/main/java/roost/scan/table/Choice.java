@@ -109,9 +109,23 @@ final class Choice {
       if (covariates.isEmpty()) {
         throw noCovariates(file);
       }
+      refusePossibleRowNumbers();
     }
     if (options.allPhenotypes()) {
       dropSecondIds(phenotypes);
+    }
+  }
+
+  /** Fitting row numbers would give a wrong result, and so would dropping a true covariate. */
+  private void refusePossibleRowNumbers() throws BadInputException {
+    for (Column column : covariates) {
+      if (column.mayNumberRows() && !options.categorical().contains(column.name())) {
+        throw column
+            .file()
+            .error(
+                "column %s is headed like the row numbers that R and pandas add. Remove it, or rename it if it is a covariate, or choose the covariates with --covar-name"
+                    .formatted(column.name()));
+      }
     }
   }
 

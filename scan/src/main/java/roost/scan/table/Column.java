@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.text.Decimals;
@@ -225,12 +224,11 @@ final class Column {
   }
 
   boolean numbersRows() {
-    return rowNumbers.areFound();
+    return rowNumbers.areCertain();
   }
 
-  /** Whether it holds row numbers in these rows, whatever the others have. */
-  boolean numbers(IntStream rows) {
-    return rowNumbers.areFoundIn(rows.mapToObj(this::cell));
+  boolean mayNumberRows() {
+    return rowNumbers.arePossible();
   }
 
   /** A row's level, or its number. A whole one has no point. */

@@ -142,6 +142,11 @@ public final class Covariates {
         .orElse(null);
   }
 
+  /** As the tables head them. */
+  public List<String> names() {
+    return named.stream().map(Covariate::name).toList();
+  }
+
   List<Covariate> named() {
     return named;
   }

@@ -55,19 +55,14 @@ final class Doubts {
   void addCovariate(Column column, IntUnaryOperator ownRow) {
     doubts.add(
         new Doubt(
-            genotyped -> onlyIdentifies(column, genotyped, ownRow),
+            genotyped -> repeatsIds(column, genotyped, ownRow),
             column.file(),
-            "in the rows that have genotypes, column %s holds only ids or row numbers. Remove it, or choose the covariates with --covar-name"
+            "in the rows that have genotypes, column %s only repeats the ids. Remove it, or choose the covariates with --covar-name"
                 .formatted(column.name())));
   }
 
-  /** Whether, in these rows, the column repeats the ids or holds row numbers. */
-  boolean onlyIdentifies(Column column, BitSet rows, IntUnaryOperator ownRow) {
-    return repeatsIds(column, rows, ownRow)
-        || column.numbers(rows.stream().map(ownRow).filter(Doubts::isRow));
-  }
-
-  private boolean repeatsIds(Column column, BitSet rows, IntUnaryOperator ownRow) {
+  /** Whether the column repeats the ids in these rows. */
+  boolean repeatsIds(Column column, BitSet rows, IntUnaryOperator ownRow) {
     boolean agrees = false;
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       int own = ownRow.applyAsInt(row);

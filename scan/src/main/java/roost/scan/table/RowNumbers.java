@@ -1,93 +1,70 @@
 package roost.scan.table;
 
 import java.util.BitSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
- * Finds out whether a column holds the row numbers that R and pandas add. Sorting and filtering
- * leave them in any order and with gaps, but repeat none. Where tables were stacked, they start
- * again.
+ * Judges whether a column may hold the row numbers that R and pandas add. That goes by its heading,
+ * since sorting, filtering and stacking leave them in any pattern.
  */
 final class RowNumbers {
-  private static final Pattern NUMBER = Pattern.compile("\\d{1,8}");
+  /** What such programs call them, with the marks that a merge or a round trip adds. */
+  private static final Pattern HEADING =
+      Pattern.compile(
+          "(i\\.)?(X|(?<series>X|V|Var|Column)1|\\.\\.\\.1|Unnamed[:.][ .]0|_c0|__index_level_0__|rn"
+              + "|(?i:index|level_0|row([ ._]?(names?|id|index|nr|no|num(ber)?))?))"
+              + "(\\.+\\d+|[._](x|y|left|right))*");
 
-  /**
-   * If n values lie within n² over this, measurements would repeat one in 9,999 of 10,000 cases.
-   */
-  private static final int CROWDING = 20;
-
-  /** Fewer may be the rows of a plate, or other codes. */
-  private static final int FEWEST_IF_REPEATED = 20;
-
-  /** Stacked and then sorted, more of them look like a measurement. */
-  private static final int MOST_SHUFFLED_TABLES = 4;
+  private static final Pattern NUMBER = Pattern.compile("(\\d{1,8})(\\.0+)?");
 
   private final int column;
+  private final boolean nameless;
   private final boolean headed;
-
-  /** With a usual heading and before the ids, it needs no more than numbers that never repeat. */
-  private final boolean inUsualPlace;
-
   private final BitSet seen = new BitSet();
-  private boolean possible;
-  private boolean lacksSome;
-  private int numbers;
-  private int last;
-
-  /** How many of the numbers are one more than the last. */
-  private int countingOn;
+  private boolean plain;
 
   RowNumbers(int column, Header header) {
-    this(
-        column,
-        Spelling.mayHeadMergedRowNumbers(header.name(column)),
-        column < header.idColumn() && Spelling.mayHeadRowNumbers(header.name(column)));
+    this.column = column;
+    nameless = Spelling.isNoName(header.name(column));
+    headed = nameless || isUsualHeading(header.name(column), header);
+    plain = headed && column < header.idColumn();
   }
 
-  private RowNumbers(int column, boolean headed, boolean inUsualPlace) {
-    this.column = column;
-    this.headed = headed;
-    this.inUsualPlace = inUsualPlace;
-    possible = headed || inUsualPlace;
+  /** V1 beside V2 is the first of several variables. */
+  private static boolean isUsualHeading(String name, Header header) {
+    Matcher heading = HEADING.matcher(name);
+    if (!heading.matches()) {
+      return false;
+    }
+    String series = heading.group("series");
+    return series == null
+        || header.valueColumns().stream()
+            .map(header::name)
+            .noneMatch(other -> other.equals(series + "2") || other.startsWith(series + "2."));
   }
 
   void add(Block block) {
-    for (int row = 0; row < block.rows() && possible; row++) {
-      add(Spelling.trimmed(block.text(row, column)));
+    for (int row = 0; row < block.rows() && headed && (plain || seen.isEmpty()); row++) {
+      String cell = Spelling.trimmed(block.text(row, column));
+      Matcher whole = NUMBER.matcher(cell);
+      if (whole.matches()) {
+        int number = Integer.parseInt(whole.group(1));
+        plain &= nameless || !seen.get(number);
+        seen.set(number);
+      } else {
+        plain &= Spelling.isMissing(cell);
+      }
     }
   }
 
-  private boolean add(String cell) {
-    if (NUMBER.matcher(cell).matches()) {
-      int number = Integer.parseInt(cell);
-      numbers++;
-      countingOn += number == last + 1 ? 1 : 0;
-      last = number;
-      seen.set(number);
-    } else {
-      lacksSome = true;
-      possible = Spelling.isMissing(cell);
-    }
-    return possible;
+  /** Under such a heading, one whole number is enough. */
+  boolean arePossible() {
+    return !seen.isEmpty();
   }
 
-  /** Whether they would be found if the column had only these cells. */
-  boolean areFoundIn(Stream<String> cells) {
-    RowNumbers among = new RowNumbers(column, headed, inUsualPlace);
-    return among.possible && cells.allMatch(among::add) && among.areFound();
-  }
-
-  boolean areFound() {
-    if (!possible || numbers == 0) {
-      return false;
-    }
-    long distinct = seen.cardinality();
-    boolean usual = inUsualPlace && !lacksSome;
-    if (distinct == numbers) {
-      return usual || distinct * distinct >= (long) CROWDING * seen.length();
-    }
-    return distinct >= FEWEST_IF_REPEATED
-        && (2L * countingOn > numbers || (usual && numbers <= MOST_SHUFFLED_TABLES * distinct));
+  /** Whole numbers before the ids, which repeat only if the column has no name. */
+  boolean areCertain() {
+    return plain && arePossible();
   }
 }

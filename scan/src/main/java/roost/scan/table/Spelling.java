@@ -36,12 +36,6 @@ final class Spelling {
   private static final Pattern ROW_NUMBERS =
       Pattern.compile("X(\\.\\d+)?|(?i:index|level_0|row([ ._]?(names?|id|num(ber)?))?)");
 
-  /** The same after a merge or a round trip, and names that are more often meant otherwise. */
-  private static final Pattern MERGED_ROW_NUMBERS =
-      Pattern.compile(
-          "(|X(\\.\\d)?|[XV]1|Column1|\\.\\.\\.1|Unnamed[:.][ .]0(\\.\\d)*|_c0|__index_level_0__|rn"
-              + "|(?i:index|level_0|row([ ._]?(names?|id|nr|no|num(ber)?))?))([._][xy])*");
-
   private Spelling() {}
 
   /** Also without no-break and zero-width spaces, and the NULs that pad fixed-width exports. */
@@ -81,10 +75,6 @@ final class Spelling {
 
   static boolean mayHeadRowNumbers(String heading) {
     return isNoName(heading) || ROW_NUMBERS.matcher(heading).matches();
-  }
-
-  static boolean mayHeadMergedRowNumbers(String heading) {
-    return MERGED_ROW_NUMBERS.matcher(heading).matches();
   }
 
   /** NaN if the text is no plain number. */

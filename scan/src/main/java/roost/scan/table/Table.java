@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,6 +69,7 @@ public final class Table {
     file = new TableFile(options.path(), files.getFirst());
     Sheet sheet;
     UnaryOperator<Values> byTableRow;
+    IntUnaryOperator covariateRow;
     if (options.paths().size() == 1) {
       sheet =
           Sheet.read(
@@ -79,8 +81,8 @@ public final class Table {
                           choice.choosePhenotypes(file, header).stream())
                       .toList());
       byTableRow = UnaryOperator.identity();
+      covariateRow = IntUnaryOperator.identity();
       doubts = new Doubts(sheet.ids());
-      choice.dropSecondIds();
     } else {
       TableFile second = new TableFile(options.paths().getLast(), files.getLast());
       Sheet covariateSheet =
@@ -91,12 +93,13 @@ public final class Table {
       headers.add(covariateSheet.header());
       int[] rows = join(sheet, covariateSheet);
       byTableRow = values -> reordered(values, rows, store);
+      covariateRow = row -> rows[row];
       doubts = new Doubts(sheet.ids());
       doubts.addIdsOf(covariateSheet);
-      choice.dropSecondIds();
-      if (choice.takesAllCovariates()) {
-        choice.covariates().forEach(column -> doubts.addCovariate(column, row -> rows[row]));
-      }
+    }
+    choice.dropSecondIds();
+    if (choice.takesAllCovariates()) {
+      choice.covariates().forEach(column -> doubts.addCovariate(column, covariateRow));
     }
     doubts.addIdsOf(sheet);
     ids = sheet.ids();
@@ -129,9 +132,9 @@ public final class Table {
 
   private Outcome retry(Phenotype phenotype, BitSet genotyped) {
     Column column = phenotype.column();
-    if (options.allPhenotypes() && doubts.onlyIdentifies(column, genotyped, row -> row)) {
+    if (options.allPhenotypes() && doubts.repeatsIds(column, genotyped, row -> row)) {
       return new Untestable(
-          column.name(), "In the rows that have genotypes, it holds only ids or row numbers.");
+          column.name(), "In the rows that have genotypes, it only repeats the ids.");
     }
     return phenotype.isRecodedAmong(genotyped::get)
         ? tryPhenotype(column, genotyped::get)

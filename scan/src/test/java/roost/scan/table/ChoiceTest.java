@@ -1,14 +1,11 @@
 package roost.scan.table;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,41 +70,64 @@ class ChoiceTest extends TableFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "X,IID,PC\n0.0,11,5\n1.0,12,3\n7.0,15,1\n4.0,19,9\n",
+        "X,IID,PC\n1,11,5\n2,12,3\n3,15,1\n4,19,9\n,Schnitt,4.5\n",
+        ",IID,PC\n0,11,5\n1,12,3\n0,15,1\n1,19,9\n"
+      })
+  void plainRowNumbersBeforeTheIdsAreLeftOut(String table) throws IOException {
+    covariateTable = table;
+    assertThat(covariateNames()).containsExactly("PC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "X,IID\n1,11\n0,12\n1,15\n0,19\n",
-        "X,IID\n1.5,11\n2,12\n3,15\n4,19\n",
+        "X,IID\n10.1,11\n10,12\n3,15\n4,19\n",
+        "X,IID\n4,Anzahl\n1,11\n2,12\n3,15\n4,19\n",
         "IID,X\n11,1\n12,2\n15,3\n19,4\n"
       })
-  void anyOtherColumnNamedXIsACovariate(String table) throws IOException {
+  void anyOtherColumnNamedXIsACovariateOnlyByName(String table) throws IOException {
     covariateTable = table;
+    assertFails("/covar.tsv", "column X", "row numbers", "--covar-name");
+    covariates = List.of("X");
     assertThat(covariateNames()).containsExactly("X");
   }
 
   /** R's merge moves the ids to the front, and marks the names that both tables have. */
   @ParameterizedTest
-  @ValueSource(strings = {"X", "X.x", "X.1.y", "index_x", "Unnamed..0", "...1.x", "V1", "row_nr"})
-  void rowNumbersAreKnownAfterTheIdsToo(String heading) throws IOException {
-    text("IID,Y\n" + lines(row -> row + "," + row % 7));
-    covariateTable =
-        "IID,%s,PC\n".formatted(heading)
-            + lines(row -> row + "," + (row == 9 ? "NA" : 200 - 2 * row) + "," + row % 5);
-    assertThat(covariateNames()).containsExactly("PC");
-    covariateTable = "IID,%s\n".formatted(heading) + lines(row -> row + "," + 1000 * row);
-    assertThat(covariateNames()).containsExactly(heading);
+  @ValueSource(
+      strings = {
+        "X.x",
+        "X.1.y",
+        "X.x.1",
+        "i.X",
+        "index_x",
+        "Unnamed..0",
+        "Unnamed: 0_x",
+        "...1.x",
+        "V1",
+        "V1.x",
+        "row_nr"
+      })
+  void rowNumbersAreKnownByTheirHeadingInAnyPattern(String heading) throws IOException {
+    covariateTable = "IID,%s,PC\n11,700,5\n12,3.1,3\n15,700,1\n19,-1,9\n".formatted(heading);
+    assertFails("column " + heading, "row numbers");
+    categorical = List.of(heading);
+    assertThat(covariateNames()).containsExactly(heading, "PC");
   }
 
   @Test
-  void rowNumbersMayStartAgainWhereTablesWereJoined() throws IOException {
-    text("IID,Y\n" + lines(row -> row + "," + row % 7));
-    covariateTable = "IID,X,PC\n" + lines(row -> row + "," + row % 22 + "," + row % 5);
-    assertThat(covariateNames()).containsExactly("PC");
-    covariateTable = "X,IID,PC\n" + lines(row -> 37 * row % 60 + "," + row + "," + row % 5);
-    assertThat(covariateNames()).containsExactly("PC");
-    covariateTable = "row,IID\n" + lines(row -> row % 8 + "," + row);
-    assertThat(covariateNames()).containsExactly("row");
+  void aColumnWithoutAWholeNumberIsACovariate() throws IOException {
+    covariateTable = "X,IID,V1\n1.5,11,F\n-0.2,12,M\n3.25,15,F\n4.1,19,M\n";
+    assertThat(covariateNames()).containsExactly("X", "V1");
   }
 
-  private static String lines(IntFunction<String> line) {
-    return IntStream.range(0, 100).mapToObj(line).collect(joining("\n", "", "\n"));
+  @ParameterizedTest
+  @ValueSource(strings = {"V1,V2", "X1,X2", "V1.x,V2", "Column1,Column2"})
+  void theFirstOfNumberedColumnsIsACovariate(String headings) throws IOException {
+    covariateTable = "IID,%s\n11,1,5\n12,2,3\n15,3,1\n19,4,9\n".formatted(headings);
+    assertThat(covariateNames()).containsExactly(headings.split(","));
   }
 
   @Test
@@ -156,20 +176,14 @@ class ChoiceTest extends TableFixture {
     assertFails("/covar.tsv, line 3", "Name every column");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "IID,X,PC\nSchnitt,14.25,4.5\n19,19,9\n11,11,5\n12,NA,3\n15,15,1\n",
-        "X,IID,PC\n1,11,5\n2,12,3\n3,15,1\n4,19,9\n,Schnitt,4.5\n",
-        "X,IID,PC\n4,Anzahl,4\n1,11,5\n2,12,3\n3,15,1\n4,19,9\n"
-      })
-  void aSummaryRowMakesNoCovariateOfIdsOrRowNumbers(String text) throws IOException {
-    covariateTable = text;
+  @Test
+  void aSummaryRowMakesNoCovariateOfIds() throws IOException {
+    covariateTable = "IID,eid,PC\nSchnitt,14.25,4.5\n19,19,9\n11,11,5\n12,NA,3\n15,15,1\n";
     Table table = read();
     BitSet all = new BitSet();
     all.set(0, table.rows());
-    assertThatThrownBy(() -> table.among(all)).hasMessageContainingAll("covar.tsv", "column X");
-    covariates = List.of("X");
+    assertThatThrownBy(() -> table.among(all)).hasMessageContainingAll("covar.tsv", "column eid");
+    covariates = List.of("eid");
     assertThat(read().among(all).phenotypes()).isNotEmpty();
   }
 

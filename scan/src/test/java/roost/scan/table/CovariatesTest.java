@@ -93,8 +93,9 @@ class CovariatesTest extends TableFixture {
 
   @Test
   void takesCovariatesFromASecondTableByTheirIds() throws IOException {
-    columns("Y 1 5 4 7 3", "X 9 9 9 9 9");
-    covariateTable = "FID,IID,X,Z\nf,D,4,1\nf,Q,0,0\nf,A,1,1\nf,E,8,0\nf,B,2,0\n";
+    covariates = List.of("C");
+    columns("Y 1 5 4 7 3", "C 9 9 9 9 9");
+    covariateTable = "FID,IID,C,Z\nf,D,4,1\nf,Q,0,0\nf,A,1,1\nf,E,8,0\nf,B,2,0\n";
     Table table = read();
     assertThat(table.covariates().column(0)).isEqualTo(new double[] {1, 2, NA, 4, 8});
     assertThat(table.phenotypes().getFirst().usable().stream()).containsExactly(0, 1, 3, 4);
@@ -104,9 +105,9 @@ class CovariatesTest extends TableFixture {
         .containsEntry("Rows in the covariate table only, left out", 1L);
     covariates = List.of();
     assertThat(read().covariates().columns()).isEqualTo(2);
-    covariateTable = "IID,X\nA,1\nB,inf\n";
+    covariateTable = "IID,C\nA,1\nB,inf\n";
     assertFails("/covar.tsv, line 3");
-    covariateTable = "IID,X\na,1\n";
+    covariateTable = "IID,C\na,1\n";
     assertFails("/covar.tsv", "'a'", "'A'");
   }
 }
