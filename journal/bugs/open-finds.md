@@ -4,10 +4,7 @@ Found by the independent model testers named here. None has a fix or a test yet.
 
 | Find | Tester | Cause |
 |---|---|---|
-| Row numbers are fitted from a table that is both `--pheno` and `--covar` | `runners7` | `Table` calls `doubts.addCovariate` only for two files, and `RowNumbers.NUMBER` takes no `.0` |
-| `batch.tar.gz.enc` and zlib of levels 2 to 5 are skipped | `runners7` | Encryption is known only after a VCF's suffix, and `Compression.OTHERS` lacks `785e` |
 | Empty files outlive their job in `/dev/shm` | `runners7` | `RunnerProcess.usesSharedMemory` counts only bytes |
 | 40 small jobs start 342 JVMs, and take 93 s for 9 | `runners7` | Since `9592e7a2` a runner serves one job. `26b0d3e3` bounds early starts, but this was not measured after it |
-| `CA CG,<NON_REF>` beside another batch's SNP is refused | `runners7` | Since `36f11a5b`: the SNP's short form moves, and `Locus.onlyReference` sees only `<NON_REF>` |
 | Hung disks make the leader run out of open files | `core7` | Since `49579d9b`: calls to witnesses are unbounded, and last 20 s if the worker answers pings. Each worker needs one shared call |
 | A slow start passes for lost changes | `core7` | Since `49579d9b`: `Copies.isKnownToLack` counts a holder that has not reported yet |

@@ -42,7 +42,7 @@ record Compression(String name, Pattern signature, DecodedStream.Decoder decoder
           of("LZ4", "04224d18", FramedLZ4CompressorInputStream::new),
           of("Snappy", "ff060000734e61507059", FramedSnappyCompressorInputStream::new),
           of("LZMA", "5d0000..0.ffffffffff", in -> new LZMAInputStream(in, XZ_MEMORY_KIB)),
-          of("zlib", "78(01|9c|da)", InflaterInputStream::new));
+          of("zlib", "78(01|5e|9c|da)", InflaterInputStream::new));
 
   private static Compression of(String name, String signature, DecodedStream.Decoder decoder) {
     return new Compression(name, Pattern.compile(signature), decoder);

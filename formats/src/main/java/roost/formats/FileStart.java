@@ -13,6 +13,11 @@ public final class FileStart {
 
   private static final int MOST_LAYERS = 4;
 
+  /** Two random bytes are equal once in 256 pairs; those of text or numbers, in under 100. */
+  private static final int FEWEST_PAIRS_PER_EQUAL = 128;
+
+  private static final int FEWEST_BYTES_TO_JUDGE = 128;
+
   private byte[] bytes;
   private boolean cut;
   private boolean sealed;
@@ -50,7 +55,10 @@ public final class FileStart {
           decoded.size() == 0
               && (DecodedStream.needsTooMuchMemory(e) || (cut && stored.available() == 0));
     }
-    bytes = decoded.toByteArray();
+    // Encrypted bytes may start like a signature by chance.
+    if (decoded.size() > 0 || !looksRandom()) {
+      bytes = decoded.toByteArray();
+    }
     cut |= bytes.length >= BYTES;
   }
 
@@ -61,6 +69,17 @@ public final class FileStart {
   /** Whether more may follow those bytes. */
   public boolean isCut() {
     return cut;
+  }
+
+  /** As they do after any encryption, and after compression that was not undone. */
+  public boolean looksRandom() {
+    int[] seen = new int[256];
+    long equalPairs = 0;
+    for (byte next : bytes) {
+      equalPairs += seen[next & 0xFF]++;
+    }
+    long pairs = (long) bytes.length * (bytes.length - 1) / 2;
+    return bytes.length >= FEWEST_BYTES_TO_JUDGE && equalPairs * FEWEST_PAIRS_PER_EQUAL < pairs;
   }
 
   /** Whether it is packed in a way that hides both what it holds and its members' names. */

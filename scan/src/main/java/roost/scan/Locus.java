@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,6 +37,9 @@ final class Locus {
     }
   }
 
+  /** A file's record of a gVCF's "any other allele". */
+  record AnyOther(FileId file, int list, Alleles alleles) {}
+
   private final SampleLists lists;
   private final NavigableMap<Alleles, List<Listing>> variants = new TreeMap<>();
 
@@ -45,6 +49,10 @@ final class Locus {
   /** The origins of the variants that were written here, and lie further on. */
   private final Set<Long> traces = new HashSet<>();
 
+  /** The batches that wrote such a variant, also if it failed its FILTER. */
+  private final Set<Long> batchesWithTraces = new HashSet<>();
+
+  private final Set<AnyOther> failedAnyOthers = new LinkedHashSet<>();
   private final FailedRecords failed = new FailedRecords();
   private final ByteWriter stored = new ByteWriter();
   private final ByteReader in = new ByteReader();
@@ -66,6 +74,8 @@ final class Locus {
     latest = List.of();
     echoes.clear();
     traces.clear();
+    batchesWithTraces.clear();
+    failedAnyOthers.clear();
     failed.clear();
   }
 
@@ -73,11 +83,18 @@ final class Locus {
     long trace = RecordValue.decodeTrace(value, in);
     if (trace != Origin.NONE) {
       traces.add(trace);
+    }
+    if (trace != Origin.NONE || RecordValue.isFailedTrace(value, in)) {
+      batchesWithTraces.add(lists.batch(lists.numberOf(headerDigest)));
       return;
     }
     RecordValue.Failed withheld = RecordValue.decodeFailed(value, in);
     if (withheld != null) {
-      failed.add(withheld, lists.batch(lists.numberOf(headerDigest)));
+      int list = lists.numberOf(headerDigest);
+      failed.add(withheld, lists.batch(list));
+      if (withheld.alleles().isAnyOther()) {
+        failedAnyOthers.add(new AnyOther(file, list, withheld.alleles()));
+      }
       return;
     }
     RecordValue.Layout layout;
@@ -152,21 +169,23 @@ final class Locus {
   }
 
   /**
-   * The joined records whose batch has only a gVCF's "any other allele" here. They say that their
-   * samples have REF, and count for no variant.
+   * The records, failed or not, whose batch has only a gVCF's "any other allele" here. They say
+   * that their samples have REF, and count for no variant. Call it after {@link #join}.
    */
-  List<Listing> onlyReference() {
-    if (variants.size() < 2 || variants.keySet().stream().noneMatch(Alleles::isAnyOther)) {
+  List<AnyOther> onlyReference() {
+    if (failedAnyOthers.isEmpty()
+        && (variants.size() < 2 || variants.keySet().stream().noneMatch(Alleles::isAnyOther))) {
       return List.of();
     }
     Set<Long> listing = failed.batchesListingAny();
-    List<Listing> references = new ArrayList<>();
+    listing.addAll(batchesWithTraces);
+    List<AnyOther> references = new ArrayList<>(failedAnyOthers);
     for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
       for (Listing record : variant.getValue()) {
         if (!variant.getKey().isAnyOther()) {
           listing.add(lists.batch(record.list()));
         } else if (record.layout().alleles().isAnyOther()) {
-          references.add(record);
+          references.add(new AnyOther(record.file(), record.list(), record.layout().alleles()));
         }
       }
     }

@@ -79,6 +79,9 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
       public void failed(VcfHeader header, Variant variant) throws IOException {
         out.label(header.digest());
         out.emit(keyAt(variant, 0), value.encodeFailed(variant));
+        if (variant.moved() > 0) {
+          out.emit(keyAt(variant, -variant.moved()), value.encodeFailedTrace());
+        }
       }
     };
   }
@@ -119,7 +122,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   public void skipped(String path, Emitter<Bytes, Bytes> out) throws IOException {
     Optional<String> unread = files.whyLost(path);
     if (unread.isEmpty() && files.mayHideGenotypes(path)) {
-      unread = HiddenGenotypes.whyLost(context.inputFile(context.source()));
+      unread = HiddenGenotypes.whyLost(path, context.inputFile(context.source()));
       context.progress();
     }
     if (unread.isPresent()) {

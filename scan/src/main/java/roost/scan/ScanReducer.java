@@ -131,18 +131,18 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
 
   /** A gVCF with a record for each base has no block to be known by. */
   private void noteGvcfs(Bytes key, Set<Alleles> variants) {
-    for (Listing listing : locus.onlyReference()) {
-      if (classes.of(listing.list()).length > 0) {
+    for (Locus.AnyOther reference : locus.onlyReference()) {
+      if (classes.of(reference.list()).length > 0) {
         variants.stream()
             .filter(alleles -> Variant.isBases(Names.bytes(alleles.alt())))
             .findFirst()
             .ifPresent(
                 alleles ->
                     conflicts.addGvcf(
-                        listing.file(),
+                        reference.file(),
                         () ->
                             "Variant %s has only %s"
-                                .formatted(shown(key, alleles), listing.layout().alleles())));
+                                .formatted(shown(key, alleles), reference.alleles())));
       }
     }
   }

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -72,6 +76,49 @@ class SkippedFilesTest extends ScanFixture {
     assertRefusedUnlessExcluded("batch2.bin", Arrays.copyOf(HexFormat.of().parseHex(start), 100));
   }
 
+  /** OpenSSL, OpenPGP, no signature, and that of zlib by chance. */
+  @ParameterizedTest
+  @ValueSource(strings = {"53616c7465645f5f", "8c0d0409", "", "789c07"})
+  void whatLooksEncryptedIsNotSkipped(String start) throws IOException {
+    assertRefusedUnlessExcluded("batch2.tar.gz.enc", noiseAfter(start));
+    assertRefusedUnlessExcluded("batch2", gzip(noiseAfter(start)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"-----BEGIN PGP MESSAGE-----", "-----BEGIN AGE ENCRYPTED FILE-----", "U2FsdGVkX1"})
+  void norIsWhatWasEncryptedToText(String start) throws IOException {
+    assertRefusedUnlessExcluded("batch2.asc", (start + "\nAAAA\n").getBytes(UTF_8));
+  }
+
+  @Test
+  void picturesDocumentsAndSignaturesAreOnlyCounted() throws IOException {
+    files.put("qc.png", noiseAfter("89504e47"));
+    files.put("qc.jpg", noiseAfter("ffd8ff"));
+    files.put("qc.pdf.gz", gzip(noiseAfter("25504446")));
+    files.put("SHA256SUMS.gpg", noiseAfter("8902"));
+    files.put("a.vcf.sig", noiseAfter("8902"));
+    files.put("qc.xlsx", zip("xl/workbook.xml", noiseAfter("")));
+    assertThat(counted("Files skipped")).isEqualTo(6);
+  }
+
+  private static byte[] noiseAfter(String start) {
+    byte[] bytes = new byte[4000];
+    new Random(1).nextBytes(bytes);
+    return ByteBuffer.wrap(bytes).put(HexFormat.of().parseHex(start)).array();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 6, 9})
+  void aVcfIsKnownInZlibOfAnyLevel(int level) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(level);
+        OutputStream out = new DeflaterOutputStream(file, deflater)) {
+      out.write(BATCH);
+    }
+    assertRefusedUnlessExcluded("batch2.zz", file.toByteArray());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
   void aVcfIsKnownInUtf16(String charset) throws IOException {
@@ -89,7 +136,8 @@ class SkippedFilesTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"chr_1.zip", "site/all.tar", "all.tar.gz", "all.7z"})
+  @ValueSource(
+      strings = {"chr_1.zip", "site/all.tar", "all.tar.gz", "all.7z", "all.tar.gz.enc", "all.gpg"})
   void anArchiveInAnArchiveMayHoldAnything(String member) throws IOException {
     assertRefusedUnlessExcluded("batch2.zip", zip(member));
   }
@@ -172,10 +220,14 @@ class SkippedFilesTest extends ScanFixture {
   }
 
   private static byte[] zip(String member) throws IOException {
+    return zip(member, BATCH);
+  }
+
+  private static byte[] zip(String member, byte[] content) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     try (ZipOutputStream out = new ZipOutputStream(file)) {
       out.putNextEntry(new ZipEntry(member));
-      out.write(BATCH);
+      out.write(content);
     }
     return file.toByteArray();
   }

@@ -363,6 +363,30 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @Test
+  void aGvcfIsRefusedThoughItsReferenceRecordsFail() {
+    flags += " --pass-only";
+    batchA("1 2 . A G,<*> . . ." + A_CALLS);
+    batchB("1 2 . A <*> . RefCall ." + REFERENCE);
+    assertFails("joint-call", "1:2 A>G", "/in/b.vcf");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PASS, 3", "Low, 1"})
+  void aPaddedVariantBesideAnyOtherAlleleIsNoGvcf(String filter, int rows) throws IOException {
+    flags += " --pass-only";
+    batchA("1 1 . CA CG,<NON_REF> . " + filter + " . GT 0/0 0/1 0/2");
+    batchB("1 1 . C T . . ." + B_CALLS);
+    assertThat(rows()).hasSize(rows);
+  }
+
+  @Test
+  void anotherBatchsPaddedVariantHidesNoGvcf() {
+    batchA("1 1 . CA CG,TA . . ." + A_CALLS);
+    batchB("1 1 . C <*> . . ." + REFERENCE);
+    assertFails("joint-call", "1:1 C>T", "/in/b.vcf");
+  }
+
+  @Test
   void anyOtherAlleleBesideABatchsOwnIsOnlyAName() throws IOException {
     flags += " --pass-only";
     batchA("1 1 . A G . . ." + A_CALLS, "1 2 . A G . . ." + A_CALLS);

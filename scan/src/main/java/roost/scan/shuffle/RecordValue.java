@@ -26,7 +26,8 @@ import roost.scan.vcf.Variant;
  * </ol>
  *
  * <p>A variant that shortening has moved also leaves a trace where it was written: a byte and its
- * origin. Of a record that failed its FILTER there is only a byte and the alleles, spelled out.
+ * origin. Of a record that failed its FILTER there is only a byte and the alleles, spelled out, and
+ * its trace is only a byte.
  */
 public final class RecordValue {
   private static final String BASES = "ACGT";
@@ -46,6 +47,7 @@ public final class RecordValue {
   private static final int TRACE = SPELLED_OUT | 1;
 
   private static final int FAILED = SPELLED_OUT | 2;
+  private static final int FAILED_TRACE = SPELLED_OUT | 3;
 
   /** By two bits for each of REF and ALT. An ALT that repeats REF stands for a dot. */
   private static final Alleles[] SINGLE_BASES = new Alleles[SPELLED_OUT];
@@ -97,6 +99,10 @@ public final class RecordValue {
     out.clear().put(FAILED | (variant.isProvisional() ? PROVISIONAL : 0));
     spellOut(variant.ref(), variant);
     return out.view();
+  }
+
+  public Bytes encodeFailedTrace() {
+    return out.clear().put(FAILED_TRACE).view();
   }
 
   private Bytes encode(
@@ -154,6 +160,10 @@ public final class RecordValue {
   /** The origin that a trace holds, or {@link Origin#NONE} if the value is a record. */
   public static long decodeTrace(Bytes value, ByteReader in) {
     return in.open(value).get() == TRACE ? in.getLong() : Origin.NONE;
+  }
+
+  public static boolean isFailedTrace(Bytes value, ByteReader in) {
+    return in.open(value).get() == FAILED_TRACE;
   }
 
   /** Null if the value is something else. */

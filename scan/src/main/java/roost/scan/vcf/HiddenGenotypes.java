@@ -30,12 +30,25 @@ public final class HiddenGenotypes {
       Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen)(?!.*\\.(log|md5)$)");
 
   private static final Pattern ARCHIVE =
-      Pattern.compile("(?i)\\.(zip|7z|rar|tgz|tbz2?|txz|tar(\\.(gz|bz2|xz|zst|lz4?))?)$");
+      Pattern.compile(
+          "(?i)\\.(zip|7z|rar|tgz|tbz2?|txz|tar(\\.(gz|bz2|xz|zst|lz4?))?|"
+              + VcfFiles.ENCRYPTED
+              + ")$");
+
+  /** OpenPGP's and age's armour, and OpenSSL's Base64. */
+  private static final Pattern ENCRYPTED_TEXT =
+      Pattern.compile("-----BEGIN (PGP MESSAGE|AGE ENCRYPTED FILE)-----|U2FsdGVkX1");
+
+  /** Pictures, documents, signatures and other data whose bytes look random by nature. */
+  private static final Pattern DENSE =
+      Pattern.compile(
+          "(?i)\\.(png|jpe?g|gif|webp|heic|tiff?|mp4|mov|woff2?|pdf|doc|xls|ppt|sig|cram|2bit|bw|bigwig|bb|bigbed"
+              + "|parquet|feather|arrow|orc|h5|hdf5|mat|npy|fst|qs2?)(\\.(gz|bz2|xz|zst))?$");
 
   private HiddenGenotypes() {}
 
   /** What is wrong, if skipping the file would lose genotypes. */
-  public static Optional<String> whyLost(Split file) throws IOException {
+  public static Optional<String> whyLost(String path, Split file) throws IOException {
     FileStart seen = FileStart.of(file);
     if (seen.isSealed()) {
       return Optional.of(
@@ -53,6 +66,11 @@ public final class HiddenGenotypes {
           "it holds BCF, which is not read, and would be lost; convert it to .vcf.gz");
     }
     List<String> members = ArchiveMembers.of(bytes);
+    if (ENCRYPTED_TEXT.matcher(start).lookingAt()
+        || (members.isEmpty() && seen.looksRandom() && !DENSE.matcher(path).find())) {
+      return Optional.of(
+          "it seems to be encrypted, or compressed in an unknown way, and any genotypes in it would be lost; decrypt or unpack it");
+    }
     if (members.stream().anyMatch(MEMBER.asPredicate())) {
       return Optional.of(
           "it is an archive that names genotype files, which would be lost; unpack it");

@@ -16,10 +16,14 @@ public final class VcfFiles implements InputFormat<Split> {
   public static final String SHARDS_ARE_LOST =
       "its folder is named like a VCF file and holds shards, which are not read, and would be lost; join them into one .vcf.gz";
 
+  static final String ENCRYPTED = "gpg|pgp|c4gh|cip|age|aes|enc";
+
   private static final List<String> READ = List.of(".vcf", ".vcf.gz", ".vcf.bgz");
   private static final String GENOTYPES =
       "\\.(bcf|bgen|pgen|vcf)(\\.(gz|bgz|gzip|bgzf|bgzip|zst|zstd|bz2|xz|lz4|lzma|zip|7z|br|z|deflate|snappy|tar|tgz|tbz2|txz|rar"
-          + "|bz|bzip2|lz|lzip|lzo|sz|zz|zlib|brotli|genozip|gpg|pgp|c4gh|cip|age|aes|enc))*";
+          + "|bz|bzip2|lz|lzip|lzo|sz|zz|zlib|brotli|genozip|"
+          + ENCRYPTED
+          + "))*";
 
   private static final Pattern GENOTYPE_FILE = Pattern.compile("(?i)" + GENOTYPES + "$");
 
@@ -32,7 +36,8 @@ public final class VcfFiles implements InputFormat<Split> {
           "(?i)(part|shard|chunk)[-_.]?([mr]-)?(\\d.*|[a-z]{2,3})|[^.]*\\d[^.]*|[^.]*(\\.\\d+)?\\.(gz|bgz|bgzf|zst|bz2|xz)");
 
   private static final Pattern INDEX_OR_SUM =
-      Pattern.compile("(?i)\\.(tbi|csi|gzi|idx|crc|md5|sha\\d+)$|^(md5|sha\\d+)sums?$");
+      Pattern.compile(
+          "(?i)\\.(tbi|csi|gzi|idx|crc|md5|sha\\d+)$|^(md5|sha\\d+)sums?(\\.(gpg|sig|asc))*$");
 
   /** What an editor or a copy leaves beside a file, and PLINK's list of sites. */
   private static final Pattern LEFTOVER =

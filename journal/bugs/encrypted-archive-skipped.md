@@ -1,0 +1,14 @@
+# An encrypted archive was skipped
+
+Found by an independent model tester (`runners7`), after the fix for [other wrappings](wrapped-vcf-skipped.md).
+
+**How it showed.** `batch2.tar.gz.enc`, or a VCF in zlib of level 4, was only counted as skipped. OBS_CT was 40 of 80.
+
+**Cause.** Bytes that matched no listed signature were taken for harmless, and encryption was known only by a suffix after `.vcf`. The list lacked zlib's `785e`.
+
+**Fix.** The burden is turned round. Bytes that still look random after decompression are an error, whatever made them, unless the file is named as a kind that is dense by nature.
+Encrypted text is known by its first line, and an archive may name no encrypted file. The list has `785e`.
+
+**Test.** `SkippedFilesTest.whatLooksEncryptedIsNotSkipped` and the three after it.
+
+**Cost.** A compressed side file of an unusual kind needs `--exclude`. A file of under 128 bytes is not judged, and an archive is still judged by the names in its first MiB.
