@@ -13,7 +13,7 @@ is written to the marker file and ends the whole process group, so no subshell o
 
 **Attempts that failed.** Signalling the supervisor lost the command's status now and then, since bash's interrupted `wait` gave 255. Appending
 `exit` to the command's text changed the meaning of an open here-document, and `eval` hid the last pipeline's statuses, so the command has a shell of its own. Bash keeps no statuses for the early stages of `a | b &`: `jobs -l` has
-forgotten them under `bash -c`. That case is open.
+forgotten them under `bash -c`.
 
 **What the fix broke.** Another model tester (`answers2`) showed that a failed stage went unnoticed at the end of a function, an `eval` or a piped loop, where
 `pipefail` had caught it, and that `functrace` fired a function's own `RETURN` trap early. A `RETURN` and a `CHLD` trap now cover the first, and a command's own
@@ -23,14 +23,13 @@ So it is now set only in subshells and at an `eval`, until that shell's next `wa
 **A fix that was undone.** Aliases put loops and `if`s in braces, where bash runs the exit trap. That closed the piped loops, but a fourth tester (`limits4`) showed that it also brought to life the aliases
 of a sourced file: `mv -i` ate the task's input, and the job succeeded. Changing a command is worse than missing its failure.
 
-**Still open,** with what was tried:
+**What traps can't see:**
 
 - `a | b &`. Run as a script, bash keeps the stages' statuses for `jobs -l`, but `wait` drops them before a `CHLD` trap sees them, and finished jobs then stay in `jobs | wc -l`, which changes commands that count them.
 - The end of an `eval` or of a piped loop, `if` or `case`, beside a `$(...)`, or straight after `wait`, when bash calls the `CHLD` trap too early. A function in `eval`'s place breaks `eval set --` and `eval local`.
 - Functions and subshells after a `RETURN` trap, and a subshell that is only a pipeline of compound commands: no trap runs in them.
-- A last stage inside a function, loop or group whose own status is tested (`clients3`: `stream-last-stage-unnoticed`). Bash turns `ERR` off there, as it did for the release, and no other trap can tell a tested status from an untested one.
+- A last stage inside a function, loop or group whose own status is tested (`clients3`: `stream-last-stage-unnoticed`). Bash turns `ERR` off there, and no other trap can tell a tested status from an untested one.
 
-Rewriting the command with a parser of bash would cover the first three, except inside `eval`. It was not tried.
 A background process that only sleeps is killed, as the manual has always said: it can't be told from a daemon, and `jobs/background-process-hangs` demands that one doesn't hold the task up.
 
 **Tests.** `StreamJobTest.aCommandDoesWhatItDoesInPlainBash` and `aFailedStageFailsTheAttemptWhereverItStands`.
@@ -46,4 +45,19 @@ An independent model tester (`stream7`) then found that it changed sound command
 - `{(a) | b;}` became a syntax error, a tested loop's last pipeline failed the attempt, and `sh -c "$(declare -f g); g"` ran nothing.
 - `${v:-<(a | b)}` and a function's own here-document got no check.
 
-With or without it, a failed last stage in `paste <(a | b) f && c` is excused. The parser is worth another try with these mended.
+With or without it, a failed last stage in `paste <(a | b) f && c` is excused.
+
+**The second try** keeps the traps, and uses the parser only to find what they can't see. All other commands run byte for byte as written.
+The check is one POSIX subshell after the pipeline. A background stage's parent only waits: it hands on no signal, so a command with `kill` gets no parents,
+which removes the hang and the missed `kill` along with their code. In doubt a status counts as tested.
+
+- A `case` as the check would have kept `PIPESTATUS` and saved a process. But bash runs its own print of a substitution, which drops a pattern's opening parenthesis and so broke `$(( $(a | b) ))`, and `jobs | wc -l` counted its lines.
+- Under load, 2 of 900 failures were missed because a parent crashed: bash 5.2 does so if a child ends just as the `CHLD` trap is removed. The traps alone had that fault too:
+  2 of 100 runs of 40 times `( : & wait; echo a )` succeeded with a line missing, and none of 100 afterwards. A command with `wait` now gets that trap only if it has `eval`, `source` or `alias`.
+
+Of 1,500 generated failures the traps alone missed 336, and with the checks 7, in forms that the manual lists. None of 1,500 sound commands differed from plain bash.
+Smaller runs on bash 4.4 and 5.1 showed no new fault. A background stage sees another `BASH_SUBSHELL`, `SHLVL` and parent.
+The tests are `PlainBashTest`, `WatchedCommandTest` and more cases in `StreamJobTest`. A check costs one process, and so does each background stage.
+
+**Still open:** the places without a check that `docs/jobs.md` lists, a last stage whose status is tested only on some calls, and the crash beside `eval`.
+The crash has no expected failure, since it shows only by chance. Without the trap, `eval "$c" & wait` would miss every failed early stage.

@@ -9,12 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.stream.bash.WatchedCommand;
 
 /** Where one of a task's commands runs: its working folder and environment. */
 final class Shell {
@@ -27,6 +29,7 @@ final class Shell {
   private final Path folder;
   private final Path marker;
   private final Set<String> olderProcesses = ProcessFamily.processIds();
+  private final Map<String, String> watched = new HashMap<>();
 
   /** The role is "mapper", "combiner" or "reducer". */
   Shell(StreamSpec spec, TaskContext context, String role) throws IOException {
@@ -54,7 +57,8 @@ final class Shell {
   ProcessBuilder prepare(String command, List<String> args, @Nullable String inputPath) {
     List<String> line =
         new ArrayList<>(List.of("setsid", "setpriv", "--pdeathsig", "TERM", "bash", "-c"));
-    line.addAll(List.of(SUPERVISOR, role, command, marker.toString(), WATCH));
+    String text = importsCode() ? command : watched.computeIfAbsent(command, WatchedCommand::of);
+    line.addAll(List.of(SUPERVISOR, role, text, marker.toString(), WATCH));
     line.addAll(args);
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());
     boolean isMap = !role.equals("reducer");
@@ -72,6 +76,12 @@ final class Shell {
     }
     environment.putAll(spec.variables());
     return process;
+  }
+
+  /** Such code may give the command's text another meaning, as by aliases. */
+  private boolean importsCode() {
+    return spec.variables().keySet().stream()
+        .anyMatch(name -> name.equals("BASH_ENV") || name.startsWith("BASH_FUNC_"));
   }
 
   /**

@@ -62,5 +62,7 @@ done
 if kill -KILL -- "-$roost_group" 2>/dev/null && ((status == 0)); then
   echo "roost: killed the processes that the command left running" >&2
 fi
-read -r failed_stage <"$ROOST_COMMAND_MARKER"
+if read -r failed_stage <"$ROOST_COMMAND_MARKER"; then
+  echo "roost: a stage of a pipeline exited with status $failed_stage" >&2
+fi
 exit "${failed_stage:-$status}"

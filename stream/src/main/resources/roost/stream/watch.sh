@@ -1,14 +1,20 @@
 # Runs in the command's own shell, before it. pipefail would change the command's course after
 # `... | head`, so these traps only watch, until a stage of a pipeline has failed.
 roost_fail() {
-  echo "roost: a stage of a pipeline exited with status $1" >&2
   # Not by exiting, since a subshell's status may be ignored.
   echo "$1" >>"$ROOST_COMMAND_MARKER"
   kill -KILL 0
 }
 
-# Both checks take a pipeline's statuses, then the value that $_ must keep. 141 means that a later
-# stage stopped reading.
+# Takes statuses, then one more value. 141 means that a later stage stopped reading.
+roost_check_all_but_one() {
+  while (($# > 1)); do
+    (($1 == 0 || $1 == 141)) || roost_fail "$1"
+    shift
+  done
+}
+
+# Both checks take a pipeline's statuses, then the value that $_ must keep.
 roost_check_early_stages() {
   # An exit trap puts a command, and so this check, after a shell's last pipeline.
   if [[ $roost_shell == unsure$BASHPID ]]; then
@@ -22,6 +28,8 @@ roost_check_early_stages() {
   if [[ $roost_substitutes || " $BASH_COMMAND " == *\ wait\ * ]]; then
     [[ $roost_hears_children != "$BASHPID" ]] || trap - CHLD
     roost_hears_children=
+  elif [[ $roost_shuns_children || $BASH_COMMAND == *0\<\&0* || $BASH_COMMAND == *roost_await* ]]; then
+    : # Bash crashes if a child ends just as the trap is removed. The two patterns show a stage's parent.
   elif [[ ($BASHPID != "$$" && ${roost_shell#unsure} != "$BASHPID") || " $BASH_COMMAND" == *\ eval\ * ]]; then
     trap "$roost_check" CHLD
     roost_hears_children=$BASHPID
@@ -33,10 +41,7 @@ roost_check_early_stages() {
   fi
   roost_shell=$BASHPID
   [[ $BASH_COMMAND != trap\ * ]] || roost_shell=unsure$BASHPID
-  while (($# > 2)); do
-    (($1 == 0 || $1 == 141)) || roost_fail "$1"
-    shift
-  done
+  (($# < 3)) || roost_check_all_but_one "${@:1:$#-1}"
 }
 
 # Bash calls it only for a status that the command doesn't test itself.
@@ -44,13 +49,39 @@ roost_check_last_stage() {
   (($# > 3)) || return 0
   # These two leave PIPESTATUS as an earlier pipeline set it: $1 is that of the command before.
   [[ ($BASH_COMMAND != '[['* && $BASH_COMMAND != '(('*) || $1 != "${*:2:$#-2}" ]] || return 0
-  set -- "${@: -2:1}"
-  (($1 == 0 || $1 == 141)) || roost_fail "$1"
+  roost_check_all_but_one "${@:2}"
+}
+
+# The next two are called by the text that Reporters adds, in a shell that they end.
+# This takes the status to end with, the highest that the last stage may have, and all the stages'.
+roost_judge() {
+  roost_check_all_but_one "${@:3}"
+  ((${@: -1} <= $2)) || roost_check_all_but_one "${@: -1}" ''
+  builtin exit "$1"
+}
+
+# Takes the process of a background pipeline's stage, and the highest status that it may have.
+roost_await() {
+  builtin trap - ERR DEBUG RETURN EXIT
+  builtin set +efx
+  # A pipe must end when the stage closes it.
+  for roost_file in /proc/self/fd/*; do
+    roost_file=${roost_file##*/}
+    ((roost_file == 200)) || exec {roost_file}>&-
+  done
+  builtin wait "$1"
+  roost_judge "$?" "$2" "$?"
 }
 
 roost_check='roost_check_early_stages "${PIPESTATUS[@]}" "$_"'
-roost_shell='' roost_substitutes='' roost_hears_children='' roost_statuses='' roost_earlier=''
+roost_judge=roost_judge roost_await=roost_await
+roost_shell='' roost_substitutes='' roost_shuns_children='' roost_hears_children='' roost_statuses='' roost_earlier=''
 [[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
+# A command that waits gets the CHLD trap only if it runs text to which no checks were added.
+case " ${BASH_EXECUTION_STRING#*;}" in
+  *eval* | *source* | *alias* | *[[:space:]\;\&\|\(].\ *) ;;
+  *wait*) roost_shuns_children=1 ;;
+esac
 set -o errtrace -o functrace
 trap 'roost_check_last_stage "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR
 # A function's status replaces those of its last pipeline.

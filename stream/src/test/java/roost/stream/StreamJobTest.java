@@ -193,6 +193,24 @@ class StreamJobTest {
         "f() if true; then (echo in) fi; export -f f; bash -c f; set -e; for i in 1; do ! :; done; f",
         "alias echo='echo aliased'\nfor i in 1; { echo $LINENO; }",
         "set -o posix; eval :; sleep 0.1 & sleep 0.5 & wait $!; echo $?",
+        "set -euo pipefail; readonly file=x status=y; seq 3 | tac >o & wait; cat o",
+        "mkfifo p; : | (trap 'echo stopped; exit' TERM; : >p; while :; do :; done) & cat p; kill $!; wait",
+        "mkfifo p; for i in 1; do cat p | cat; done & jobs | grep -c 'cat p'; : >p; wait",
+        "mkfifo p; true && cat p | cat & jobs | wc -l; : >p; wait",
+        "mkfifo p; { exec >&-; cat p >&2; } | { cat; echo >p; } & wait; echo $?",
+        "ulimit -n 100; trap '' HUP; sh -c 'echo a' | cat & wait",
+        "{ cat & wait; } | wc -l & wait",
+        "{ trap 'echo bye' EXIT; echo a; } | cat & wait",
+        "{(echo h) | sort&};wait;for i in 1;do(echo a)|cat&&echo;done|cat",
+        "g() { seq 2 | tac; echo z; }; g || exit 1; sh -uc \"$(declare -f g); g\"",
+        "for i in 1; do seq 3 | false; done || echo $?; f() { seq 3 | false; echo on; }; f || true",
+        "f() { seq 3 | grep x; seq 3 | while read n; do [ $n = 1 ] && echo; done; :; }; f || exit 1",
+        "retry() { \"$@\" || echo again; }; f() { seq 3 | (exit $1); }; retry f 3; f 0",
+        "show() { echo $?; }; f() { seq 3 | (exit 3); show; }; f || exit 1",
+        "echo 'show() { echo ${PIPESTATUS[@]}; }' >lib; . ./lib; f() { : | :; show; }; f || exit 1",
+        "[ -z \"$(seq 3 | false)\" ] && echo empty; x=$(seq 3 | false) || echo $?",
+        "seq 3 | (exit 3) & wait $! || echo $?",
+        "set -o posix; seq 2 | tac & wait; for i in 1; do : | false || echo no; done | cat",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
@@ -229,6 +247,17 @@ class StreamJobTest {
         "{ false | cat; } & wait",
         "trap 'exit 0' EXIT; false | cat",
         "trap - EXIT; false | cat",
+        "seq 3 | false & wait",
+        "seq 3 | false & wait $!; echo on",
+        "set -e; { exit 1; } | cat & wait",
+        "paste <(seq 3 | false) /dev/null && echo on",
+        "echo \"n=$(seq 3 | false)\" && echo on",
+        "f() { seq 3 | false; n=$(grep -c a /dev/null || [ $? = 1 ]); }; f || exit 1",
+        "step() { seq 3 | false; }; export -f step; main() { step; :; }; main || exit 1",
+        "main() { for c in false cat; do seq 3 | $c; done; }; main || exit 1",
+        "trap : RETURN; f() { false | cat; :; }; f",
+        "echo $( (false) | (cat) )",
+        "cat ${REF:-<(false | cat)}",
         "set -eo pipefail; seq 999999 | head -1; echo next"
       })
   void aFailedStageFailsTheAttemptWhereverItStands(String mapper) {
@@ -236,31 +265,59 @@ class StreamJobTest {
   }
 
   @Test
-  @KnownBug("bash keeps no status of a background pipeline's early stages")
   void aFailedStageOfABackgroundPipelineFailsTheAttempt() {
     assertThatThrownBy(() -> task.map(mapOnly("false | cat & wait")))
         .hasMessageContaining("status");
   }
 
   @Test
-  @KnownBug("no trap can follow a piped loop's last pipeline in a command that has a $(...)")
   void aFailedStageAtTheEndOfAPipedLoopFailsTheAttempt() {
     assertThatThrownBy(() -> task.map(mapOnly("for i in $(seq 1); do false | cat; done | sort")))
         .hasMessageContaining("status");
   }
 
   @Test
-  @KnownBug("straight after wait, bash calls the CHLD trap before it has a pipeline's statuses")
   void soDoesOneInAPipedCaseAfterWait() {
     assertThatThrownBy(() -> task.map(mapOnly("wait; case a in a) false | cat ;; esac | sort")))
         .hasMessageContaining("status");
   }
 
   @Test
-  @KnownBug("bash calls no ERR trap inside a function, loop or group whose status is tested")
   void aFailedLastStageInATestedFunctionFailsTheAttempt() {
     assertThatThrownBy(() -> task.map(mapOnly("f() { seq 3 | false; true; }; f || exit 1")))
         .hasMessageContaining("status");
+  }
+
+  @Test
+  @KnownBug("only traps watch an eval's text, and none can follow it in a command with a $(...)")
+  void aFailedStageAtTheEndOfAnEvalFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("eval \"$(echo 'false | cat')\"")))
+        .hasMessageContaining("status");
+  }
+
+  @Test
+  @KnownBug("a shell that waits for a background stage would take the signals meant for it")
+  void aFailedBackgroundStageOfACommandThatKillsFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("false | cat & wait; sleep 1000 & kill -KILL $!")))
+        .hasMessageContaining("status");
+  }
+
+  @Test
+  @KnownBug("whether a function's status is tested is decided for all of its calls at once")
+  void aFailedLastStageOfAFunctionThatIsTestedElsewhereFailsTheAttempt() {
+    String mapper = "f() { seq 3 | false; }; main() { f || echo; f; :; }; main || exit 1";
+    assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cat | wc -l & wait", "{ cat; } | (wc -l) & wait"})
+  void aBackgroundPipelineGetsTheInput(String mapper) throws IOException {
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("500000\n");
+  }
+
+  @Test
+  void aSubshellThatWaitsHasNoTrapWhoseRemovalCanCrashBash() throws IOException {
+    assertThat(task.map(mapOnly("(: & trap -p CHLD; wait; echo done)"))).isEqualTo("done\n");
   }
 
   @Test

@@ -1,0 +1,285 @@
+package roost.stream.bash;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import roost.stream.bash.Syntax.Command;
+import roost.stream.bash.Syntax.Kind;
+import roost.stream.bash.Syntax.Part;
+import roost.stream.bash.Syntax.Pipeline;
+import roost.stream.bash.Syntax.Role;
+import roost.stream.bash.Syntax.Stage;
+import roost.stream.bash.Syntax.Statement;
+
+/**
+ * Finds a command's pipelines, and for each where its status goes. In doubt a status counts as
+ * tested, since that leaves the pipeline to the traps.
+ */
+final class StatusFlow {
+  private static final Pattern PLAIN_NAME = Pattern.compile("[^$`'\"\\\\]*");
+  private static final Pattern COMPARISON = Pattern.compile("(?s)(\\[|test\\s|\\(\\().*");
+  private static final Pattern FAILING_EXIT = Pattern.compile("exit( +([1-9]\\d?|\\$\\?))?");
+  private static final Set<String> RUN_OTHER_TEXT = Set.of("eval", "source", ".");
+  private static final Set<String> CALL_NO_ARGUMENT = Set.of("echo", "printf", "export");
+
+  /** What may hold of a place in the text, on some run. */
+  enum Trait {
+    /** The command looks at the status. */
+    TESTED,
+    /** Bash calls no ERR trap, as anywhere in a function whose own status is tested. */
+    UNTRAPPED,
+    /** It is somewhere in what stands before {@code || true}. */
+    EXCUSED
+  }
+
+  /** The shell that runs a list, by what happens at its end. */
+  enum Ending {
+    /** The command's own, or that of a function's caller. */
+    TRAPPED,
+    /** A subshell, which has an exit trap once a simple command has run in it. */
+    TRAPPED_LATE,
+    /** A loop or the like in a pipeline or the background, where bash runs no exit trap. */
+    UNTRAPPED
+  }
+
+  /** A function's traits are those of its calls, so ask only once all the text is visited. */
+  interface Traits {
+    /** {@code followed} holds the functions whose calls are being asked already. */
+    boolean has(Trait trait, Set<String> followed);
+
+    default boolean has(Trait trait) {
+      return has(trait, new HashSet<>());
+    }
+
+    default Traits with(Trait added) {
+      return (trait, followed) -> trait == added || has(trait, followed);
+    }
+
+    default Traits testedAs(Traits other) {
+      return (trait, followed) -> (trait == Trait.TESTED ? other : this).has(trait, followed);
+    }
+  }
+
+  private static final Traits NONE = (_, _) -> false;
+
+  record Place(Traits traits, Ending ending, boolean inFunction) {
+    Place with(Traits changed) {
+      return new Place(changed, ending, inFunction);
+    }
+
+    Place in(Ending shell) {
+      return new Place(traits, shell, inFunction);
+    }
+  }
+
+  /** A pipeline where it stands. */
+  record Use(Pipeline pipeline, Statement statement, boolean endsItsList, Place place) {
+    boolean isAJob() {
+      return statement.background() && statement.chain().size() == 1;
+    }
+  }
+
+  private record Call(Command command, Traits traits) {}
+
+  private final List<Statement> script;
+  private final List<Use> pipelines = new ArrayList<>();
+  private final List<Call> calls = new ArrayList<>();
+  private final List<Command> functions = new ArrayList<>();
+  private final List<Integer> barePatterns = new ArrayList<>();
+
+  StatusFlow(List<Statement> script) {
+    this.script = script;
+    visit(script, new Place(NONE, Ending.TRAPPED, false));
+  }
+
+  /** Those of several stages, each before those inside it. */
+  List<Use> pipelines() {
+    return pipelines;
+  }
+
+  List<Integer> barePatterns() {
+    return barePatterns;
+  }
+
+  boolean calls(String name) {
+    return calls.stream().anyMatch(call -> call.command().name().equals(name));
+  }
+
+  boolean sourcesAFile() {
+    return calls("source") || calls(".");
+  }
+
+  /** Whether it, or a function that it names, may start something in the background. */
+  boolean mayStartJobs(Command command) {
+    return startsJobs(command)
+        || (functions.stream().anyMatch(StatusFlow::startsJobs)
+            && functions.stream().anyMatch(function -> command.text().contains(function.name())));
+  }
+
+  private static boolean startsJobs(Command command) {
+    return command.parts().stream()
+        .flatMap(part -> part.statements().stream())
+        .anyMatch(
+            statement ->
+                statement.background()
+                    || statement.chain().stream()
+                        .flatMap(pipeline -> pipeline.stages().stream())
+                        .anyMatch(stage -> startsJobs(stage.command())));
+  }
+
+  private void visit(List<Statement> list, Place outer) {
+    for (int i = 0; i < list.size(); i++) {
+      Statement statement = list.get(i);
+      boolean last = i == list.size() - 1;
+      Place place = outer;
+      if (statement.background()) {
+        place = place.with(place.traits().testedAs(this::anyWait)).in(Ending.UNTRAPPED);
+      } else if (!last) {
+        Statement next = list.get(i + 1);
+        place = place.with(place.traits().testedAs((_, _) -> readsStatus(next, new HashSet<>())));
+      }
+      List<Pipeline> chain = statement.chain();
+      for (int j = 0; j < chain.size(); j++) {
+        Pipeline pipeline = chain.get(j);
+        Traits traits = j < chain.size() - 1 ? beforeLast(statement, place) : place.traits();
+        if (pipeline.negated()) {
+          traits = traits.with(Trait.TESTED).with(Trait.UNTRAPPED);
+        }
+        visit(new Use(pipeline, statement, last || statement.background(), place.with(traits)));
+      }
+    }
+  }
+
+  private Traits beforeLast(Statement statement, Place place) {
+    Traits traits = place.traits().with(Trait.UNTRAPPED);
+    List<Pipeline> chain = statement.chain();
+    String fallback = statement.endsWithOr() ? chain.getLast().lastCommand().text() : "";
+    if (fallback.equals("true") || fallback.equals(":")) {
+      traits = traits.with(Trait.EXCUSED);
+    }
+    // `main || exit 1` allows no failure, so it doesn't excuse the pipelines that main ends with.
+    boolean fatal =
+        chain.size() == 2
+            && chain.getFirst().stages().size() == 1
+            && FAILING_EXIT.matcher(fallback).matches()
+            && !statement.background()
+            && script.contains(statement);
+    return fatal ? traits.testedAs(NONE) : traits.with(Trait.TESTED);
+  }
+
+  private void visit(Use use) {
+    List<Stage> stages = use.pipeline().stages();
+    if (stages.size() > 1) {
+      pipelines.add(use);
+    }
+    boolean forks = stages.size() > 1 || use.isAJob();
+    for (Stage stage : stages) {
+      Ending own = stage.command().text().startsWith("{") ? Ending.TRAPPED_LATE : Ending.UNTRAPPED;
+      visit(stage.command(), forks ? use.place().in(own) : use.place());
+    }
+  }
+
+  private void visit(Command command, Place outer) {
+    Place place = outer;
+    if (command.kind() == Kind.FUNCTION) {
+      functions.add(command);
+      Traits ofCalls = (trait, followed) -> anyCall(command.name(), trait, followed);
+      place = new Place(ofCalls, Ending.TRAPPED, true);
+    } else if (command.kind() == Kind.SIMPLE) {
+      calls.add(new Call(command, place.traits()));
+    }
+    Traits traits = place.traits();
+    // A substitution's status is thrown away, but for an assignment. A comparison tests its output.
+    boolean usesSubstitution =
+        (command.kind() == Kind.SIMPLE && command.words().isEmpty())
+            || COMPARISON.matcher(command.text()).matches();
+    Place thrownAway = place.with(traits.testedAs(NONE)).in(Ending.TRAPPED_LATE);
+    Traits nextRound =
+        (trait, followed) -> traits.has(trait, followed) || readsStatus(command, new HashSet<>());
+    for (Part part : command.parts()) {
+      if (part.barePattern() >= 0) {
+        barePatterns.add(part.barePattern());
+      }
+      List<Statement> list = part.statements();
+      switch (part.role()) {
+        case CONDITION -> visit(list, place.with(traits.with(Trait.TESTED).with(Trait.UNTRAPPED)));
+        case LOOP_BODY -> visit(list, place.with(traits.testedAs(nextRound)));
+        case RESULT -> visit(list, place);
+        case SUBSHELL -> visit(list, place.in(Ending.TRAPPED_LATE));
+        case SUBSTITUTION ->
+            visit(list, usesSubstitution ? place.in(Ending.TRAPPED_LATE) : thrownAway);
+        case PROCESS -> visit(list, thrownAway);
+        case UNTOUCHABLE -> calls.add(new Call(unknownCommand(), traits));
+        case STATUS -> {}
+      }
+    }
+  }
+
+  private static Command unknownCommand() {
+    return new Command(Kind.SIMPLE, "eval", List.of("eval"), List.of());
+  }
+
+  /** Only a {@code wait} with arguments gives a job's status. One in other text may be tested. */
+  private boolean anyWait(Trait trait, Set<String> followed) {
+    return followed.add("wait")
+        && calls.stream()
+            .filter(call -> call.command().words().size() > 1)
+            .filter(call -> call.command().text().contains("wait"))
+            .filter(call -> !CALL_NO_ARGUMENT.contains(call.command().name()))
+            .anyMatch(
+                call ->
+                    !call.command().name().equals("wait") || call.traits().has(trait, followed));
+  }
+
+  /** A function that is handed to another, or that unknown text may call, may be tested there. */
+  private boolean anyCall(String function, Trait trait, Set<String> followed) {
+    if (!followed.add(function)) {
+      return false;
+    }
+    Pattern name = Pattern.compile("(?<![\\w./-])" + Pattern.quote(function) + "(?![\\w./-])");
+    for (Call call : calls) {
+      Command command = call.command();
+      boolean indirect =
+          RUN_OTHER_TEXT.contains(command.name())
+              || (!CALL_NO_ARGUMENT.contains(command.name())
+                  && command.words().stream().skip(1).anyMatch(word -> name.matcher(word).find()));
+      if (indirect && trait != Trait.EXCUSED) {
+        return true;
+      }
+      if ((indirect || mayCall(command, function)) && call.traits().has(trait, followed)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean mayCall(Command command, String function) {
+    return command.name().equals(function) || !PLAIN_NAME.matcher(command.name()).matches();
+  }
+
+  /** Whether it may look at the status of what ran before it. */
+  private boolean readsStatus(Statement statement, Set<String> followed) {
+    return statement.chain().getFirst().stages().stream()
+        .anyMatch(stage -> readsStatus(stage.command(), followed));
+  }
+
+  private boolean readsStatus(Command command, Set<String> followed) {
+    Stream<Command> called =
+        functions.stream().filter(f -> mayCall(command, f.name()) && followed.add(f.name()));
+    return command.text().contains("PIPESTATUS")
+        || sourcesAFile() // Any name may be a function of that file.
+        || command.words().equals(List.of("return"))
+        || command.words().equals(List.of("exit"))
+        || RUN_OTHER_TEXT.contains(command.name())
+        || command.parts().stream().anyMatch(part -> readsStatus(part, followed))
+        || called.anyMatch(function -> readsStatus(function, followed));
+  }
+
+  private boolean readsStatus(Part part, Set<String> followed) {
+    return part.role() == Role.STATUS
+        || (!part.statements().isEmpty() && readsStatus(part.statements().getFirst(), followed));
+  }
+}
