@@ -52,3 +52,13 @@ T was off by up to 20. At 10⁶ all rows were within the tolerances.
 A basis for each such row would be right, but costs a pass over all samples. Refusing the table would also refuse scans that are right, such as those where the
 sample has no genotypes. So the job fails only once a row leaves a column out. The limit of 1e8 also covers a variant that a thousandth of the samples have.
 It asks for a gap in the values, so that a skewed covariate, such as a share of ancestry, passes.
+
+## Three saddlepoint Ps that a tester doubted
+An independent model tester (`clients6`) found three rows of nearly separated designs 1.8 to 3 times from its own saddlepoint. They were fitted again with 100 digits,
+without the samples that a linear program shows to be separated. The scan was right, and above the share of a million simulated outcomes.
+
+| Scan | 100 digits | Simulated | Tester | Its fault |
+|---|---|---|---|---|
+| 0.0403013 | 0.0403013 | 0.008 | 0.0136 | It sought no root past t = 8,192, and so lost the tail at 8,216 |
+| 0.0446344 | 0.0446349 | 0.031 | 0.0826 | It left out samples of weight under 1e-11, which matter once they are tilted |
+| 0.0366681 | 0.0366682 | 0.022 | 0.0648 | The same |

@@ -21,9 +21,6 @@ import roost.scan.vcf.ReadCount;
 
 /** Ends a scan: refuses one that is wrong or tested nothing, and says what was used and dropped. */
 final class ScanSummary {
-  /** The underscore keeps it out of the input of a job that reads the scan's output. */
-  static final String FILE = "_summary.txt";
-
   private final ScanOptions options;
   private final Table table;
   private final SampleLists lists;
@@ -57,7 +54,7 @@ final class ScanSummary {
     for (int phenotype = 0; phenotype < summary.table.phenotypes().size(); phenotype++) {
       summary.describe(phenotype);
     }
-    try (OutputStream out = results.create(FILE)) {
+    try (OutputStream out = results.create(SummaryFile.NAME)) {
       Bytes.of(summary.text.whole()).writeTo(out);
     }
     return summary.text.shortened();
@@ -148,7 +145,7 @@ final class ScanSummary {
   private void describe(int index) {
     Phenotype phenotype = table.phenotypes().get(index);
     boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
-    text.startPhenotype(phenotype.name(), linear ? "linear regression" : "case/control");
+    text.startPhenotype(phenotype.name(), linear ? SummaryFile.LINEAR : SummaryFile.CASE_CONTROL);
     phenotype.notes().forEach(text::note);
     whyUntested(index).ifPresent(why -> text.note("Not tested. " + why));
     int used = genotypedAmong(phenotype.usable());

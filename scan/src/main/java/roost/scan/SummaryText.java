@@ -72,6 +72,6 @@ final class SummaryText {
   String shortened() {
     return text.length() <= reportedChars
         ? whole()
-        : "%s\nThe rest is in %s.\n".formatted(text.substring(0, reportedChars), ScanSummary.FILE);
+        : "%s\nThe rest is in %s.\n".formatted(text.substring(0, reportedChars), SummaryFile.NAME);
   }
 }

@@ -126,6 +126,12 @@ class FileCommandsTest {
 
     assertThat(work.resolve("Y.qq.png")).exists();
     cluster.ok("ls", "/plotted/_summary.points");
+
+    run(
+        "roost scan --input /cohort/a.vcf --pheno /cohort/y.tsv --all-phenotypes --output /all --plot all",
+        0);
+
+    assertThat(work.resolve("all/Y.qq.png")).exists();
   }
 
   private String run(String script, int exitCode) throws Exception {

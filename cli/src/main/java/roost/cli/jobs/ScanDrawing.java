@@ -1,5 +1,6 @@
 package roost.cli.jobs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -15,6 +16,7 @@ import roost.client.ListedFile;
 import roost.client.RoostClient;
 import roost.client.cluster.RoostPaths;
 import roost.scan.ScanOptions;
+import roost.scan.SummaryFile;
 import roost.scan.plot.ScanPlots;
 import roost.scan.rows.RowWriter;
 
@@ -47,7 +49,15 @@ final class ScanDrawing {
       drawTables(points, "", ScanPlots.Source.POINTS);
     } else {
       List<String> named = options.table().phenotypes();
-      drawTables(output, named.isEmpty() ? "phenotype" : named.getFirst(), ScanPlots.Source.ROWS);
+      drawTables(
+          output, named.isEmpty() ? firstTested(output) : named.getFirst(), ScanPlots.Source.ROWS);
+    }
+  }
+
+  /** A lone phenotype has no folder, so only the summary says which --all-phenotypes found. */
+  private String firstTested(String output) throws IOException {
+    try (InputStream in = client.open(output + "/" + SummaryFile.NAME)) {
+      return SummaryFile.firstPhenotype(new String(in.readAllBytes(), UTF_8)).orElse("phenotype");
     }
   }
 
