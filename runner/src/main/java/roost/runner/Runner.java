@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import roost.folders.Room;
 import roost.runner.attempt.Attempt;
@@ -45,16 +46,34 @@ final class Runner {
   private final Map<Long, Guest> jobs = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
   private final Map<Long, Attempt> preparing = new ConcurrentHashMap<>();
-  private final BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
+  private final BlockingQueue<News> news = new LinkedBlockingQueue<>();
+  private final Inspector inspector = new Inspector();
   private long jobsWelcomed;
 
-  private record Ending(AttemptEnded event, boolean outOfMemory) {}
+  private record News(WorkerEvent event, boolean outOfMemory) {}
 
   Runner(long id, Host host, Runnable halt) {
     this.id = id;
     this.host = host;
     this.halt = halt;
     classes = new JobClasses(Room.inTurn(onEachDisk("job.jar"), id));
+  }
+
+  /** For a runner that has namespaces of its own. Call it before {@link #serve}. */
+  void reportLeftovers() {
+    Leftovers leftovers;
+    try {
+      leftovers = new Leftovers();
+    } catch (IOException e) {
+      System.err.println("This runner can't tell what a job leaves, so it serves only one: " + e);
+      return;
+    }
+    LongConsumer tell =
+        runs -> news.add(new News(WorkerEvent.newBuilder().setTidyAfterRuns(runs).build(), false));
+    Thread.ofPlatform()
+        .daemon()
+        .name("inspector")
+        .start(() -> inspector.watch(leftovers::exist, tell));
   }
 
   /** Takes orders until the session breaks. */
@@ -124,6 +143,7 @@ final class Runner {
     Guest job = job(launch.getAttempt().getJob());
     Attempt attempt = job.newAttempt(launch);
     attempts.put(attempt.id(), attempt);
+    inspector.runBegins();
     Thread.ofPlatform()
         .daemon()
         .name(attempt.name())
@@ -133,7 +153,9 @@ final class Runner {
               AttemptEnded ended = classes.verified(attempt.run(Tasks::run), attempt.job().setup());
               attempts.remove(attempt.id());
               job.attemptEnded();
-              endings.add(new Ending(ended, attempt.ranOutOfMemory()));
+              WorkerEvent event = WorkerEvent.newBuilder().setEnded(ended).build();
+              news.add(new News(event, attempt.ranOutOfMemory()));
+              inspector.runEnded();
             });
   }
 
@@ -143,6 +165,7 @@ final class Runner {
     Guest job = job(id);
     Attempt attempt = job.newAttempt(Launch.newBuilder().setAttempt(check).build());
     preparing.put(id, attempt);
+    inspector.runBegins();
     Thread.ofPlatform()
         .daemon()
         .name("prepare-" + id)
@@ -151,6 +174,7 @@ final class Runner {
               attempt.run(Tasks::check);
               preparing.remove(id, attempt);
               job.attemptEnded();
+              inspector.runEnded();
             });
   }
 
@@ -158,10 +182,10 @@ final class Runner {
     try {
       long due = System.nanoTime() + REPORT_NANOS;
       while (true) {
-        Ending ending = endings.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
-        if (ending != null) {
-          session.send(WorkerEvent.newBuilder().setEnded(ending.event()).build());
-          if (ending.outOfMemory()) {
+        News next = news.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (next != null) {
+          session.send(next.event());
+          if (next.outOfMemory()) {
             // Any other thread may have been hit as well.
             halt.run();
           }

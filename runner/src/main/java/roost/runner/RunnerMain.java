@@ -48,6 +48,9 @@ public final class RunnerMain {
                   stderr.print(runner.logs());
                   killDescendants();
                 }));
+    if (config.getOwnTemporaryFolders()) {
+      runner.reportLeftovers();
+    }
     runner.serve(warmUp);
   }
 

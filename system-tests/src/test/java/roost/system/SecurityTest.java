@@ -31,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import roost.client.ClientConfig;
 import roost.folders.WorkerFolder;
 import roost.runner.imports.ImportJob;
@@ -346,6 +348,27 @@ class SecurityTest {
     Path runnersFolder = Path.of(job("echo left >/dev/shm/left; cd ../../..; pwd").strip());
 
     assertThat(job("ls /dev/shm")).isEmpty();
+    while (Files.exists(runnersFolder)) {
+      Thread.sleep(100);
+    }
+  }
+
+  @ParameterizedTest
+  @Timeout(120)
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          touch /dev/shm/marker; ls /dev/shm
+          mkdir /tmp/hsperfdata_lock; ls /tmp | grep _lock
+          chmod 500 /var/tmp; find /var/tmp -maxdepth 0 -perm 500
+          ipcmk --semaphore 1 >/dev/null; tail -n +2 /proc/sysvipc/sem
+          env -i setsid --fork sleep 987 <&- >&- 2>&- 200<&- && sleep 1; grep -s '98[7]' /proc/*/cmdline
+          """)
+  void noLaterJobMeetsWhatATaskLeaves(String leave, String look) throws InterruptedException {
+    Path runnersFolder = Path.of(job(leave + "; cd ../../..; pwd").strip());
+
+    assertThat(job(look + " || true")).isEmpty();
     while (Files.exists(runnersFolder)) {
       Thread.sleep(100);
     }

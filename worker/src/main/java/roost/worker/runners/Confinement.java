@@ -34,7 +34,7 @@ public record Confinement(
     Level level, List<Path> secrets, List<Path> installation, @Nullable Path uplinkFile) {
 
   private static final int LOOK_UP_SECONDS = 5;
-  static final String SHARED_MEMORY = "/dev/shm";
+  private static final String SHARED_MEMORY = "/dev/shm";
   private static final List<String> TEMPORARY =
       Stream.concat(RunnerFolders.TEMPORARY.stream(), Stream.of(SHARED_MEMORY)).toList();
 
@@ -45,7 +45,10 @@ public record Confinement(
   private static final Path SESSIONS = Path.of("/run/user");
 
   public enum Level {
-    /** Also hides other processes, and makes all other folders read-only or private. */
+    /**
+     * Also hides other processes and their shared memory, and makes all other folders read-only or
+     * private.
+     */
     FULL,
     /** Hides the secrets, and makes Roost's own folders read-only. */
     FILES,
@@ -181,7 +184,7 @@ public record Confinement(
     List<String> line =
         new ArrayList<>(List.of("unshare", "--map-root-user", "--mount", "--propagation=slave"));
     if (level == Level.FULL) {
-      line.addAll(List.of("--pid", "--kill-child", "--mount-proc"));
+      line.addAll(List.of("--pid", "--ipc", "--kill-child", "--mount-proc"));
     }
     String script = IOUtils.toString(Confinement.class.getResource("confine.sh"), UTF_8);
     line.addAll(List.of("bash", "-c", script, "roost-confine"));

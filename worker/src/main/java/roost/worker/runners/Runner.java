@@ -34,8 +34,8 @@ public interface Runner {
     return false;
   }
 
-  /** Whether those have not been seen empty since its last attempt ended. */
-  default boolean holdsTemporaryFiles() {
+  /** Whether its tasks may have left a file there, a System V object or a process. */
+  default boolean holdsLeftovers() {
     return false;
   }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import roost.wire.proto.RunnerOrder;
@@ -57,7 +58,8 @@ final class RunnerPool {
             .filter(entry -> suits(job, entry.getKey(), entry.getValue()))
             .filter(
                 entry -> entry.getValue().attempts == 0 || !(alone || entry.getValue().exclusive))
-            .findFirst()
+            .min(knowingFirst(job))
+            .or(() -> takeFromAnotherJob(job))
             .orElseGet(() -> start(job.code()));
     Runner runner = chosen.getKey();
     Use use = chosen.getValue();
@@ -68,8 +70,43 @@ final class RunnerPool {
     return runner;
   }
 
-  /** A job must see what was mounted before it began, such as a batch below an import's source. */
+  private static Comparator<Map.Entry<Runner, Use>> knowingFirst(RunnableJob job) {
+    return Comparator.comparing(entry -> !entry.getValue().jobs.containsKey(job.id()));
+  }
+
+  /**
+   * That job loses what it has parsed there. So a few jobs keep a runner each, and this is only for
+   * those whose runners could not all be kept.
+   */
+  private Optional<Map.Entry<Runner, Use>> takeFromAnotherJob(RunnableJob job) {
+    if (runners.size() <= MOST_SPARE) {
+      return Optional.empty();
+    }
+    Optional<Map.Entry<Runner, Use>> longestIdle =
+        runners.entrySet().stream()
+            .filter(entry -> isUpToDateFor(job, entry.getKey(), entry.getValue()))
+            .filter(entry -> isIdleAndTidy(entry.getKey(), entry.getValue()))
+            .max(Comparator.comparingInt(entry -> entry.getValue().idleSeconds));
+    longestIdle.ifPresent(
+        entry ->
+            List.copyOf(entry.getValue().jobs.keySet())
+                .forEach(other -> forget(other, entry.getKey(), entry.getValue())));
+    return longestIdle;
+  }
+
   private static boolean suits(RunnableJob job, Runner runner, Use use) {
+    return isUpToDateFor(job, runner, use)
+        && (use.jobs.containsKey(job.id())
+            || !runner.hasOwnTemporaryFolders()
+            || (use.jobs.isEmpty() && isIdleAndTidy(runner, use)));
+  }
+
+  private static boolean isIdleAndTidy(Runner runner, Use use) {
+    return use.attempts == 0 && !runner.holdsLeftovers();
+  }
+
+  /** A job must see what was mounted before it began, such as a batch below an import's source. */
+  private static boolean isUpToDateFor(RunnableJob job, Runner runner, Use use) {
     if (!use.code.equals(job.code())) {
       return false;
     }
@@ -81,9 +118,7 @@ final class RunnerPool {
       return true;
     }
     use.outdated = use.outdated || runner.missesMounts();
-    return !use.outdated
-        && (!runner.hasOwnTemporaryFolders()
-            || (use.jobs.isEmpty() && use.attempts == 0 && !runner.holdsTemporaryFiles()));
+    return !use.outdated;
   }
 
   private static void describe(RunnableJob job, Runner runner, Use use) {
@@ -97,7 +132,7 @@ final class RunnerPool {
     Map.Entry<Runner, Use> chosen =
         runners.entrySet().stream()
             .filter(entry -> suits(job, entry.getKey(), entry.getValue()))
-            .findFirst()
+            .min(knowingFirst(job))
             .orElseGet(() -> hasSparesEnough() ? null : start(job.code()));
     if (chosen == null) {
       return;
@@ -137,13 +172,14 @@ final class RunnerPool {
   }
 
   void forget(long job) {
-    runners.forEach(
-        (runner, use) -> {
-          use.prepared.remove(job);
-          if (use.jobs.remove(job) != null) {
-            runner.send(RunnerOrder.newBuilder().setForgetJob(job).build());
-          }
-        });
+    runners.forEach((runner, use) -> forget(job, runner, use));
+  }
+
+  private static void forget(long job, Runner runner, Use use) {
+    use.prepared.remove(job);
+    if (use.jobs.remove(job) != null) {
+      runner.send(RunnerOrder.newBuilder().setForgetJob(job).build());
+    }
   }
 
   /** Call once a second. */
@@ -151,7 +187,7 @@ final class RunnerPool {
     runners.forEach(
         (runner, use) -> {
           use.idleSeconds += use.attempts == 0 ? 1 : 0;
-          use.outdated |= use.jobs.isEmpty() && use.idleSeconds > 1 && runner.holdsTemporaryFiles();
+          use.outdated |= use.jobs.isEmpty() && use.idleSeconds > 1 && runner.holdsLeftovers();
           if (++use.ageSeconds > START_SECONDS && !runner.attached()) {
             runner.kill();
           }

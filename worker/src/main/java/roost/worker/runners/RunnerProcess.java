@@ -2,7 +2,6 @@ package roost.worker.runners;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -48,30 +47,22 @@ final class RunnerProcess implements Runner {
 
   private final RunnerConfig config;
   private final RunnerFolders folders;
-  private final boolean hasOwnTemporaryFolders;
   private final long runnersBytes;
   private final Listener listener;
   private final Outbox<RunnerOrder> orders = new Outbox<>(RunnerOrder.getDefaultInstance());
   private final CompletableFuture<String> ending = new CompletableFuture<>();
   private final CompletableFuture<Boolean> attached = new CompletableFuture<>();
-  private final CompletableFuture<Thread> following = new CompletableFuture<>();
   private final PrivateMounts mounts = PrivateMounts.now();
-  private final AtomicLong attemptsEnded = new AtomicLong();
+  private final AtomicLong runsOrdered = new AtomicLong();
   private volatile Footprint footprint = Footprint.NONE;
   private volatile Footprint programs = Footprint.NONE;
   private volatile boolean measured;
   private volatile boolean heard;
   private volatile boolean missesADisk;
-  private volatile long tidyAfterAttempts;
+  private volatile long tidyAfterRuns;
   private volatile byte[] tail = {};
 
-  RunnerProcess(
-      RunnerConfig config,
-      RunnerFolders folders,
-      boolean hasOwnTemporaryFolders,
-      long runnersBytes,
-      Listener listener) {
-    this.hasOwnTemporaryFolders = hasOwnTemporaryFolders;
+  RunnerProcess(RunnerConfig config, RunnerFolders folders, long runnersBytes, Listener listener) {
     this.folders = folders;
     this.runnersBytes = runnersBytes;
     this.config = config;
@@ -107,16 +98,19 @@ final class RunnerProcess implements Runner {
 
   @Override
   public boolean hasOwnTemporaryFolders() {
-    return hasOwnTemporaryFolders;
+    return config.getOwnTemporaryFolders();
   }
 
   @Override
-  public boolean holdsTemporaryFiles() {
-    return hasOwnTemporaryFolders && tidyAfterAttempts != attemptsEnded.get();
+  public boolean holdsLeftovers() {
+    return hasOwnTemporaryFolders() && tidyAfterRuns != runsOrdered.get();
   }
 
   @Override
   public void send(RunnerOrder order) {
+    if (order.hasRun() || order.hasPrepareJob()) {
+      runsOrdered.incrementAndGet();
+    }
     orders.add(order);
   }
 
@@ -187,29 +181,16 @@ final class RunnerProcess implements Runner {
   }
 
   private void follow(ProcessHandle runner) {
-    if (hasOwnTemporaryFolders) {
-      folders.noteMountPoints();
-    }
-    following.complete(Thread.currentThread());
     footprint = Footprint.of(runner);
     for (LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos());
         !ending.isDone();
         LockSupport.parkNanos(FIND_PROGRAMS_EVERY.toNanos())) {
       missesADisk = folders.canMakeMore();
-      if (hasOwnTemporaryFolders) {
-        long ended = attemptsEnded.get();
-        tidyAfterAttempts = folders.holdTemporaryFiles() || usesSharedMemory(runner) ? -1 : ended;
-      }
       if (measured) {
         measured = false;
         programs = Footprint.of(runner).without(footprint);
       }
     }
-  }
-
-  private static boolean usesSharedMemory(ProcessHandle runner) {
-    File own = new File("/proc/" + runner.pid() + "/root" + Confinement.SHARED_MEMORY);
-    return own.getFreeSpace() < own.getTotalSpace();
   }
 
   private static String exitCause(Process process) {
@@ -237,15 +218,12 @@ final class RunnerProcess implements Runner {
   void converse(Exchange session) throws RoostException {
     attached.complete(true);
     session.timeout(SILENCE_TIMEOUT);
-    Thread follower = following.join();
     orders.drainTo(session);
     try (session) {
       while (true) {
         WorkerEvent event = session.receive(WorkerEvent.parser());
-        if (event.hasEnded() && hasOwnTemporaryFolders) {
-          // The next job may come at once, and can have this runner only after a look.
-          attemptsEnded.incrementAndGet();
-          LockSupport.unpark(follower);
+        if (event.hasTidyAfterRuns()) {
+          tidyAfterRuns = event.getTidyAfterRuns();
         }
         listener.onEvent(this, event);
         heard = true;

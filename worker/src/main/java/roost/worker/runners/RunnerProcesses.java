@@ -62,9 +62,11 @@ public final class RunnerProcesses implements AutoCloseable {
     RunnerFolders folders = new RunnerFolders(worker.ofRunner(id));
     RunnerProcess runner =
         new RunnerProcess(
-            template.toBuilder().setRunner(id).build(),
+            template.toBuilder()
+                .setRunner(id)
+                .setOwnTemporaryFolders(ownTemporaryFolders.test(code))
+                .build(),
             folders,
-            ownTemporaryFolders.test(code),
             memoryBytes,
             listener);
     live.put(id, runner);

@@ -44,6 +44,8 @@ done
 
 # With a namespace of processes, this shell is the first in it, and no other mount stays writable.
 if (($$ == 1)); then
+  # The runner's own message queues, where the machine shows any.
+  mount --no-mtab --types mqueue own /dev/mqueue 2>/dev/null || true
   mounts=$(findmnt --raw --noheadings --uniq --output TARGET --options rw \
     --types noproc,devtmpfs,devpts,sysfs,nsfs,autofs)
   mapfile -t paths <<<"$(printf %b "$mounts")"

@@ -12,7 +12,7 @@ final class FakeRunner implements Runner {
   boolean missesMounts;
   boolean missesADisk;
   boolean hasOwnTemporaryFolders;
-  boolean holdsTemporaryFiles;
+  boolean holdsLeftovers;
   double memoryShare;
   private final long id;
 
@@ -48,8 +48,8 @@ final class FakeRunner implements Runner {
   }
 
   @Override
-  public boolean holdsTemporaryFiles() {
-    return holdsTemporaryFiles;
+  public boolean holdsLeftovers() {
+    return holdsLeftovers;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import roost.wire.proto.RunnerJob;
 
@@ -69,7 +70,7 @@ class RunnerPoolTest {
     pool.giveBack(pool.take(jarJob(0), false));
     Runner other = pool.take(jarJob(1), false);
     FakeRunner untidy = runners.getFirst();
-    untidy.holdsTemporaryFiles = true;
+    untidy.holdsLeftovers = true;
 
     pool.forget(0);
     tickAWhile();
@@ -86,9 +87,36 @@ class RunnerPoolTest {
     assertThat(pool.take(jarJob(1), false)).isSameAs(first);
 
     pool.giveBack(first);
-    first.holdsTemporaryFiles = true;
+    first.holdsLeftovers = true;
     pool.forget(1);
     assertThat(pool.take(jarJob(2), false)).isNotSameAs(first);
+  }
+
+  @Test
+  void manyJobsThatTakeTurnsPassAFewTidyRunnersAround() {
+    pool.giveBack(pool.take(jarJob(0), false));
+    FakeRunner untidy = runners.getFirst();
+    untidy.holdsLeftovers = true;
+
+    for (int task = 0; task < 160; task++) {
+      int job = 1 + task % 40;
+      Runner runner = pool.take(jarJob(job), false);
+      assertThat(runner).isNotSameAs(untidy);
+      assertThat(LongStream.range(0, 41).filter(each -> pool.knowing(each).contains(runner)))
+          .containsExactly((long) job);
+      pool.giveBack(runner);
+    }
+
+    assertThat(runners).hasSize(5);
+  }
+
+  @Test
+  void twoJobsThatTakeTurnsKeepARunnerEach() {
+    Runner first = pool.take(jarJob(0), false);
+    pool.giveBack(first);
+    pool.giveBack(pool.take(jarJob(1), false));
+
+    assertThat(pool.knowing(0)).containsExactly(first);
   }
 
   @Test
