@@ -27,6 +27,17 @@ class LivenessTest {
   }
 
   @Test
+  void noRackSuppliesAllWitnesses() throws IOException {
+    TestCluster wide = new TestCluster(2, 6, 1);
+
+    for (int i = 0; i < 100; i++) {
+      List<String> witnesses = wide.leader.witnesses();
+      assertThat(witnesses).hasSize(3).doesNotHaveDuplicates();
+      assertThat(TestCluster.racks(witnesses)).isEqualTo(2);
+    }
+  }
+
+  @Test
   void aBrandNewGroupIsHealthyBeforeAnyReport() {
     assertThat(cluster.health()).isEqualTo(health(1, 0, 0));
   }

@@ -12,6 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +28,7 @@ import roost.wire.access.Credential;
 import roost.wire.access.Receipts;
 import roost.wire.access.Security;
 import roost.wire.methods.MetaMethods;
+import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.Empty;
 import roost.wire.proto.Entry;
@@ -51,6 +55,7 @@ import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WriteReceipt;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
 
 /** A real node, alone in its Raft group, called over loopback. */
 @Timeout(60)
@@ -201,22 +206,69 @@ class MetaNodeTest {
     assertThat(reply.getOpenedBlock().getPipelineCount()).isEqualTo(3);
   }
 
+  @Test
+  void savesShareOneCallToAWitnessWhoseDiskHangs() throws Exception {
+    Semaphore calls = new Semaphore(0);
+    AtomicLong synced = new AtomicLong();
+    CountDownLatch thawed = new CountDownLatch(1);
+    try (RpcServer hung = new RpcServer("127.0.0.1:0", SECRET);
+        RpcServer well = new RpcServer("127.0.0.1:0", SECRET)) {
+      hung.handle(
+          StoreMethods.WITNESS,
+          _ -> {
+            calls.release();
+            thawed.await();
+            return Empty.getDefaultInstance();
+          });
+      well.handle(
+          StoreMethods.WITNESS,
+          applied -> {
+            synced.accumulateAndGet(applied.getIndex(), Math::max);
+            return Empty.getDefaultInstance();
+          });
+      hung.start();
+      well.start();
+      register("hung", hung.address());
+      register("well", well.address());
+
+      for (int i = 0; i < 30; i++) {
+        report("hung");
+        report("well");
+        long before = synced.get();
+        meta.mutate(TestLog.createFiles(NamedFile.newBuilder().setPath("/" + i).build()));
+        assertThat(synced).hasValueGreaterThan(before);
+      }
+
+      // A call that times out makes way for another.
+      assertThat(calls.availablePermits()).isBetween(1, 4);
+      thawed.countDown();
+    }
+  }
+
+  private void register(String name, String address) throws IOException {
+    WorkerInfo.Builder worker =
+        WorkerInfo.newBuilder().setName(name).setRack("r").setMachine(name).setAddress(address);
+    Command.Builder register =
+        Command.newBuilder().setRegisterWorker(RegisterWorker.newBuilder().setWorker(worker));
+    incarnations.put(name, meta.mutate(register).getRegistration().getIncarnation());
+  }
+
+  private void report(String name) throws IOException {
+    meta.call(
+        MetaMethods.HEARTBEAT,
+        Heartbeat.newBuilder()
+            .setWorker(name)
+            .setIncarnation(incarnations.get(name))
+            .setFreeBytes(1L << 40)
+            .build());
+  }
+
   private OpenedBlock openBlock(String... workers) throws IOException {
     for (String name : workers) {
-      WorkerInfo.Builder worker =
-          WorkerInfo.newBuilder().setName(name).setRack("r").setMachine(name).setAddress(name);
-      Command.Builder register =
-          Command.newBuilder().setRegisterWorker(RegisterWorker.newBuilder().setWorker(worker));
-      incarnations.put(name, meta.mutate(register).getRegistration().getIncarnation());
+      register(name, name);
     }
     for (String name : workers) {
-      meta.call(
-          MetaMethods.HEARTBEAT,
-          Heartbeat.newBuilder()
-              .setWorker(name)
-              .setIncarnation(incarnations.get(name))
-              .setFreeBytes(1L << 40)
-              .build());
+      report(name);
     }
     OpenBlock.Builder request =
         OpenBlock.newBuilder().setHead(workers[0]).setIncarnation(incarnations.get(workers[0]));

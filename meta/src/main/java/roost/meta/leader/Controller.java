@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -351,16 +352,29 @@ public final class Controller {
     return copies.hasStrayOfMissingBlock();
   }
 
-  /** The addresses of a few workers that have reported to this leader, and work. */
+  /**
+   * The addresses of a few workers that have reported to this leader, and work. They share as few
+   * machines and racks as can be, so that no one fault silences all.
+   */
   public List<String> witnesses() {
     readClock();
-    List<String> names = new ArrayList<>(working().toList());
-    Collections.shuffle(names, random);
-    names.sort(Comparator.comparing(roster.cutOff()::contains));
-    return names.stream()
-        .limit(Groups.COPIES)
-        .map(name -> topology.info(name).getAddress())
-        .toList();
+    List<WorkerInfo> left = new ArrayList<>(working().map(topology::info).toList());
+    Collections.shuffle(left, random);
+    Set<String> machines = new HashSet<>();
+    Set<String> racks = new HashSet<>();
+    Comparator<WorkerInfo> bestFirst =
+        Comparator.comparing((WorkerInfo worker) -> roster.cutOff().contains(worker.getName()))
+            .thenComparing(worker -> machines.contains(worker.getMachine()))
+            .thenComparing(worker -> racks.contains(worker.getRack()));
+    List<String> addresses = new ArrayList<>();
+    while (addresses.size() < Groups.COPIES && !left.isEmpty()) {
+      WorkerInfo next = Collections.min(left, bestFirst);
+      left.remove(next);
+      machines.add(next.getMachine());
+      racks.add(next.getRack());
+      addresses.add(next.getAddress());
+    }
+    return addresses;
   }
 
   private WorkerInfo withHint(WorkerInfo worker) {

@@ -67,6 +67,7 @@ final class Term implements AutoCloseable {
   private final Runnable onTick;
   private final Proposer proposer;
   private final Rpc rpc;
+  private final Witnesses witnesses;
   private final TrashCollector trash;
   private final WalkMemory walks = new WalkMemory(Runtime.getRuntime().maxMemory() / 4);
   private final ReentrantLock lock = new ReentrantLock();
@@ -80,6 +81,7 @@ final class Term implements AutoCloseable {
 
   Term(Controller controller, IdGuard ids, Proposer proposer, Rpc rpc, Runnable onTick) {
     this.rpc = rpc;
+    this.witnesses = new Witnesses(rpc);
     this.ids = ids;
     this.onTick = onTick;
     this.controller = controller;
@@ -176,7 +178,7 @@ final class Term implements AutoCloseable {
     AppliedIndex applied = ids.applied();
     // An index from a later term would look like a loss to that term's leader.
     if (over.getCount() > 0) {
-      Witnesses.tell(call(Controller::witnesses), applied, rpc);
+      witnesses.tell(call(Controller::witnesses), applied);
     }
   }
 
