@@ -4,4 +4,3 @@ Found by the independent model testers named here. None has a fix or a test yet.
 
 | Find | Tester | Cause |
 |---|---|---|
-| A slow start passes for lost changes | `core7` | Since `49579d9b`: `Copies.isKnownToLack` counts a holder that has not reported yet |

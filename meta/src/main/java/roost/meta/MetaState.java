@@ -202,6 +202,9 @@ public final class MetaState implements StateMachine {
         if (upkeep.hasTrashGiving()) {
           TrashGiving.set(store, upkeep.getTrashGiving());
         }
+        if (upkeep.hasHeldForStrays() && !upkeep.getHeldForStrays()) {
+          groups.reviseAll();
+        }
         jobs.sweep(upkeep.getReap());
         new FolderTotals(store, index).count(upkeep.getCount());
       }

@@ -62,7 +62,9 @@ public final class Restoration {
   }
 
   private static boolean mayHaveLostChanges(ClusterRecord cluster, long recovery) {
-    return cluster.getChangesLost() || (recovery != 0 && recovery != cluster.getResumedRecovery());
+    return cluster.getChangesLost()
+        || cluster.getHeldForStrays()
+        || (recovery != 0 && recovery != cluster.getResumedRecovery());
   }
 
   /** Whether the workers must keep all that they have, since the log may not know what that is. */
@@ -73,6 +75,11 @@ public final class Restoration {
   /** Whether a resume is over, and none is due. A worker may have missed it. */
   public static boolean hasResumed(View state, long recovery) {
     return MetaState.cluster(state).getResumedIndex() > 0 && !awaitsResume(state, recovery);
+  }
+
+  /** Whether a missing block was found outside its group, and some block has been missing since. */
+  public static boolean isHeldForStrays(View state) {
+    return MetaState.cluster(state).getHeldForStrays();
   }
 
   /** Ends the jobs that were running: what their tasks had saved may have been freed since. */
@@ -132,14 +139,21 @@ public final class Restoration {
     if (command.getUpkeep().getChangesLost()) {
       return cluster.toBuilder().setChangesLost(true).build();
     }
+    if (command.getUpkeep().hasHeldForStrays()) {
+      return cluster.toBuilder().setHeldForStrays(command.getUpkeep().getHeldForStrays()).build();
+    }
     Relocate relocate = command.getRelocate();
     if (!relocate.getResume()) {
-      return cluster;
+      // The admin has begun to find the blocks, and will end the hold.
+      return command.hasRelocate() && cluster.getHeldForStrays()
+          ? cluster.toBuilder().clearHeldForStrays().setChangesLost(true).build()
+          : cluster;
     }
     ClusterRecord.Builder resumed =
         cluster.toBuilder()
             .clearFrozen()
             .clearChangesLost()
+            .clearHeldForStrays()
             .setResumedRecovery(command.getRecovery());
     // The entries of earlier releases have none.
     if (relocate.getBlockHorizon() > 0) {

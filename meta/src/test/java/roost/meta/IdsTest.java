@@ -177,6 +177,33 @@ class IdsTest {
   }
 
   @Test
+  void theEndOfAHoldForStraysReachesTheWorkers() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    log.upkeep(Upkeep.newBuilder().setHeldForStrays(true));
+    assertThat(Restoration.awaitsResume(log.store, 0)).isTrue();
+    long revision = log.state.topology().groupsOf("a").getFirst().getRevision();
+
+    log.upkeep(Upkeep.newBuilder().setHeldForStrays(false));
+
+    assertThat(Restoration.awaitsResume(log.store, 0)).isFalse();
+    assertThat(log.state.topology().groupsOf("a").getFirst().getRevision()).isGreaterThan(revision);
+  }
+
+  @Test
+  void aLossOrAResumeThatHasBegunOutlastsAHoldForStrays() throws RoostException {
+    Command.Builder check = Command.newBuilder().setRelocate(Relocate.getDefaultInstance());
+    for (Command.Builder command : List.of(new Leader(TestLog.withBlock()).ids.redo(), check)) {
+      TestLog log = TestLog.withBlock();
+      log.upkeep(Upkeep.newBuilder().setHeldForStrays(true));
+      log.run(command);
+
+      log.upkeep(Upkeep.newBuilder().setHeldForStrays(false));
+
+      assertThat(Restoration.awaitsResume(log.store, 0)).isTrue();
+    }
+  }
+
+  @Test
   void eachRecoveryHasOpenWorkRedoneOnceAndByANewScheduler() throws RoostException {
     Leader leader = new Leader(TestLog.withBlock());
     long epoch = leader.log.state.epoch(leader.log.term);

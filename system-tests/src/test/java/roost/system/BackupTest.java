@@ -1,6 +1,7 @@
 package roost.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static roost.system.TestCluster.signal;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -147,6 +148,39 @@ class BackupTest {
       cluster.ok("meta", "resume");
       assertHolds(cluster, "/kept", kept);
       assertThat(cluster.ok("status").out()).doesNotContain("roost meta resume");
+    }
+  }
+
+  @Test
+  void aHoldForAnOldCopyEndsWhenTheHoldersComeAfterAll() throws Exception {
+    Path backup = scratch.resolve("backup.gz");
+    String[] flags = {"--racks=2", "--workers-per-rack=2", "--delete-delay=1", "--repair-delay=5"};
+    try (TestCluster cluster = TestCluster.start(scratch, flags)) {
+      Path kept = put(cluster, "kept");
+      cluster.ok("meta", "backup", backup);
+      cluster.stopNodes();
+      for (int i = 1; i <= 5; i++) {
+        Files.move(cluster.dir().resolve("meta" + i), scratch.resolve("lost" + i));
+      }
+      cluster.ok("meta", "restore", backup, "--dir", cluster.dir().resolve("meta1"));
+      cluster.startNodes();
+      cluster.ok("meta", "resume");
+      String replaced = firstHolders(cluster, "/kept").getFirst();
+      List<ProcessHandle> first = cluster.processes(List.of(replaced));
+      List<ProcessHandle> all = cluster.processes(List.of("r1w1", "r1w2", "r2w1", "r2w2"));
+      try {
+        signal("STOP", first);
+        TestCluster.await(() -> !firstHolders(cluster, "/kept").contains(replaced));
+        signal("STOP", all);
+        cluster.awaitInOutput("/kept", "fsck", "--files");
+        signal("CONT", first);
+        cluster.awaitInOutput("they delete nothing", "status");
+      } finally {
+        signal("CONT", all);
+      }
+
+      TestCluster.await(() -> !cluster.roost("status").out().contains("roost meta resume"));
+      assertHolds(cluster, "/kept", kept);
     }
   }
 

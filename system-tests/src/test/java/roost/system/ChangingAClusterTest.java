@@ -1,17 +1,15 @@
 package roost.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static roost.system.TestCluster.await;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -179,13 +177,5 @@ class ChangingAClusterTest {
     ProcessHandle process = ProcessHandle.of(node.get("pid").getAsLong()).orElseThrow();
     process.destroyForcibly();
     process.onExit().join();
-  }
-
-  private static void await(Callable<Boolean> condition) throws Exception {
-    Instant deadline = Instant.now().plus(Duration.ofMinutes(3));
-    while (!condition.call()) {
-      assertThat(Instant.now()).isBefore(deadline);
-      Thread.sleep(Duration.ofMillis(250));
-    }
   }
 }

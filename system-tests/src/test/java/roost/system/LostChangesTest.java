@@ -1,6 +1,7 @@
 package roost.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static roost.system.TestCluster.signal;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
@@ -128,13 +129,6 @@ class LostChangesTest {
       cluster.startNodes();
 
       cluster.awaitInOutput("lost changes", "job", "status", job, "--json");
-    }
-  }
-
-  private static void signal(String name, List<ProcessHandle> processes) throws Exception {
-    for (ProcessHandle process : processes) {
-      String command = "kill -" + name + " " + process.pid();
-      assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import roost.client.ClientConfig;
@@ -130,12 +131,27 @@ public final class TestCluster implements AutoCloseable {
     processes.forEach(process -> process.onExit().join());
   }
 
+  public static void signal(String name, List<ProcessHandle> processes) throws Exception {
+    for (ProcessHandle process : processes) {
+      String command = "kill -" + name + " " + process.pid();
+      assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+  }
+
   public void awaitInOutput(String text, Object... args) throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     while (!roost(args).out().contains(text)) {
       if (System.nanoTime() > deadline) {
         throw new AssertionError(List.of(args) + " never said: " + text);
       }
+      Thread.sleep(200);
+    }
+  }
+
+  public static void await(Callable<Boolean> condition) throws Exception {
+    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
+    while (!condition.call()) {
+      assertThat(deadline - System.nanoTime()).as("time left").isPositive();
       Thread.sleep(200);
     }
   }

@@ -192,6 +192,11 @@ public final class Groups {
     return group.setRevision(group.getRevision() + 1);
   }
 
+  /** For the end of a hold on deletion. */
+  public void reviseAll() {
+    topology.groups().forEach(group -> revise(group.getId()));
+  }
+
   public void save(Transaction store) {
     for (WorkerRecord worker : changedWorkers) {
       store.put(workerKey(worker.getInfo().getName()), worker.toByteArray());

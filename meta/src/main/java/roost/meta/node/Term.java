@@ -17,6 +17,7 @@ import roost.meta.IdGuard;
 import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Blocks;
+import roost.meta.blocks.Catalog;
 import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.leader.Shortage;
@@ -30,6 +31,7 @@ import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
+import roost.wire.proto.Health;
 import roost.wire.proto.IdFloor;
 import roost.wire.proto.JobState;
 import roost.wire.proto.RoomReply;
@@ -269,16 +271,30 @@ final class Term implements AutoCloseable {
     }
   }
 
-  /** Only a resume brings a worker into a group that it got in the changes that were lost. */
+  /**
+   * Only a resume brings a worker into a group that it got in the changes that were lost. A former
+   * holder looks the same while the present ones are away, so their return ends the hold.
+   */
   private void askForResumeIfOneWasMissed() throws RoostException, InterruptedException {
+    boolean held;
+    Optional<Health> health;
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      if (!Restoration.hasResumed(snapshot, proposer.log().lastRecovery())) {
+      held = Restoration.isHeldForStrays(snapshot);
+      boolean resumed = Restoration.hasResumed(snapshot, proposer.log().lastRecovery());
+      if (!held && !(resumed && call(Controller::hasStrayOfMissingBlock))) {
         return;
       }
+      health = call(leader -> leader.health(new Catalog(snapshot)::hasLiveBytes));
     }
-    if (call(Controller::hasStrayOfMissingBlock)) {
-      proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setChangesLost(true)));
-      LOG.error("A worker has blocks that were missing. {}", Restoration.WHY_NOTHING_IS_DELETED);
+    boolean missing = health.map(known -> known.getMissing() > 0).orElse(held);
+    if (missing == held) {
+      return;
+    }
+    proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setHeldForStrays(missing)));
+    if (missing) {
+      LOG.error("A worker has blocks that are missing. {}", Restoration.WHY_NOTHING_IS_DELETED);
+    } else {
+      LOG.info("No block is missing any more. The hold on deletion for that has ended");
     }
   }
 
