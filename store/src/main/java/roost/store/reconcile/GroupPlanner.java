@@ -55,13 +55,16 @@ public final class GroupPlanner {
   /** A block's garbage only grows, so its size tells whether there is any that is new. */
   private final Map<Long, Long> punchedBytes = new HashMap<>();
 
-  /** The blocks that have been mended in this epoch. */
+  /** The blocks of which every live range has been read or fetched in this epoch. */
   private final Set<Long> verified = new HashSet<>();
 
   private long epoch;
 
   /** Whether a round as a member has ended. The first goes by lengths, so the copy soon counts. */
   private boolean measured;
+
+  /** Whether the last plan's mends cover all of each block that is not {@link #verified}. */
+  private boolean proving;
 
   private List<Long> keptForOthers = List.of();
 
@@ -126,6 +129,8 @@ public final class GroupPlanner {
     for (Sighting sighting : sightings.values()) {
       lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
     }
+    // Another will leave on this worker's word, and a copy left from earlier may have gone bad.
+    proving = manifest.getJoining().equals(self) || (measured && hasStandbys(manifest));
     List<Mend> mends = member ? mends(manifest, copies, suspects) : List.of();
     return new Plan(member, deletes, punches, mends, lookAgainAt);
   }
@@ -135,7 +140,9 @@ public final class GroupPlanner {
   }
 
   void mended(long block) {
-    verified.add(block);
+    if (proving) {
+      verified.add(block);
+    }
   }
 
   /** Ends a round, and returns whether it checked enough for the leader to act on. */
@@ -208,13 +215,11 @@ public final class GroupPlanner {
 
   private List<Mend> mends(
       Manifest manifest, Map<Long, Copy> copies, Map<Long, Set<Long>> suspects) {
-    // Another will leave on this worker's word, and a copy left from earlier may have gone bad.
-    boolean mustProve = manifest.getJoining().equals(self) || (measured && hasStandbys(manifest));
     List<Mend> mends = new ArrayList<>();
     for (BlockState state : manifest.getBlocksList()) {
       Copy copy = copies.getOrDefault(state.getBlock(), NO_COPY);
       Set<Long> offsets = suspects.getOrDefault(state.getBlock(), Set.of());
-      boolean unproven = mustProve && !verified.contains(state.getBlock());
+      boolean unproven = proving && !verified.contains(state.getBlock());
       List<Range> doubtful =
           Range.live(state).stream()
               .filter(

@@ -107,6 +107,27 @@ class GroupStateTest {
   }
 
   @Test
+  void aMendOfPartOfABlockProvesNothingOfTheRest() throws RoostException {
+    Manifest.Builder withStandby = smallFiles(2).toBuilder();
+    for (String name : List.of("second", "third", "standby")) {
+      withStandby.getLocationBuilder().addHoldersBuilder().setName(name);
+    }
+    Manifest manifest = withStandby.build();
+    TreeMap<Long, Copy> cutShort = new TreeMap<>(Map.of(7L, new Copy(10, false)));
+    state.begin();
+    Plan first = state.plan(manifest, cutShort, 0, 0);
+    assertThat(first.mends().getFirst().ranges()).containsExactly(new Range(20, 30));
+    state.mended(7);
+    state.finish(manifest, first, ONE_BLOCK, 0);
+
+    state.begin();
+
+    assertThat(state.plan(manifest, ONE_BLOCK, 0, 0).mends())
+        .flatExtracting(Plan.Mend::ranges)
+        .contains(new Range(0, 10));
+  }
+
+  @Test
   void outsideItsGroupAWorkerKeepsABlockUntilOneInsideServesIt() throws RoostException {
     Manifest.Builder moved = smallFiles(1).toBuilder().clearLocation();
     Manifest served = moved.build();
