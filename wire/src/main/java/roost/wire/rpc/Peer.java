@@ -1,8 +1,11 @@
 package roost.wire.rpc;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import roost.wire.access.Credential;
@@ -22,9 +25,13 @@ final class Peer {
   /** After this, a node that is gone for good costs no more knocks. */
   private static final long LOSS_REMEMBERED_NANOS = Duration.ofMinutes(10).toNanos();
 
+  /** More at once would displace one another from the node's lobby, and do so again at each try. */
+  private static final int MOST_HANDSHAKES = Lobby.SEATS / 8;
+
   private final String address;
   private final Pinger pinger;
   private final AtomicBoolean knocking = new AtomicBoolean();
+  private final Semaphore handshakes = new Semaphore(MOST_HANDSHAKES, true);
   private volatile @Nullable InetSocketAddress resolved;
   private volatile long heardAt = LONG_AGO;
   private volatile long lostAt = LONG_AGO;
@@ -46,6 +53,27 @@ final class Peer {
     InetSocketAddress found = Addresses.resolve(address);
     resolved = found.isUnresolved() ? null : found;
     return found;
+  }
+
+  /** Gives up as a link does: after {@code silence}, or much later if the node shows life. */
+  void awaitTurnToConnect(Duration silence) throws IOException {
+    long since = Watchdog.now();
+    try {
+      while (!handshakes.tryAcquire(Watchdog.TICK_NANOS, TimeUnit.NANOSECONDS)) {
+        long waited = Watchdog.now() - since;
+        if (silenceNanos(waited, PING_AFTER_NANOS) > silence.toNanos()
+            || waited > Exchange.longestStall(silence).toNanos()) {
+          throw new IOException(address + ": no answer in time");
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(address + ": interrupted");
+    }
+  }
+
+  void endTurnToConnect() {
+    handshakes.release();
   }
 
   void heard() {

@@ -169,7 +169,17 @@ public final class Rpc implements AutoCloseable {
     if (link != null) {
       return link;
     }
-    link = Link.connect(peer, lost ? Collections.min(List.of(timeout, SECOND_CHANCE)) : timeout);
+    Duration silence = lost ? Collections.min(List.of(timeout, SECOND_CHANCE)) : timeout;
+    peer.awaitTurnToConnect(silence);
+    try {
+      return connect(peer, silence);
+    } finally {
+      peer.endTurnToConnect();
+    }
+  }
+
+  private Link connect(Peer peer, Duration timeout) throws IOException {
+    Link link = Link.connect(peer, timeout);
     try {
       Handshake.asClient(link, credential, tls);
       return link;
