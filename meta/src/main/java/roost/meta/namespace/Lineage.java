@@ -39,16 +39,26 @@ final class Lineage {
     depthsOfFolders.put(Tree.ROOT, Set.of(0));
   }
 
-  /** The parts of a removal that are meant, by the paths that they had then. They may not exist. */
-  List<FilePath> partsOf(Removal removal, boolean alsoBelow) throws RoostException {
+  /**
+   * The parts of one removal.
+   *
+   * @param meant by the paths that they had then. They may not exist
+   * @param leftBelow whether the removal lies below the path, and was not meant as such
+   */
+  record Parts(List<FilePath> meant, boolean leftBelow) {}
+
+  Parts partsOf(Removal removal, boolean alsoBelow) throws RoostException {
     if (removal.hasFolder()) {
       learn(removal.getFolder());
     }
     FilePath path = FilePath.parse(removal.getPath());
-    return depths(removal).stream()
-        .filter(depth -> alsoBelow || depth <= whole)
-        .map(depth -> path.plus(wanted.names().subList(Math.min(depth, whole), whole)))
-        .toList();
+    Set<Integer> depths = depths(removal);
+    List<FilePath> meant =
+        depths.stream()
+            .filter(depth -> alsoBelow || depth <= whole)
+            .map(depth -> path.plus(wanted.names().subList(Math.min(depth, whole), whole)))
+            .toList();
+    return new Parts(meant, meant.size() < depths.size());
   }
 
   /** A measure of the work so far. */

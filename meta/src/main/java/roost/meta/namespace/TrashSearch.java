@@ -56,8 +56,9 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
             doubtful = removal.getPath();
           }
         }
-        List<FilePath> meant = lineage.partsOf(removal, recursive);
-        if (request.getRefuseIfBelow() && !meant.equals(lineage.partsOf(removal, true))) {
+        Lineage.Parts found = lineage.partsOf(removal, recursive);
+        List<FilePath> meant = found.meant();
+        if (request.getRefuseIfBelow() && found.leftBelow()) {
           throw new RoostException(
               ErrorCode.INVALID,
               "The trash holds %s from below %s. Restore it, or give -r to purge it too"
