@@ -10,4 +10,5 @@ waited showed life, so no writer went elsewhere. Reads had the same fault: 48 re
 **Fix.** Whoever has waited a second for a buffer gets a spare of one frame, and while that lasts nobody waits. A pool has 512 spares.
 Shorter time-outs were rejected, since full links look the same for seconds, and each queued dead session would take its own turn.
 
-**Test.** `LostPeersTest`, for writes and reads. **Cost.** Up to 32 MiB of heap for each pool, while its buffers are stuck. Over 544 lost sessions in one pool still hold it up.
+**Test.** `LostPeersTest`, for writes and reads. **Cost.** Up to 32 MiB of heap for each pool, while its buffers are stuck. Over 544 lost sessions in one pool still hold it up: see `BufferPoolTest`.
+Each needs room for the frame that it is in, so spares without a limit could use up the heap.
