@@ -2,6 +2,7 @@ package roost.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,12 +23,15 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
 import roost.wire.proto.ReadChunk;
+import roost.wire.proto.ReadRequest;
+import roost.wire.proto.Traffic;
 import roost.wire.rpc.Addresses;
 import roost.wire.rpc.Exchange;
 
 /** More peers than a worker has buffers stop in the middle of a payload, and close nothing. */
 class LostPeersTest {
   private static final int PEERS = 50;
+  private static final int REPAIRS_ACROSS_RACKS = 4;
   private static final Duration BEFORE_THEY_TIME_OUT = Duration.ofSeconds(20);
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -81,6 +85,27 @@ class LostPeersTest {
           }
           assertThat(read(large)).isEqualTo(expected);
         });
+  }
+
+  @Test
+  void lostJoinersHoldUpNoOtherRepair() throws IOException {
+    Extent large = cluster.write(12 << 20);
+    ReadRequest.Builder repair = cluster.request("b1", large).setTraffic(Traffic.URGENT_REPAIR);
+    for (int i = 0; i < REPAIRS_ACROSS_RACKS; i++) {
+      Exchange lost =
+          cluster.rpc.open(
+              cluster.address("a1"), StoreMethods.READ, repair.build(), TestCluster.TIMEOUT);
+      peers.add(lost);
+      while (lost.payloadBytes() == 0) {
+        lost.receive(ReadChunk.parser());
+      }
+    }
+
+    byte[] copied =
+        assertTimeoutPreemptively(
+            Duration.ofMinutes(1), () -> cluster.read("a1", StoreMethods.READ, repair).frames());
+
+    assertThat(copied).isEqualTo(TestCluster.frames(large));
   }
 
   private byte[] read(Extent extent) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,6 +50,9 @@ public final class ReadStream implements AutoCloseable {
   private final AtomicInteger reading = new AtomicInteger();
   private volatile boolean readerGone;
 
+  /** When the send began that is under way, if one is. */
+  private volatile OptionalLong sendingSince = OptionalLong.empty();
+
   ReadStream(LocalWorker localWorker, ReadRequest request, Exchange exchange, BufferPool buffers)
       throws RoostException {
     this.localWorker = localWorker;
@@ -86,6 +90,11 @@ public final class ReadStream implements AutoCloseable {
     return readerGone;
   }
 
+  /** Whether the reader has left one send waiting for so long. It may have lost power. */
+  boolean isStalledFor(Duration time) {
+    return sendingSince.stream().anyMatch(since -> System.nanoTime() - since >= time.toNanos());
+  }
+
   /**
    * Loads the rest of the stream from a file, in silence while its disk is at work.
    *
@@ -99,9 +108,12 @@ public final class ReadStream implements AutoCloseable {
   /** Sends verified frames up to {@code until}, and fails with CORRUPT at the first bad one. */
   public void sendFrom(FrameSource source, long until, Pace pace, Distance origin)
       throws IOException, InterruptedException {
+    long booked = position;
     while (position < until) {
       long next = Math.min(until, position + BufferPool.BUFFER_BYTES);
-      long sentAt = bookSend(next - position);
+      // A spare buffer sends less than was booked, which then counts for the next turn.
+      long sentAt = next > booked ? bookSend(next - booked) : System.nanoTime();
+      booked = next;
       pace.awaitBytesBefore(next);
       Throttle.awaitTime(sentAt);
       ByteBuffer buffer = buffers.take();
@@ -155,7 +167,7 @@ public final class ReadStream implements AutoCloseable {
     try {
       ReadChunk chunk =
           ReadChunk.newBuilder().setCameFrom(origin.count(frames.remaining())).build();
-      exchange.send(chunk, frames);
+      transmit(chunk, frames);
       position += frames.remaining();
     } catch (RoostException e) {
       readerGone = true;
@@ -179,7 +191,16 @@ public final class ReadStream implements AutoCloseable {
         && !localWorker.disk().isJammed()
         && position < end()
         && closed.getCount() > 0) {
-      exchange.send(ReadChunk.getDefaultInstance());
+      transmit(ReadChunk.getDefaultInstance());
+    }
+  }
+
+  private void transmit(ReadChunk chunk, ByteBuffer... frames) throws RoostException {
+    sendingSince = OptionalLong.of(System.nanoTime());
+    try {
+      exchange.send(chunk, frames);
+    } finally {
+      sendingSince = OptionalLong.empty();
     }
   }
 

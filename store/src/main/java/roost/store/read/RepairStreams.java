@@ -2,7 +2,9 @@ package roost.store.read;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import roost.store.disk.LocalWorker;
 import roost.wire.proto.Traffic;
@@ -15,6 +17,9 @@ import roost.wire.proto.Traffic;
 final class RepairStreams {
   private static final int MOST = 4;
   private static final int LOOK_SECONDS = 10;
+
+  /** A stream that has stood still for this long takes nothing from the link. */
+  private static final Duration STALL = Duration.ofSeconds(5);
 
   interface Permit extends AutoCloseable {
     Permit NONE = () -> {};
@@ -33,6 +38,9 @@ final class RepairStreams {
           Traffic.URGENT_REPAIR,
           new Semaphore(MOST, true));
 
+  /** The streams that have a permit, and where each came from. */
+  private final Map<ReadStream, Semaphore> admitted = new ConcurrentHashMap<>();
+
   RepairStreams(LocalWorker localWorker) {
     this.localWorker = localWorker;
   }
@@ -43,10 +51,20 @@ final class RepairStreams {
     if (permits != null && localWorker.isAcrossRacksFrom(stream.request().getRack())) {
       while (!stream.readerGone() && !localWorker.disk().isHung(System.nanoTime())) {
         if (permits.tryAcquire(LOOK_SECONDS, SECONDS)) {
-          return permits::release;
+          admitted.put(stream, permits);
+          return () -> release(stream);
         }
+        // They go on if their readers do, but a dead one would keep its permit for minutes.
+        admitted.keySet().stream().filter(each -> each.isStalledFor(STALL)).forEach(this::release);
       }
     }
     return Permit.NONE;
+  }
+
+  private void release(ReadStream stream) {
+    Semaphore permits = admitted.remove(stream);
+    if (permits != null) {
+      permits.release();
+    }
   }
 }
