@@ -6,8 +6,11 @@
 
 **Cause.** A confined runner's mount namespace gets only mounts that propagate.
 
-**Fix.** A new job gets a new runner if the private mounts have changed.
+**Fix.** A new job gets a new runner if the mounts have changed, unless all of them propagate. The kernel's `poll` on the table says whether they have.
 
-**Test.** `RunnerPoolTest.aNewJobGetsARunnerThatSeesNewMounts`.
+**A first fix fell short.** It compared the text of the lines without `shared:`. Another model tester (`clients9`) showed two gaps: whether a mount propagates depends on its parent, not on itself,
+and a rotated snapshot that is bound again can have the very same line.
+
+**Tests.** `RunnerPoolTest.aNewJobGetsARunnerThatSeesNewMounts`, `PrivateMountsTest`.
 
 **Cost.** One runner's start after such a change.

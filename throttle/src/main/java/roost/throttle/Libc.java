@@ -8,12 +8,12 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 
 /** Links the C library's functions. */
-final class Libc {
+public final class Libc {
   private static final MethodHandle CLOSE = function("close", JAVA_INT, JAVA_INT);
 
   private Libc() {}
 
-  static MethodHandle function(String name, MemoryLayout result, MemoryLayout... arguments) {
+  public static MethodHandle function(String name, MemoryLayout result, MemoryLayout... arguments) {
     return function(name, FunctionDescriptor.of(result, arguments));
   }
 

@@ -1,25 +1,66 @@
 package roost.worker.runners;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import roost.throttle.Libc;
 
 /**
- * The worker's mounts that don't propagate: a confined runner has them as they were at its start.
+ * Where any of the worker's mounts doesn't propagate, a confined runner may have them as they were
+ * at its start. Only the kernel can say whether they have changed: another folder that is mounted
+ * in the same place can have the same line in the table.
+ *
+ * @param changes how often a change has been seen
  */
-record PrivateMounts(List<String> lines) {
-  static PrivateMounts now() {
+record PrivateMounts(long changes) {
+  private static final Path TABLE = Path.of("/proc/self/mountinfo");
+  private static final int O_RDONLY_AND_CLOEXEC = 0x80000;
+  private static final short POLLPRI = 2;
+  private static final MethodHandle OPEN = Libc.function("open", JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle POLL =
+      Libc.function("poll", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+
+  private static int table = -1;
+  private static long seen;
+
+  static synchronized PrivateMounts now() {
+    if (mayHaveChanged() && !allPropagate()) {
+      seen++;
+    }
+    return new PrivateMounts(seen);
+  }
+
+  /** Since the last call. A failure counts, which at worst costs a new runner. */
+  private static boolean mayHaveChanged() {
+    try (Arena arena = Arena.ofConfined()) {
+      if (table < 0) {
+        table = (int) OPEN.invokeExact(arena.allocateFrom(TABLE.toString()), O_RDONLY_AND_CLOEXEC);
+        return true;
+      }
+      MemorySegment pollFd = arena.allocate(JAVA_INT, 2);
+      pollFd.set(JAVA_INT, 0, table);
+      pollFd.set(JAVA_SHORT, JAVA_INT.byteSize(), POLLPRI);
+      return (int) POLL.invokeExact(pollFd, 1L, 0) != 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("A native call failed", e);
+    }
+  }
+
+  private static boolean allPropagate() {
     try {
-      return new PrivateMounts(
-          Files.readAllLines(Path.of("/proc/self/mountinfo"), ISO_8859_1).stream()
-              .filter(line -> !line.contains(" shared:"))
-              .toList());
+      return Files.readAllLines(TABLE, ISO_8859_1).stream()
+          .allMatch(line -> line.contains(" shared:"));
     } catch (IOException e) {
-      // Differs from any table that could be read, which at worst costs a new runner.
-      return new PrivateMounts(List.of(e.toString()));
+      return false;
     }
   }
 }
