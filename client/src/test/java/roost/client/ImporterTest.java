@@ -39,6 +39,18 @@ class ImporterTest extends ClusterTestBase {
         .anyMatch(p -> p.contains("/near: "));
   }
 
+  @Test
+  void norByAHardLinkToAnExcludedLink() throws IOException {
+    file(".store/content");
+    Files.createDirectory(source.resolve("b2"));
+    link("b2/one", Path.of("../.store/content"));
+    Files.createLink(
+        Files.createDirectory(source.resolve("copy")).resolve("one"), source.resolve("b2/one"));
+
+    assertThat(deal("b2")).extracting(ImportEntry::target).doesNotContain("/t/copy/one");
+    assertThat(problems).singleElement().asString().contains("/copy/one: ");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"b2", "b2/one"})
   void norByALinkToAnExcludedFileThatIsItselfALink(String excluded) throws IOException {

@@ -30,7 +30,10 @@ final class Exclusions {
   /** Real paths outside the source, to which excluded links lead. */
   private final Set<Path> linked = new HashSet<>();
 
-  /** Of excluded folders, which may be mounted twice, and of files with several hard links. */
+  /**
+   * Of excluded folders, which may be mounted twice, and of files and links with several hard
+   * links.
+   */
   private final Set<Object> fileKeys = new HashSet<>();
 
   private Exclusions() {}
@@ -61,11 +64,18 @@ final class Exclusions {
     if (isWithin(real, own) || followsExcludedLink(path.toAbsolutePath())) {
       return true;
     }
-    boolean shared = isWithin(real, linked) || fileKeys.contains(found.fileKey());
+    boolean shared =
+        isWithin(real, linked) || fileKeys.contains(found.fileKey()) || isHardLinkedLink(path);
     if (shared) {
       skips.add(path, "it is another name of something that is excluded. Exclude it too");
     }
     return shared;
+  }
+
+  /** As {@code cp -al} makes them of a folder of links. */
+  private boolean isHardLinkedLink(Path path) throws IOException {
+    return Files.isSymbolicLink(path)
+        && fileKeys.contains(Files.getAttribute(path, "fileKey", NOFOLLOW_LINKS));
   }
 
   /** An excluded file may be a link into a store, where the real path shows nothing of it. */
@@ -118,7 +128,8 @@ final class Exclusions {
       progress.addFound(0, 0);
       if (found.isSymbolicLink()) {
         follow(file);
-      } else if (hasHardLinks(file)) {
+      }
+      if (hasHardLinks(file)) {
         fileKeys.add(found.fileKey());
       }
       return FileVisitResult.CONTINUE;
