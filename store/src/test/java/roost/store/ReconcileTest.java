@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.folders.WorkerFolder;
 import roost.wire.Frames;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.DamageReport;
@@ -22,6 +24,7 @@ import roost.wire.proto.Empty;
 import roost.wire.proto.Extent;
 import roost.wire.proto.Inventory;
 import roost.wire.proto.Mending;
+import roost.wire.proto.WriteRequest;
 
 class ReconcileTest {
   private static final List<String> HOLDERS = List.of("a1", "a2", "b1");
@@ -242,6 +245,34 @@ class ReconcileTest {
   }
 
   @Test
+  void aLongRepairKeepsNoDeletedBytesAndFetchesNone() throws Exception {
+    List<Long> blocks = new ArrayList<>(List.of(block));
+    while (blocks.size() < 40) {
+      blocks.add(fillAnotherBlock(blocks.getLast()));
+    }
+    WorkerFolder joiner = cluster.folder("b2");
+    cluster.node("b2").disk().syncMillis = 500;
+    cluster.meta.edit(group -> group.setJoining("b2").setEpoch(group.getEpoch() + 1));
+    await("b2 has the first block", () -> Files.exists(joiner.block(blocks.get(1))));
+
+    cluster.meta.keepOnly(block);
+    cluster.meta.keepOnly(blocks.getLast());
+
+    await("b2 has deleted it", () -> !Files.exists(joiner.block(block)));
+    assertThat(joiner.block(blocks.get(38))).doesNotExist();
+    cluster.node("b2").disk().syncMillis = 0;
+    await(
+        "b2 has copied the rest",
+        () -> {
+          assertThat(failures("b2")).isZero();
+          return cluster.meta.isWhole("b2");
+        });
+    assertThat(blocks)
+        .filteredOn(each -> Files.exists(joiner.block(each)))
+        .isEqualTo(blocks.subList(1, 39));
+  }
+
+  @Test
   void aCopyWhoseFolderCannotBeListedStopsCounting() throws Exception {
     Path folder = cluster.folder("a2").block(block).getParent();
     Files.move(folder, root.resolve("away"));
@@ -313,6 +344,16 @@ class ReconcileTest {
     cluster.meta.edit(group -> group.setClusterId("theirs").clearBlocks());
     assertThatThrownBy(() -> cluster.start("a1")).hasMessageContaining("belongs to cluster ours");
     assertThat(cluster.folder("a1").block(block)).hasBinaryContent(whole);
+  }
+
+  private long fillAnotherBlock(long sealed) throws IOException {
+    WriteRequest request = WriteRequest.newBuilder().addSealedBlocks(sealed).build();
+    try (Session session = new Session(cluster.rpc, cluster.address("a1"), request)) {
+      Extent extent = session.send(1000);
+      session.finish();
+      cluster.meta.keepOnly(extent.getBlock(), extent);
+      return extent.getBlock();
+    }
   }
 
   private void restartWith(String worker, byte[] content) throws IOException {

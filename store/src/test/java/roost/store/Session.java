@@ -30,8 +30,11 @@ final class Session implements AutoCloseable {
   private long end;
 
   Session(Rpc rpc, String head) throws RoostException {
-    exchange =
-        rpc.open(head, StoreMethods.WRITE, WriteRequest.getDefaultInstance(), TestCluster.TIMEOUT);
+    this(rpc, head, WriteRequest.getDefaultInstance());
+  }
+
+  Session(Rpc rpc, String head, WriteRequest request) throws RoostException {
+    exchange = rpc.open(head, StoreMethods.WRITE, request, TestCluster.TIMEOUT);
     grant = exchange.receive(WriteGrant.parser());
     end = grant.getOffset();
     receiptStart = end;

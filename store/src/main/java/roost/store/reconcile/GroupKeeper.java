@@ -2,6 +2,10 @@ package roost.store.reconcile;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ import roost.wire.proto.Traffic;
  */
 final class GroupKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(GroupKeeper.class);
+  private static final Duration WAIT_FOR_A_SLOT = Duration.ofSeconds(5);
 
   private final int group;
   private final ReconcileContext context;
@@ -82,12 +87,9 @@ final class GroupKeeper {
     Plan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
     returnSpace(plan);
-    for (Mend mend : plan.mends()) {
-      if (state.isOutdated(manifest)) {
-        state.abandon(System.nanoTime());
-        return true;
-      }
-      mend(mend, manifest);
+    if (!mendAll(plan.mends(), manifest)) {
+      state.abandon(System.nanoTime());
+      return true;
     }
     SortedMap<Long, Copy> left =
         plan.mends().isEmpty() && plan.deletes().isEmpty() ? copies : list();
@@ -97,6 +99,48 @@ final class GroupKeeper {
       folder.removeIfEmpty();
     }
     return needed;
+  }
+
+  /** Returns false if the group's machines have changed. */
+  private boolean mendAll(List<Mend> mends, Manifest planned) throws InterruptedException {
+    Map<Long, List<Range>> live = Range.liveByBlock(planned);
+    for (Mend mend : mends) {
+      do {
+        if (state.isOutdated(planned)) {
+          return false;
+        }
+        if (state.mayHaveGarbage(System.nanoTime())) {
+          live = returnSpaceMidway(planned).map(Range::liveByBlock).orElse(live);
+        }
+      } while (!context.slots().tryAcquire(group, state::isUrgent, WAIT_FOR_A_SLOT));
+      try {
+        // Bytes that were fetched into a punched hole would stay for good.
+        mend(mend.within(live.getOrDefault(mend.block(), List.of())), planned);
+      } finally {
+        context.slots().release();
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Purged bytes can't wait for a repair that takes hours. Returns the manifest that it went by.
+   * Without one of the round's epoch, the repair goes on.
+   */
+  private Optional<Manifest> returnSpaceMidway(Manifest planned) throws InterruptedException {
+    long askedAt = System.nanoTime();
+    state.beginMidway();
+    try {
+      Manifest latest = context.manifest(group);
+      if (latest.getEpoch() == planned.getEpoch()) {
+        returnSpace(state.planMidway(latest, folder.list(), askedAt, System.nanoTime()));
+        return Optional.of(latest);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("The space of group {} will be returned later: {}", group, e.toString());
+    }
+    state.spaceNotReturned(System.nanoTime());
+    return Optional.empty();
   }
 
   private SortedMap<Long, Copy> list() throws IOException {
@@ -133,7 +177,10 @@ final class GroupKeeper {
   }
 
   private void mend(Mend mend, Manifest manifest) throws InterruptedException {
-    context.slots().acquire(group, state::isUrgent);
+    if (mend.ranges().isEmpty()) {
+      state.mended(mend.block());
+      return;
+    }
     try {
       Traffic traffic = state.isUrgent() ? Traffic.URGENT_REPAIR : Traffic.REPAIR;
       context
@@ -149,8 +196,6 @@ final class GroupKeeper {
       LOG.warn("Cannot repair block {} yet: {}", Frames.blockName(mend.block()), e.getMessage());
       state.mendFailed(mend.block());
       tellNews();
-    } finally {
-      context.slots().release();
     }
   }
 

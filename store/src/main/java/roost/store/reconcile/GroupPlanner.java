@@ -87,6 +87,16 @@ public final class GroupPlanner {
       long askedAt,
       long now)
       throws RoostException {
+    Plan space = planSpace(manifest, copies, askedAt, now);
+    // Another will leave on this worker's word, and a copy left from earlier may have gone bad.
+    proving = manifest.getJoining().equals(self) || (measured && hasStandbys(manifest));
+    List<Mend> mends = space.member() ? mends(manifest, copies, suspects) : List.of();
+    return new Plan(space.member(), space.deletes(), space.punches(), mends, space.lookAgainAt());
+  }
+
+  /** As {@link #plan}, without mends. */
+  Plan planSpace(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
+      throws RoostException {
     if (!manifest.getClusterId().equals(clusterId)) {
       throw new RoostException(
           ErrorCode.DENIED,
@@ -129,10 +139,7 @@ public final class GroupPlanner {
     for (Sighting sighting : sightings.values()) {
       lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
     }
-    // Another will leave on this worker's word, and a copy left from earlier may have gone bad.
-    proving = manifest.getJoining().equals(self) || (measured && hasStandbys(manifest));
-    List<Mend> mends = member ? mends(manifest, copies, suspects) : List.of();
-    return new Plan(member, deletes, punches, mends, lookAgainAt);
+    return new Plan(member, deletes, punches, List.of(), lookAgainAt);
   }
 
   void punched(Punch punch) {

@@ -24,7 +24,7 @@ import roost.wire.proto.Manifest;
  * Does no I/O. One thread runs the rounds, and any may assign, suspect and report.
  *
  * <p>A round is {@link #begin}, {@link #plan}, the plan's work, and {@link #finish} or {@link
- * #fail}.
+ * #fail}. Between its mends may come {@link #beginMidway} and {@link #planMidway}.
  */
 public final class GroupState {
   private static final long FIRST_RETRY_NANOS = Duration.ofMillis(500).toNanos();
@@ -49,6 +49,7 @@ public final class GroupState {
   private Map<Long, Set<Long>> unsettled = new HashMap<>();
 
   private boolean changed = true;
+  private boolean revised;
   private boolean news;
   private long lookAgainAt;
   private long afterWriteAt = Long.MAX_VALUE;
@@ -65,6 +66,7 @@ public final class GroupState {
 
   public synchronized void assign(@Nullable Assignment latest) {
     changed |= !Objects.equals(assignment, latest);
+    revised |= !Objects.equals(assignment, latest);
     assignment = latest;
   }
 
@@ -115,6 +117,7 @@ public final class GroupState {
   /** Comes before the manifest is asked for, so that any later change brings another round. */
   public synchronized void begin() {
     changed = false;
+    revised = false;
     afterWriteAt = Long.MAX_VALUE;
     unsettled = suspects;
     suspects = new HashMap<>();
@@ -143,6 +146,28 @@ public final class GroupState {
         markDamaged(mend.block());
       }
     }
+  }
+
+  /** Whether a round should look for space to return before its next mend. */
+  synchronized boolean mayHaveGarbage(long now) {
+    return revised || now >= lookAgainAt();
+  }
+
+  /** As {@link #begin}, but a change still brings a whole round after this one. */
+  synchronized void beginMidway() {
+    revised = false;
+    afterWriteAt = Long.MAX_VALUE;
+    lookAgainAt = Long.MAX_VALUE;
+  }
+
+  /** A plan without mends, for a manifest of the round's epoch. */
+  Plan planMidway(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
+      throws RoostException {
+    Plan plan = planner.planSpace(manifest, copies, askedAt, now);
+    synchronized (this) {
+      lookAgainAt = plan.lookAgainAt();
+    }
+    return plan;
   }
 
   public void punched(Punch punch) {

@@ -19,5 +19,9 @@ public record Plan(
    *
    * @param sealed whether the block's live ranges can no longer grow
    */
-  public record Mend(long block, List<Range> ranges, boolean sealed) {}
+  public record Mend(long block, List<Range> ranges, boolean sealed) {
+    Mend within(List<Range> live) {
+      return new Mend(block, Range.common(ranges, live), sealed);
+    }
+  }
 }

@@ -1,8 +1,10 @@
 package roost.store.reconcile;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Lets a few blocks be repaired at once: those of urgent groups first, then group by group. */
@@ -19,14 +21,21 @@ final class RepairSlots {
   private int free = SLOTS;
 
   /** Urgency is asked afresh whenever a slot comes free. */
-  synchronized void acquire(int group, BooleanSupplier urgent) throws InterruptedException {
+  synchronized boolean tryAcquire(int group, BooleanSupplier urgent, Duration patience)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
     Waiter self = new Waiter(group, urgent);
     waiting.add(self);
     try {
       while (waiting.stream().filter(other -> PRIORITY.compare(other, self) < 0).count() >= free) {
-        wait();
+        long left = deadline - System.nanoTime();
+        if (left <= 0) {
+          return false;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, left);
       }
       free--;
+      return true;
     } finally {
       waiting.remove(self);
       notifyAll();

@@ -2,6 +2,7 @@ package roost.store.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,8 +15,9 @@ class RepairSlotsTest {
   @Test
   void anUrgentGroupGoesAheadOfThoseThatWaitedLonger() throws InterruptedException {
     for (int i = 0; i < RepairSlots.SLOTS; i++) {
-      slots.acquire(100 + i, () -> false);
+      assertThat(slots.tryAcquire(100 + i, () -> false, Duration.ZERO)).isTrue();
     }
+    assertThat(slots.tryAcquire(4, () -> true, Duration.ofMillis(1))).isFalse();
     queue(2, false);
     queue(1, false);
     queue(3, true);
@@ -30,13 +32,14 @@ class RepairSlotsTest {
         Thread.startVirtualThread(
             () -> {
               try {
-                slots.acquire(group, () -> urgent);
-                admitted.add(group);
+                if (slots.tryAcquire(group, () -> urgent, Duration.ofHours(1))) {
+                  admitted.add(group);
+                }
               } catch (InterruptedException e) {
                 throw new IllegalStateException(e);
               }
             });
-    while (waiter.getState() != Thread.State.WAITING) {
+    while (waiter.getState() != Thread.State.TIMED_WAITING) {
       Thread.sleep(1);
     }
   }
