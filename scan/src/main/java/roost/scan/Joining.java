@@ -1,7 +1,9 @@
 package roost.scan;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import roost.scan.Locus.Listing;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.Origin;
@@ -69,7 +72,7 @@ final class Joining {
         });
     for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
       for (long origin : originsOf(variant.getValue())) {
-        addUnlisted(echoes.getOrDefault(origin, List.of()), variant.getKey(), false);
+        addReference(echoes.getOrDefault(origin, List.of()), variant.getKey());
       }
     }
     homozygous.forEach(this::shareOut);
@@ -148,7 +151,7 @@ final class Joining {
 
   /** A record without ALT vouches for its REF, but that fits an indel either way round. */
   private Set<Long> vouchingFor(Alleles alleles) {
-    Set<Long> batches = vouchingAmong(variants.getOrDefault(alleles, List.of()));
+    Set<Long> batches = vouchingAmong(recordsOf(alleles));
     if (!alleles.isIndel()) {
       batches.addAll(vouchingForRef(alleles));
     }
@@ -162,7 +165,7 @@ final class Joining {
   private Set<Long> vouchingAmong(List<Listing> listings) {
     Set<Long> batches = new HashSet<>();
     for (Listing listing : listings) {
-      if (!listing.layout().provisional()) {
+      if (!isProvisional(listing)) {
         batches.add(batchOf(listing));
       }
     }
@@ -175,21 +178,62 @@ final class Joining {
    * whether there is such a variant.
    */
   private boolean shareOut(Alleles noAlt, List<Listing> records) {
-    boolean certain = !vouchingAmong(records).isEmpty();
+    List<Listing> certain = records.stream().filter(not(Joining::isProvisional)).toList();
     boolean found = false;
     for (Alleles variant : variants.keySet()) {
-      if (hasRefOf(noAlt, variant) || (certain && isPaddedRefOf(noAlt, variant))) {
-        found = true;
-        addUnlisted(records, variant, false);
+      if (hasRefOf(noAlt, variant)) {
+        found |= addReference(records, variant);
+      } else if (noAlt.ref().startsWith(variant.ref())) {
+        found |= addReference(certain, variant);
       }
     }
     return found;
   }
 
-  /** Not if it starts with both alleles, and no batch says which of them is REF. */
-  private boolean isPaddedRefOf(Alleles noAlt, Alleles variant) {
-    return noAlt.ref().startsWith(variant.ref())
-        && !(noAlt.ref().startsWith(variant.alt()) && vouchingFor(variant).isEmpty());
+  /**
+   * Counts records without ALT as 0/0, but leaves missing the samples that may have the variant's
+   * ALT. Returns whether any of the records is about this variant.
+   */
+  private boolean addReference(List<Listing> records, Alleles variant) {
+    List<Listing> fitting = records.stream().filter(showsRefOf(variant)).toList();
+    Set<Long> doubtful = batchesWithAltAsRef(variant);
+    addUnlisted(
+        fitting.stream().filter(record -> !doubtful.contains(batchOf(record))).toList(),
+        variant,
+        false);
+    return !fitting.isEmpty();
+  }
+
+  /**
+   * The genome may have either allele of an indel for which no batch vouches, and any variant here
+   * may have the shorter. So only a provisional record of the longer says which its samples have.
+   */
+  private Predicate<Listing> showsRefOf(Alleles variant) {
+    if (!variant.isIndel() || !vouchingFor(variant).isEmpty()) {
+      return _ -> true;
+    }
+    return record -> isProvisional(record) && variant.ref().length() > variant.alt().length();
+  }
+
+  /** Those with a provisional record that may be this variant, though it was not turned round. */
+  private Set<Long> batchesWithAltAsRef(Alleles variant) {
+    return Stream.concat(
+            recordsOf(variant.turnedRound()).stream(),
+            noAlts.getOrDefault(Alleles.withNoAlt(variant.alt()), List.of()).stream())
+        .filter(Joining::isProvisional)
+        .map(this::batchOf)
+        .collect(toSet());
+  }
+
+  /** Without the records that only count for it. */
+  private List<Listing> recordsOf(Alleles variant) {
+    return variants.getOrDefault(variant, List.of()).stream()
+        .filter(record -> !record.layout().alleles().hasNoAlt())
+        .toList();
+  }
+
+  private static boolean isProvisional(Listing record) {
+    return record.layout().provisional();
   }
 
   /** Whether a variant has this REF, in shortest form or as one of its records was written. */

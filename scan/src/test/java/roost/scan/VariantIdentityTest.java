@@ -229,7 +229,7 @@ class VariantIdentityTest extends ScanFixture {
   void anIndelStaysIfARecordWithNoAltHasItsRef() throws IOException {
     batchA("1 1 . A AT . . ." + A_CALLS, "1 1 . AT . . . ." + REFERENCE);
     batchB("1 1 . AT A . . PR" + B_CALLS);
-    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 6");
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 3");
   }
 
   @ParameterizedTest
@@ -286,6 +286,47 @@ class VariantIdentityTest extends ScanFixture {
     batchA("1 1 . ATG . . . ." + REFERENCE);
     batchB("1 1 . A AT . . PR" + B_CALLS);
     assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . ATG . . 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C G . . PR, G C", "C G . . PR, G .", "C CG . . ., CG ."})
+  void noAltDoesNotCountWhereItsBatchMayHaveTheAlt(String variant, String other)
+      throws IOException {
+    batchA("1 1 row " + variant + A_CALLS);
+    batchB("1 1 . C . . . PR" + REFERENCE, "1 1 . " + other + " . . PR" + REFERENCE);
+    assertOnlyBatchAIsInRow();
+  }
+
+  @Test
+  void aProvisionalRefIsNotPaddedThoughAnotherBatchsIs() throws IOException {
+    file("a.vcf", vcf("A B", "1 1 . C CA . . . GT 0/1 1/1"));
+    file("c.vcf", vcf("C", "1 1 . CA . . . . GT 0/0"));
+    batchB("1 1 . CA . . . PR" + REFERENCE);
+    assertThat(firstColumns(7)).containsExactly("1 1 . C CA CA 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C CA, C . . . .", "C CA, C . . . PR", "C CA, CT . . . .", "CA C, CA . . . ."})
+  void noAltDoesNotCountForAnIndelThatMayBeTheWrongWayRound(String indel, String noAlt)
+      throws IOException {
+    batchA("1 1 row " + indel + " . . PR" + A_CALLS);
+    batchB("1 1 . " + noAlt + REFERENCE);
+    assertOnlyBatchAIsInRow();
+  }
+
+  @Test
+  void aProvisionalRecordOfTheLongerAlleleCountsEitherWayRound() throws IOException {
+    batchA("1 1 . CA C . . PR" + A_CALLS);
+    batchB("1 1 . CA . . . PR" + REFERENCE);
+    assertThat(firstColumns(7)).containsExactly("1 1 . CA C C 6");
+  }
+
+  private void assertOnlyBatchAIsInRow() throws IOException {
+    assertThat(rows())
+        .filteredOn(row -> row.contains("row"))
+        .extracting(row -> row.get(Scans.OBS_CT))
+        .containsExactly("3");
+    assertThat(counted("Variants absent from some batch")).isPositive();
   }
 
   @Test
