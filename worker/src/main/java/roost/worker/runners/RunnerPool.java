@@ -74,24 +74,27 @@ final class RunnerPool {
     return Comparator.comparing(entry -> !entry.getValue().jobs.containsKey(job.id()));
   }
 
-  /**
-   * That job loses what it has parsed there. So a few jobs keep a runner each, and this is only for
-   * those whose runners could not all be kept.
-   */
+  /** That job loses what it has parsed there, so it keeps its runner while all can be kept. */
   private Optional<Map.Entry<Runner, Use>> takeFromAnotherJob(RunnableJob job) {
-    if (runners.size() <= MOST_SPARE) {
-      return Optional.empty();
-    }
     Optional<Map.Entry<Runner, Use>> longestIdle =
         runners.entrySet().stream()
             .filter(entry -> isUpToDateFor(job, entry.getKey(), entry.getValue()))
             .filter(entry -> isIdleAndTidy(entry.getKey(), entry.getValue()))
-            .max(Comparator.comparingInt(entry -> entry.getValue().idleSeconds));
+            .max(Comparator.comparingInt(entry -> entry.getValue().idleSeconds))
+            .filter(entry -> !couldKeepAnotherLike(entry.getKey()));
     longestIdle.ifPresent(
         entry ->
             List.copyOf(entry.getValue().jobs.keySet())
                 .forEach(other -> forget(other, entry.getKey(), entry.getValue())));
     return longestIdle;
+  }
+
+  private boolean couldKeepAnotherLike(Runner runner) {
+    return runners.size() <= MOST_SPARE && memoryShare() + runner.memoryShare() <= CROWDED_SHARE;
+  }
+
+  private double memoryShare() {
+    return runners.keySet().stream().mapToDouble(Runner::memoryShare).sum();
   }
 
   private static boolean suits(RunnableJob job, Runner runner, Use use) {
@@ -133,7 +136,8 @@ final class RunnerPool {
         runners.entrySet().stream()
             .filter(entry -> suits(job, entry.getKey(), entry.getValue()))
             .min(knowingFirst(job))
-            .orElseGet(() -> hasSparesEnough() ? null : start(job.code()));
+            .orElseGet(
+                () -> hasSparesEnough() || hasRunnerForCodeOf(job) ? null : start(job.code()));
     if (chosen == null) {
       return;
     }
@@ -144,6 +148,11 @@ final class RunnerPool {
       describe(job, chosen.getKey(), use);
       chosen.getKey().send(RunnerOrder.newBuilder().setPrepareJob(job.id()).build());
     }
+  }
+
+  /** It may be passed on, and another would only push a runner out. */
+  private boolean hasRunnerForCodeOf(RunnableJob job) {
+    return runners.values().stream().anyMatch(use -> use.code.equals(job.code()) && !use.outdated);
   }
 
   /** With the warm one. Any more would be stopped at the next tick. */
@@ -223,9 +232,7 @@ final class RunnerPool {
             .filter(entry -> entry.getValue().idleSeconds > 1)
             .map(Map.Entry::getKey)
             .toList();
-    if (runners.size() > 1
-        && !idle.isEmpty()
-        && runners.keySet().stream().mapToDouble(Runner::memoryShare).sum() > CROWDED_SHARE) {
+    if (runners.size() > 1 && !idle.isEmpty() && memoryShare() > CROWDED_SHARE) {
       idle.stream().filter(runner -> runner.memoryShare() > LARGE_SHARE).forEach(this::remove);
     }
   }

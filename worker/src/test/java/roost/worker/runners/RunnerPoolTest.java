@@ -111,6 +111,24 @@ class RunnerPoolTest {
   }
 
   @Test
+  void anExpectedJobStartsNoRunnerBesideOneForItsCode() {
+    pool.take(jarJob(0), false);
+
+    pool.prepare(jarJob(1));
+
+    assertThat(runners).hasSize(1);
+  }
+
+  @Test
+  void aRunnerIsPassedOnIfMemoryWouldNotKeepAnother() {
+    Runner first = pool.take(jarJob(0), false);
+    pool.giveBack(first);
+    runners.getFirst().memoryShare = 0.4;
+
+    assertThat(pool.take(jarJob(1), false)).isSameAs(first);
+  }
+
+  @Test
   void twoJobsThatTakeTurnsKeepARunnerEach() {
     Runner first = pool.take(jarJob(0), false);
     pool.giveBack(first);
