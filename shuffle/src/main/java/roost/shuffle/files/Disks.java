@@ -123,7 +123,18 @@ public final class Disks {
   int choose() {
     int first = Math.floorMod(turns.getAndIncrement(), roots.size());
     return firstFrom(first, disk -> !isCrowded(disk))
-        .orElseGet(() -> firstFrom(first, disk -> hasRoom(disk, RESERVE_BYTES)).orElse(first));
+        .orElseGet(() -> firstFrom(first, amongTheRoomiest()).orElse(first));
+  }
+
+  /** Several, since files that grow at once may not all fit on the very roomiest. */
+  private IntPredicate amongTheRoomiest() {
+    long most =
+        IntStream.range(0, roots.size())
+            .filter(this::isMounted)
+            .mapToLong(this::spareBytes)
+            .max()
+            .orElse(0);
+    return disk -> hasRoom(disk, Math.clamp(most / 2, 0, RESERVE_BYTES));
   }
 
   private OptionalInt firstFrom(int first, IntPredicate suits) {
@@ -145,7 +156,11 @@ public final class Disks {
   }
 
   private boolean hasRoom(int disk, long bytes) {
+    return spareBytes(disk) >= bytes;
+  }
+
+  private long spareBytes(int disk) {
     Room room = rooms.apply(roots.get(disk));
-    return room.freeBytes - bytes >= Math.min(RESERVE_BYTES, room.totalBytes / 16);
+    return room.freeBytes - Math.min(RESERVE_BYTES, room.totalBytes / 16);
   }
 }
