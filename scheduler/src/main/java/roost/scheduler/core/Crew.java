@@ -62,6 +62,13 @@ final class Crew {
     return excludedUntil.containsKey(worker);
   }
 
+  /** Whether a worker may soon return to the job with its room. An exclusion outlasts its cut. */
+  boolean awaitsWorker() {
+    return roster.awaitsWorker()
+        || excluded().stream()
+            .anyMatch(name -> roster.find(name) != null && roster.mayBeReachedSoon(name));
+  }
+
   Set<String> excluded() {
     return excludedUntil.keySet();
   }

@@ -45,7 +45,7 @@ final class FailedStarts {
 
   /** Sound workers may be busy with another job, down or cut off. Any can read a map's input. */
   private boolean hasNowhereElse() {
-    return !roster.hasLostAny()
+    return !roster.hasLostAnyInService()
         && failing.containsAll(roster.inService())
         && failing.containsAll(roster.cutOff());
   }

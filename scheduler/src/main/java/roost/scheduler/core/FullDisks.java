@@ -58,9 +58,10 @@ final class FullDisks {
         Collections.max(jobs.planned(), Comparator.comparingLong(job -> job.space.heldBytes()));
     long heldByAll = jobs.planned().stream().mapToLong(job -> job.space.heldBytes()).sum();
     long soonFree = jobs.planned().stream().mapToLong(job -> job.space.bytesSoonFree()).sum();
-    boolean awaitsWorker = roster.awaitsWorker();
     for (Job job : jobs.planned()) {
       Space space = job.space;
+      boolean awaitsWorker = space.isStuck() && job.crew.awaitsWorker();
+      space.noteWorkerAway(awaitsWorker);
       boolean blameless =
           space.isStuck()
               && (awaitsWorker

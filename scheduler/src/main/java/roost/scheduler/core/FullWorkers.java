@@ -62,14 +62,27 @@ final class FullWorkers {
                 .anyMatch(each -> each.fraction() > 0 && !refusing.contains(each.worker)));
   }
 
+  long heldOn(Worker home) {
+    return heldBytes.getOrDefault(home, 0L);
+  }
+
+  boolean isOwnDoing(Worker home) {
+    return heldOn(home) >= OWN_SHARE * home.diskBytes;
+  }
+
+  void forgetMoves() {
+    left.clear();
+    large.clear();
+  }
+
   /**
    * Returns those of the others to which a full home's partitions should go. A partition that has
    * filled another home before is large, and goes only to the roomiest, if they have more than
    * this.
    */
   List<Worker> leave(Worker home, List<Integer> partitions, List<Worker> others, Room room) {
-    long held = heldBytes.getOrDefault(home, 0L);
-    boolean ownDoing = held >= OWN_SHARE * home.diskBytes;
+    long held = heldOn(home);
+    boolean ownDoing = isOwnDoing(home);
     if (ownDoing && partitions.stream().anyMatch(large::contains)) {
       long most = others.stream().mapToLong(room::bytesOn).max().orElse(0);
       double least = Math.max(most / ROOMIER, ROOMIER * (held + room.bytesOn(home)));

@@ -20,6 +20,7 @@ final class Roster {
   private static final long QUIET_NANOS = Duration.ofMillis(750).toNanos();
   private static final long REATTACH_NANOS = Duration.ofMillis(500).toNanos();
   private static final long CUT_SETTLING_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long CUT_PATIENCE_NANOS = Duration.ofMinutes(2).toNanos();
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Context context;
@@ -143,6 +144,11 @@ final class Roster {
     return byName.size() > inNameOrder.size();
   }
 
+  /** The same, of those that would take work if they came back. */
+  boolean hasLostAnyInService() {
+    return byName.values().stream().anyMatch(each -> !each.live && !draining.contains(each.name()));
+  }
+
   void setRoom(Room latest) {
     room = latest;
   }
@@ -151,11 +157,19 @@ final class Roster {
     return room;
   }
 
-  /** Whether a worker is away that may come back with its room. The leader notices that later. */
+  /** Whether a worker is away or cut off, and may return with its room. The leader is slower. */
   boolean awaitsWorker() {
     return room.awaitsWorker()
         || room.bytesByWorker().keySet().stream()
-            .anyMatch(name -> find(name) == null && !draining.contains(name));
+            .anyMatch(name -> find(name) == null && !draining.contains(name))
+        || cutOffSince.keySet().stream().anyMatch(this::mayBeReachedSoon);
+  }
+
+  /** False for one that is draining, or has been cut off for too long to wait for. */
+  boolean mayBeReachedSoon(String worker) {
+    long now = context.now();
+    return !draining.contains(worker)
+        && now - cutOffSince.getOrDefault(worker, now) < CUT_PATIENCE_NANOS;
   }
 
   /** Sums a figure over the live workers' disks. Workers on one host may share theirs. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -46,6 +47,9 @@ final class ShuffleTracker {
 
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
   private final Set<Long> damaged = new HashSet<>();
+
+  /** Workers whose partitions the others have had to take. */
+  private final Set<Worker> lostHomes = new HashSet<>();
 
   private JobRecord record;
   private Overlaps overlaps = Overlaps.NONE;
@@ -277,7 +281,34 @@ final class ShuffleTracker {
     sources.mapsOn(worker).forEach(sources::orphan);
     setupChanged |= mappers.remove(worker);
     kept.forget(worker);
+    if (!homes.partitionsOn(worker).isEmpty()) {
+      lostHomes.add(worker);
+    }
     evict(worker);
+  }
+
+  /**
+   * Deals the partitions out again if the job has filled this home while a lost one is back. Each
+   * full home would otherwise pass all that it has to that one.
+   */
+  boolean spreadAgain(Worker fullHome) {
+    List<Worker> workers = crew.inService();
+    List<Worker> back = workers.stream().filter(lostHomes::contains).toList();
+    if (back.isEmpty() || !fullWorkers.isOwnDoing(fullHome)) {
+      return false;
+    }
+    back.forEach(lostHomes::remove);
+    double bytesEach = (double) fullWorkers.heldOn(fullHome) / homes.partitionsOn(fullHome).size();
+    Map<Worker, Double> shares = new LinkedHashMap<>();
+    for (Worker worker : workers) {
+      double has = homes.partitionsOn(worker).size() * bytesEach + roster.room().bytesOn(worker);
+      // One that has restarted may still be deleting its old files.
+      shares.put(worker, Math.max(has, back.contains(worker) ? fullWorkers.heldOn(fullHome) : 1));
+    }
+    refill(homes.dealAgain(awaitedHomes(), shares, this::isNeeded));
+    setupChanged = true;
+    fullWorkers.forgetMoves();
+    return true;
   }
 
   /** Moves a full home's partitions to workers that may have room. False if there are none. */

@@ -72,8 +72,8 @@ final class Space {
   /** What each task wrote there before it failed. All of a worker's slots write at once. */
   private final Map<Worker, Map<Task, Long>> failedBytes = new HashMap<>();
 
-  /** Workers whose roomiest disk has refused a task. */
-  private final Set<Worker> outgrown = new HashSet<>();
+  /** For each task, the workers whose roomiest disk has refused it. */
+  private final Map<Task, Set<Worker>> outgrown = new HashMap<>();
 
   private final Map<Task, Refusals> refusals = new HashMap<>();
   private final long began;
@@ -84,6 +84,8 @@ final class Space {
   private OptionalLong stuckSince = OptionalLong.empty();
   private long shuffleBytes;
   private long stuckLast;
+  private boolean workerIsAway;
+  private boolean stuckBesideAllWorkers;
   private boolean refusedSinceExcused;
   private boolean waitsForOthers;
   private long sparedUntil;
@@ -106,7 +108,7 @@ final class Space {
         .computeIfAbsent(attempt.worker, _ -> new HashMap<>())
         .merge(attempt.task, writtenBytes, Math::max);
     if (attempt.task.needsRoomiestDisk || attempt.worker.disks == 1) {
-      outgrown.add(attempt.worker);
+      outgrown.computeIfAbsent(attempt.task, _ -> new HashSet<>()).add(attempt.worker);
     }
     attempt.task.needsRoomiestDisk = true;
     int tries = tasks.isLogged(attempt.stage) ? TRIES_FOR_A_FILE : TRIES_FOR_A_LOG;
@@ -120,14 +122,16 @@ final class Space {
     }
   }
 
-  /** Keeps a task to workers that have refused none and have more than it outgrew, if any have. */
+  /**
+   * Keeps a task to workers that have not refused it and have more than it outgrew, if any have.
+   */
   private boolean sendToRoomier(Task task) {
     // A work folder lies on one disk, but only each worker's sum is known. So both are tried.
     Predicate<Worker> hasMore = hasMoreThanItOutgrew(task, _ -> 1);
     List<Worker> roomier =
         roster.inService().stream()
             .filter(task::mayRunOn)
-            .filter(each -> !outgrown.contains(each) && !fullHomes.containsKey(each))
+            .filter(each -> !hasOutgrown(task, each) && !fullHomes.containsKey(each))
             .filter(hasMore.or(hasMoreThanItOutgrew(task, each -> each.disks)))
             .toList();
     if (roomier.isEmpty()) {
@@ -139,6 +143,10 @@ final class Space {
     return true;
   }
 
+  private boolean hasOutgrown(Task task, Worker worker) {
+    return outgrown.getOrDefault(task, Set.of()).contains(worker);
+  }
+
   private Predicate<Worker> hasMoreThanItOutgrew(Task task, ToIntFunction<Worker> parts) {
     Room room = roster.room();
     long most = 0;
@@ -147,7 +155,7 @@ final class Space {
       Long written = on.getValue().get(task);
       if (written != null) {
         long had =
-            outgrown.contains(worker)
+            hasOutgrown(task, worker)
                 ? Math.max(mostRoom.bytesOn(worker), room.bytesOn(worker))
                 : 0;
         most = Math.max(most, Math.max(written, had / parts.applyAsInt(worker)));
@@ -162,9 +170,13 @@ final class Space {
     refusedSinceExcused = true;
     long since = fullHomes.getOrDefault(home, new Full(now, now, 0)).since;
     fullHomes.put(home, new Full(since, now, heldBytes));
-    if (now - since >= MOMENT_NANOS
-        && !shuffle.awaitedOn(home).isEmpty()
-        && !shuffle.moveOffFull(home, fullHomes.keySet())) {
+    if (now - since < MOMENT_NANOS || shuffle.awaitedOn(home).isEmpty()) {
+      return;
+    }
+    if (shuffle.spreadAgain(home)) {
+      fullHomes.clear();
+      startAgain();
+    } else if (!shuffle.moveOffFull(home, fullHomes.keySet())) {
       stuck(now, home.name() + " has no room for the job's shuffle");
     }
   }
@@ -172,6 +184,7 @@ final class Space {
   private void stuck(long since, String why) {
     complaint = why;
     stuckLast = context.now();
+    stuckBesideAllWorkers = !workerIsAway;
     stuckSince = OptionalLong.of(Math.min(since, stuckSince.orElse(since)));
   }
 
@@ -193,7 +206,13 @@ final class Space {
   }
 
   boolean wasStuckAfter(long time) {
-    return isStuck() && stuckLast > time;
+    return isStuck() && stuckLast > time && stuckBesideAllWorkers;
+  }
+
+  /** Refusals until it is back say nothing of the room that the job will have. */
+  void noteWorkerAway(boolean away) {
+    workerIsAway = away;
+    stuckBesideAllWorkers &= !away;
   }
 
   /**
@@ -204,13 +223,18 @@ final class Space {
    */
   void weigh(boolean blameless, boolean largest) {
     if (waitsForOthers && !blameless) {
-      refusals.clear();
-      stuckSince = OptionalLong.empty();
+      startAgain();
     }
     waitsForOthers = blameless && isOverdue();
     if (blameless || !largest || !isOverdue()) {
       refusedSinceExcused = false;
     }
+  }
+
+  private void startAgain() {
+    refusals.clear();
+    outgrown.clear();
+    stuckSince = OptionalLong.empty();
   }
 
   /** Whether it was refused since it last had an excuse. Old refusals alone fail no job. */

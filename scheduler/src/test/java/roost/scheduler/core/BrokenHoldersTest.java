@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Script.Run;
 import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.JobState;
 
 /** A map leaves its holders, which are a1, a2 and b1, if those that it may use can't run it. */
 class BrokenHoldersTest {
@@ -36,6 +37,22 @@ class BrokenHoldersTest {
   void notAllTriesAreSpentOnOneMachine() {
     script.on(new Event.Draining(Set.of("a1", "a2")));
     assertReachesTheSoundWorker(Blame.TASK);
+  }
+
+  @Test
+  void aDrainedWorkerThatIsSwitchedOffIsNoHopeForABrokenInstallation() {
+    script.on(new Event.Draining(Set.of("c1")));
+    script.kill("c1");
+    script.submit(spec().setMaps(1));
+
+    for (int second = 0; second < 120; second++) {
+      script.running(MAP).forEach(run -> script.fail(run, Blame.RUNNER, "No such file"));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.proposed)
+        .extracting(command -> command.getEndJob().getState())
+        .containsExactly(JobState.FAILED);
   }
 
   private void assertReachesTheSoundWorker(Blame blame) {

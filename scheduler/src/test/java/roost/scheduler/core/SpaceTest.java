@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
@@ -30,14 +31,15 @@ import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerEvent;
 
 class SpaceTest {
+  private static final long SMALL_BYTES = DISK_BYTES / 8;
+
   private final Script script = new Script("a1", "a2", "b1");
 
   @Test
   void aJobWhoseOutputFillsTheDisksFailsSoonAndSaysWhy() {
     script.submit(spec().setMaps(6).setReduces(0));
 
-    eachSecond(
-        15, () -> script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 4)));
+    eachSecond(15, () -> failMaps(DISK_BYTES / 4));
 
     JobReport report = script.proposed.remove().getEndJob().getReport();
     assertThat(report.getErrorCode()).isEqualTo(ErrorCode.NO_SPACE);
@@ -50,60 +52,58 @@ class SpaceTest {
     script.submit(spec().setMaps(1).setReduces(0));
 
     script.usage = Usage.newBuilder().setShuffleBytes(1 << 20).build();
-    eachSecond(1800, () -> script.running(MAP).forEach(run -> script.failForSpace(run, 1 << 20)));
+    eachSecond(1800, () -> failMaps(1 << 20));
     assertThat(script.proposed).isEmpty();
     assertThat(script.core.report(JOB).getWaiting(0)).startsWith("The disks are full");
 
     script.pass(Duration.ofSeconds(7));
     script.finishAll(MAP);
     script.commitResults();
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(proposedEnd()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test
   void aJobThatHoldsALittleDoesNotWaitForEver() {
     script.submit(spec().setMaps(1).setReduces(0));
-    Runnable failAll =
-        () -> script.running(MAP).forEach(r -> script.failForSpace(r, DISK_BYTES / 290));
+    Runnable failAll = () -> failMaps(DISK_BYTES / 290);
 
     eachSecond(25, failAll);
     assertThat(script.proposed).isEmpty();
     eachSecond(20, failAll);
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   @Test
   void theMoreAJobHoldsTheSoonerItFails() {
     script.submit(spec().setMaps(1).setReduces(0));
-    Runnable failAll =
-        () -> script.running(MAP).forEach(r -> script.failForSpace(r, DISK_BYTES / 100));
+    Runnable failAll = () -> failMaps(DISK_BYTES / 100);
 
     eachSecond(8, failAll);
     assertThat(script.proposed).isEmpty();
     eachSecond(10, failAll);
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   @Test
   void theTimeThatAnAttemptSpendsWaitingForRoomCounts() {
     script.submit(spec().setMaps(1).setReduces(0));
 
-    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    failMaps(DISK_BYTES / 50);
     script.pass(Duration.ofSeconds(20));
     assertThat(script.proposed).isEmpty();
-    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    failMaps(DISK_BYTES / 50);
     script.pass(Duration.ofSeconds(1));
 
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   @Test
   void twoRefusalsFarApartAreNoLongWait() {
     script.submit(spec().setMaps(1).setReduces(0));
 
-    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    failMaps(DISK_BYTES / 50);
     script.pass(Duration.ofMinutes(2));
-    script.running(MAP).forEach(run -> script.failForSpace(run, DISK_BYTES / 50));
+    failMaps(DISK_BYTES / 50);
     script.pass(Duration.ofSeconds(2));
 
     assertThat(script.proposed).isEmpty();
@@ -113,8 +113,7 @@ class SpaceTest {
   @Test
   void ofTwoJobsOnlyTheOneThatHoldsMoreFails() {
     script.submit(spec().setMaps(1).setReduces(0));
-    script.submit(
-        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+    submitSecondJob();
 
     eachSecond(
         60,
@@ -132,8 +131,7 @@ class SpaceTest {
   @KnownBug("no job can be made to give its bytes back and wait for another")
   void twoJobsThatFitOnlyOneAtATimeBothGoOn() {
     script.submit(spec().setMaps(1).setReduces(0));
-    script.submit(
-        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+    submitSecondJob();
 
     eachSecond(
         60,
@@ -174,7 +172,7 @@ class SpaceTest {
 
     eachSecond(20, () -> isFull(home()));
 
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   @Test
@@ -231,7 +229,7 @@ class SpaceTest {
 
     measure(Trash.NOTHING, 0, 0, 0);
     eachSecond(3, allFull);
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   @ParameterizedTest
@@ -288,7 +286,7 @@ class SpaceTest {
     measure(Trash.NOTHING, 0, 0, 0);
     eachSecond(20, () -> failMaps(DISK_BYTES / 100));
 
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   @Test
@@ -300,8 +298,7 @@ class SpaceTest {
     script.submit(spec().setMaps(2).setReduces(1));
     script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES / 10).build();
     script.finish(script.running(MAP).getFirst());
-    script.submit(
-        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+    submitSecondJob();
 
     eachSecond(
         60,
@@ -351,7 +348,7 @@ class SpaceTest {
     assertThat(script.proposed).isEmpty();
 
     eachSecond(30, () -> failMaps(DISK_BYTES / 4));
-    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
   @Test
@@ -391,11 +388,7 @@ class SpaceTest {
     script.on(new Event.Measured(Room.of(free, Duration.ZERO, trash)));
     script.submit(spec().setMaps(1).setReduces(0));
 
-    for (int tries = 0; tries < 2; tries++) {
-      script.pass(Duration.ofSeconds(8));
-      failMaps(small);
-    }
-    script.pass(Duration.ofSeconds(8));
+    failMapsTwice(small);
     assertThat(script.running(MAP)).extracting(Run::worker).containsExactly("b3");
     assertThat(script.proposed).isEmpty();
     assertThat(script.roomWantedFor).isEmpty();
@@ -472,6 +465,135 @@ class SpaceTest {
                 .forEach(run -> script.failForSpace(run, small)));
     assertThat(script.proposed).hasSize(returns ? 0 : 1);
     assertThat(script.running(MAP)).hasSize(returns ? 1 : 0);
+  }
+
+  @Test
+  void aRoomyWorkerThatOnceRefusedOneTaskStillGetsAnother() {
+    script.attach(Script.hello("b2"));
+    script.on(new Event.Measured(onlyB2IsRoomy(Trash.GIVING)));
+    script.submit(spec().setMaps(2).setReduces(0));
+    eachSecond(20, () -> failOnHolders(0, SMALL_BYTES));
+    assertThat(runOf(0).worker()).isEqualTo("b2");
+    script.failForSpace(runOf(0), 1);
+    script.pass(Duration.ofSeconds(8));
+    script.finish(runOf(0));
+    script.commitResults();
+    script.on(new Event.Measured(onlyB2IsRoomy(Trash.NOTHING)));
+
+    eachSecond(40, () -> failOnHolders(1, SMALL_BYTES));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(runOf(1).worker()).isEqualTo("b2");
+  }
+
+  private Run runOf(int map) {
+    return script.running(MAP).stream()
+        .filter(run -> run.id().getTask() == map)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void failOnHolders(int map, long writtenBytes) {
+    script.running(MAP).stream()
+        .filter(run -> run.id().getTask() == map && !run.worker().equals("b2"))
+        .forEach(run -> script.failForSpace(run, writtenBytes));
+  }
+
+  @Test
+  void theTrashIsNotAskedForAWorkerThatRestarts() {
+    moveAMapToTheOnlyRoomyWorker(Trash.MAY_GIVE);
+
+    script.kill("b2");
+    eachSecond(20, () -> failOnHolders(0, SMALL_BYTES));
+    script.attach(Script.hello("b2"));
+    eachSecond(40, () -> failOnHolders(0, SMALL_BYTES));
+
+    assertThat(script.roomWantedFor).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAY_GIVE", "NOTHING"})
+  void aJobOutlastsAShortCutOfTheOnlyWorkerWithRoom(Trash trash) {
+    moveAMapToTheOnlyRoomyWorker(trash);
+
+    cutOffTheRoomyWorker();
+    eachSecond(60, () -> failOnHolders(0, SMALL_BYTES));
+    script.on(new Event.CutOff(Set.of()));
+    eachSecond(120, () -> failOnHolders(0, SMALL_BYTES));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+
+  @Test
+  void aJobDoesNotKeepTheDisksFullThroughALastingCut() {
+    moveAMapToTheOnlyRoomyWorker(Trash.NOTHING);
+
+    cutOffTheRoomyWorker();
+    eachSecond(180, () -> failOnHolders(0, SMALL_BYTES));
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  private void cutOffTheRoomyWorker() {
+    script.on(new Event.CutOff(Set.of("b2")));
+    script.pass(Duration.ofSeconds(4));
+    script.running(MAP).forEach(run -> script.fail(run, Blame.CLUSTER, "unreachable"));
+  }
+
+  private void moveAMapToTheOnlyRoomyWorker(Trash trash) {
+    script.attach(Script.hello("b2"));
+    script.on(new Event.Measured(onlyB2IsRoomy(trash)));
+    script.submit(spec().setMaps(1).setReduces(0));
+    failMapsTwice(SMALL_BYTES);
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+
+  private static Room onlyB2IsRoomy(Trash trash) {
+    return Room.of(
+        Map.of("a1", SMALL_BYTES, "a2", SMALL_BYTES, "b1", SMALL_BYTES, "b2", DISK_BYTES),
+        Duration.ZERO,
+        trash);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 6, false", "5, 12, true"})
+  void aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart(
+      int fitBesideLogs, int fitOnB2, boolean measured) {
+    script.attach(Script.hello("b2"));
+    script.submit(spec().setMaps(3).setReduces(24));
+    Runnable overfilledHomesSaySo =
+        () ->
+            script.setupOf("a1").getHomesList().stream()
+                .filter(
+                    home ->
+                        home.getPartitionsList().stream().filter(p -> p < 24).count()
+                            > (home.getWorker().getName().equals("b2") ? fitOnB2 : fitBesideLogs))
+                .forEach(home -> isFull(home.getWorker().getName()));
+
+    script.kill("b2");
+    script.on(new Event.Measured(Room.unknown(Trash.NOTHING).awaitingWorker(true)));
+    eachSecond(30, overfilledHomesSaySo);
+    script.attach(Script.hello("b2"));
+    script.on(
+        new Event.Measured(
+            Room.of(measured ? Map.of("b2", DISK_BYTES) : Map.of(), Duration.ZERO, Trash.NOTHING)));
+    eachSecond(120, overfilledHomesSaySo);
+
+    assertThat(script.proposed).isEmpty();
+    script.finishAll(MAP);
+    assertThat(script.running(REDUCE)).extracting(Run::worker).contains("a1", "a2", "b1", "b2");
+  }
+
+  private void submitSecondJob() {
+    script.submit(
+        2, spec().setMaps(1).setReduces(0), Inputs.file("/in/b", Inputs.extent(1, 2, 0, 9)));
+  }
+
+  private JobState proposedEnd() {
+    return script.proposed.remove().getEndJob().getState();
   }
 
   private void failMapsTwice(long writtenBytes) {
