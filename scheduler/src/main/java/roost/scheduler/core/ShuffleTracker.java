@@ -298,12 +298,13 @@ final class ShuffleTracker {
       return false;
     }
     back.forEach(lostHomes::remove);
-    double bytesEach = (double) fullWorkers.heldOn(fullHome) / homes.partitionsOn(fullHome).size();
+    double held = (double) fullWorkers.heldOn(fullHome);
+    double bytesEach = held / homes.partitionsOn(fullHome).size();
     Map<Worker, Double> shares = new LinkedHashMap<>();
     for (Worker worker : workers) {
       double has = homes.partitionsOn(worker).size() * bytesEach + roster.room().bytesOn(worker);
       // One that has restarted may still be deleting its old files.
-      shares.put(worker, Math.max(has, back.contains(worker) ? fullWorkers.heldOn(fullHome) : 1));
+      shares.put(worker, Math.max(has, back.contains(worker) ? held : 1));
     }
     refill(homes.dealAgain(awaitedHomes(), shares, this::isNeeded));
     setupChanged = true;

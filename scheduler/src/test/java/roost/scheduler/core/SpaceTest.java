@@ -74,6 +74,22 @@ class SpaceTest {
   }
 
   @Test
+  @KnownBug("workers on one host count as having the same disks")
+  void aSmallJobWaitsOnWorkersOfOneHostThatHaveDisksOfTheirOwn() {
+    int port = 7100;
+    for (String name : List.of("a1", "a2", "b1")) {
+      var hello = Script.hello(name);
+      hello.getWorkerBuilder().setAddress("host:" + port++);
+      script.attach(hello);
+    }
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    eachSecond(120, () -> failMaps(DISK_BYTES / 400));
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
   void theMoreAJobHoldsTheSoonerItFails() {
     script.submit(spec().setMaps(1).setReduces(0));
     Runnable failAll = () -> failMaps(DISK_BYTES / 100);
