@@ -237,9 +237,3 @@ A model that did not write the changes read them, and ran none. The first is as 
 |---|---|
 | `ChoiceTest`: `anyOtherColumnNamedXIsACovariate`, `rowNumbersAreKnownAfterTheIdsToo`, `rowNumbersMayStartAgainWhereTablesWereJoined`, and two rows of `aSummaryRowMakesNoCovariateOfIdsOrRowNumbers` | They demanded the deleted guesses. Their successors demand an error where those columns were fitted or dropped, and that a blank in a row of means changes nothing |
 | `CovariatesTest.takesCovariatesFromASecondTableByTheirIds` | Its covariate `X` is now `C` |
-
-## A change that came with the rule for doubtful records without ALT
-
-| Test | Change |
-|---|---|
-| `VariantIdentityTest.anIndelStaysIfARecordWithNoAltHasItsRef` | The indel still stays. But `AT .` no longer counts for PLINK's `AT>A`, which may be the batch's own insertion turned round, so OBS_CT is 3, not 6 |

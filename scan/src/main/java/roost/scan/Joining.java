@@ -182,37 +182,29 @@ final class Joining {
     boolean found = false;
     for (Alleles variant : variants.keySet()) {
       if (hasRefOf(noAlt, variant)) {
-        found |= addReference(records, variant);
-      } else if (noAlt.ref().startsWith(variant.ref())) {
-        found |= addReference(certain, variant);
+        found = true;
+        addReference(records, variant);
+      } else if (!certain.isEmpty() && isPaddedRefOf(noAlt, variant)) {
+        found = true;
+        addReference(certain, variant);
       }
     }
     return found;
   }
 
-  /**
-   * Counts records without ALT as 0/0, but leaves missing the samples that may have the variant's
-   * ALT. Returns whether any of the records is about this variant.
-   */
-  private boolean addReference(List<Listing> records, Alleles variant) {
-    List<Listing> fitting = records.stream().filter(showsRefOf(variant)).toList();
-    Set<Long> doubtful = batchesWithAltAsRef(variant);
-    addUnlisted(
-        fitting.stream().filter(record -> !doubtful.contains(batchOf(record))).toList(),
-        variant,
-        false);
-    return !fitting.isEmpty();
+  /** Not if it starts with both alleles, and no batch says which of them is REF. */
+  private boolean isPaddedRefOf(Alleles noAlt, Alleles variant) {
+    return noAlt.ref().startsWith(variant.ref())
+        && !(noAlt.ref().startsWith(variant.alt()) && vouchingFor(variant).isEmpty());
   }
 
-  /**
-   * The genome may have either allele of an indel for which no batch vouches, and any variant here
-   * may have the shorter. So only a provisional record of the longer says which its samples have.
-   */
-  private Predicate<Listing> showsRefOf(Alleles variant) {
-    if (!variant.isIndel() || !vouchingFor(variant).isEmpty()) {
-      return _ -> true;
-    }
-    return record -> isProvisional(record) && variant.ref().length() > variant.alt().length();
+  /** Counts records without ALT as 0/0, but not in a batch that may have the variant's ALT. */
+  private void addReference(List<Listing> records, Alleles variant) {
+    Set<Long> doubtful = batchesWithAltAsRef(variant);
+    addUnlisted(
+        records.stream().filter(record -> !doubtful.contains(batchOf(record))).toList(),
+        variant,
+        false);
   }
 
   /** Those with a provisional record that may be this variant, though it was not turned round. */

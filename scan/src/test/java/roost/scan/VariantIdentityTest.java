@@ -229,7 +229,7 @@ class VariantIdentityTest extends ScanFixture {
   void anIndelStaysIfARecordWithNoAltHasItsRef() throws IOException {
     batchA("1 1 . A AT . . ." + A_CALLS, "1 1 . AT . . . ." + REFERENCE);
     batchB("1 1 . AT A . . PR" + B_CALLS);
-    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 3");
+    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 6");
   }
 
   @ParameterizedTest
@@ -294,7 +294,11 @@ class VariantIdentityTest extends ScanFixture {
       throws IOException {
     batchA("1 1 row " + variant + A_CALLS);
     batchB("1 1 . C . . . PR" + REFERENCE, "1 1 . " + other + " . . PR" + REFERENCE);
-    assertOnlyBatchAIsInRow();
+    assertThat(rows())
+        .filteredOn(row -> row.contains("row"))
+        .extracting(row -> row.get(Scans.OBS_CT))
+        .containsExactly("3");
+    assertThat(counted("Variants absent from some batch")).isPositive();
   }
 
   @Test
@@ -306,27 +310,11 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"C CA, C . . . .", "C CA, C . . . PR", "C CA, CT . . . .", "CA C, CA . . . ."})
-  void noAltDoesNotCountForAnIndelThatMayBeTheWrongWayRound(String indel, String noAlt)
-      throws IOException {
-    batchA("1 1 row " + indel + " . . PR" + A_CALLS);
+  @CsvSource({"C CA, C . . . .", "C CA, C . . . PR", "CA C, CA . . . .", "CA C, CA . . . PR"})
+  void otherwiseNoAltCountsForAProvisionalIndel(String indel, String noAlt) throws IOException {
+    batchA("1 1 . " + indel + " . . PR" + A_CALLS);
     batchB("1 1 . " + noAlt + REFERENCE);
-    assertOnlyBatchAIsInRow();
-  }
-
-  @Test
-  void aProvisionalRecordOfTheLongerAlleleCountsEitherWayRound() throws IOException {
-    batchA("1 1 . CA C . . PR" + A_CALLS);
-    batchB("1 1 . CA . . . PR" + REFERENCE);
-    assertThat(firstColumns(7)).containsExactly("1 1 . CA C C 6");
-  }
-
-  private void assertOnlyBatchAIsInRow() throws IOException {
-    assertThat(rows())
-        .filteredOn(row -> row.contains("row"))
-        .extracting(row -> row.get(Scans.OBS_CT))
-        .containsExactly("3");
-    assertThat(counted("Variants absent from some batch")).isPositive();
+    assertThat(rows()).extracting(row -> row.get(Scans.OBS_CT)).containsExactly("6");
   }
 
   @Test
