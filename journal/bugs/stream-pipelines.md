@@ -59,5 +59,14 @@ Of 1,500 generated failures the traps alone missed 336, and with the checks 7, i
 Smaller runs on bash 4.4 and 5.1 showed no new fault. A background stage sees another `BASH_SUBSHELL`, `SHLVL` and parent.
 The tests are `PlainBashTest`, `WatchedCommandTest` and more cases in `StreamJobTest`. A check costs one process, and so does each background stage.
 
+**What the second try broke.** An independent model tester (`stream10`) found four faults, in shapes that the generator lacked:
+
+- A pipeline at the end of a `{ }` stage in the background lost the `CHLD` trap and got no check, though bash runs no exit trap there. Nor did one before a function's definition.
+- The check needed a space in `IFS`, and failed sound commands without one.
+- It took a `done` or `}` that followed without a semicolon for its argument. In backquotes, the job succeeded with an empty value. The rewritten text is now parsed again, and dropped if that fails.
+- A later stage's `time` became the keyword after the added brace.
+
+Look-alikes such as `skill`, `find -type f` or `--jobs` also turned checks off. `kill` still counts in quoted text, except that of `grep` and the like, since `sed 's/^/kill /' | sh` runs it.
+
 **Still open:** the places without a check that `docs/jobs.md` lists, a last stage whose status is tested only on some calls, and the crash beside `eval`.
 The crash has no expected failure, since it shows only by chance. Without the trap, `eval "$c" & wait` would miss every failed early stage.

@@ -44,6 +44,8 @@ record RandomCommand(String sound, String failing) {
           "seq 3 | while read n; do echo $n; done & wait $!",
           "in%() { cat | wc -c & wait $!; }; in% <<<input",
           "echo $(($(seq 3 | wc -l) | 4)); for ((k = $(yes | head -2 | wc -l); k; k--)); do echo; done",
+          "seq 3 | { read n; tac; }",
+          "seq 3 | time -p tac 2>/dev/null & wait $! || echo $?",
           "seq 3 | (exit 5) & wait $! || echo $?",
           "sleep 100 & jobs -r | grep -c 'sleep 100'; kill -KILL $!; wait $! || :",
           "(shopt -s lastpipe; for i in 1 2; do seq 2 | { read n; break; }; done; echo $i $n)");
@@ -87,6 +89,15 @@ record RandomCommand(String sound, String failing) {
           "echo $((1 + $({ @; } | wc -c)))",
           "echo \"${u:-$( @ )}\"",
           "( set -eu; @ )",
+          "( IFS=$'\\n\\t'; @ )",
+          "( IFS=; @ )",
+          "( IFS=,; set -f; @ )",
+          "( shopt -s nullglob nocasematch extglob; @ )",
+          "for i in 1; do : | { @; } done | cat",
+          "if :; then : | ( @ ) fi | cat",
+          "f%() { : | { @; } }; f% || exit 1",
+          "{ time { @; } } 2>/dev/null",
+          ": | { :; @; } & p%=$!; wait $p%",
           "( trap 'echo bye' EXIT; @ )",
           "eval :; @");
 

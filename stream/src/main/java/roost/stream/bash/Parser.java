@@ -77,6 +77,7 @@ final class Parser {
       } else if (keyword("time")) {
         keyword("-p");
         keyword("--");
+        require(!source.at("-")); // In POSIX mode that makes it the program.
       } else {
         break;
       }
@@ -100,7 +101,7 @@ final class Parser {
     List<String> words = new ArrayList<>();
     List<Part> parts = new ArrayList<>();
     Kind kind;
-    require(!keyword("coproc") && !source.at(LIST_END));
+    require(!keyword("coproc") && !keyword("!") && !source.at(LIST_END));
     if (compound(parts)) {
       kind = Kind.COMPOUND;
     } else if (keyword("function") || source.at(FUNCTION)) {

@@ -28,9 +28,12 @@ final class Reporters {
     // The subshell ends with the pipeline's status, and the && keeps `set -e` and ERR traps from
     // acting on that again. No case or loop: bash runs its own print of a substitution and shows
     // its print of a job, and prints those unbalanced or on several lines.
+    // No space parts words inside an expansion, since IFS may have none. It ends in a brace, since
+    // a `done` or the like may follow without a semicolon.
     String close =
         """
-        ; ("${roost_judge-exit}" "$?" ${roost_judge+"%d" "${PIPESTATUS[@]}"}) && : "${_-}" %s\
+        ; ("${roost_judge-exit}" "$?" ${roost_judge+"%d"} ${roost_judge+"${PIPESTATUS[@]}"}) \
+        && { : "${_-}"; } %s\
         """
             .formatted(allowed, chained ? "; } " : "");
     surround(pipeline.start(), pipeline.stages().getLast().end(), chained ? " { " : "", close);
@@ -44,7 +47,10 @@ final class Reporters {
       close += " 2>&1";
     }
     close += " & \"${roost_await-wait}\" \"$!\" ${roost_await+\"" + allowed + "\"}; } ";
-    surround(stage.start(), stage.end(), " { ", close);
+    // After a `|`, time is a program. Quotes keep it from becoming the keyword after the brace.
+    boolean timed =
+        stage.command().text().startsWith("time") && stage.command().name().equals("time");
+    surround(stage.start(), stage.end(), timed ? " { \"\"" : " { ", close);
   }
 
   /** The command with all that was added, given the offsets of its case patterns without a "(". */

@@ -24,6 +24,8 @@ final class StatusFlow {
   private static final Pattern FAILING_EXIT = Pattern.compile("exit( +([1-9]\\d?|\\$\\?))?");
   private static final Set<String> RUN_OTHER_TEXT = Set.of("eval", "source", ".");
   private static final Set<String> CALL_NO_ARGUMENT = Set.of("echo", "printf", "export");
+  private static final Set<String> RUN_ARGUMENTS = Set.of("eval", "trap", "command", "builtin");
+  private static final Pattern FILTER = Pattern.compile("[zef]?grep|rg|cut|sort");
 
   /** What may hold of a place in the text, on some run. */
   enum Trait {
@@ -41,7 +43,7 @@ final class StatusFlow {
     TRAPPED,
     /** A subshell, which has an exit trap once a simple command has run in it. */
     TRAPPED_LATE,
-    /** A loop or the like in a pipeline or the background, where bash runs no exit trap. */
+    /** No exit trap runs in a piped or background loop, or a background pipeline's group. */
     UNTRAPPED
   }
 
@@ -108,6 +110,25 @@ final class StatusFlow {
     return calls.stream().anyMatch(call -> call.command().name().equals(name));
   }
 
+  /** How often it is found in what is only data: the plain arguments of grep and the like. */
+  long countInData(Pattern pattern) {
+    return calls.stream()
+        .map(Call::command)
+        .filter(command -> FILTER.matcher(command.name()).matches() && !isFunction(command.name()))
+        .filter(command -> command.parts().isEmpty())
+        .flatMap(command -> pattern.matcher(command.text()).results())
+        .count();
+  }
+
+  /** Finds a name, but not as a part of a longer word, an option or a path. */
+  static Pattern wholeWord(String name) {
+    return Pattern.compile("(?<![\\w./-])" + Pattern.quote(name) + "(?![\\w./-])");
+  }
+
+  private boolean isFunction(String name) {
+    return functions.stream().anyMatch(function -> function.name().equals(name));
+  }
+
   boolean sourcesAFile() {
     return calls("source") || calls(".");
   }
@@ -116,7 +137,8 @@ final class StatusFlow {
   boolean mayStartJobs(Command command) {
     return startsJobs(command)
         || (functions.stream().anyMatch(StatusFlow::startsJobs)
-            && functions.stream().anyMatch(function -> command.text().contains(function.name())));
+            && functions.stream()
+                .anyMatch(function -> wholeWord(function.name()).matcher(command.text()).find()));
   }
 
   private static boolean startsJobs(Command command) {
@@ -141,6 +163,8 @@ final class StatusFlow {
         Statement next = list.get(i + 1);
         place = place.with(place.traits().testedAs((_, _) -> readsStatus(next, new HashSet<>())));
       }
+      // No trap comes before a function's definition.
+      boolean ends = last || statement.background() || definesAFunction(list.get(i + 1));
       List<Pipeline> chain = statement.chain();
       for (int j = 0; j < chain.size(); j++) {
         Pipeline pipeline = chain.get(j);
@@ -148,9 +172,13 @@ final class StatusFlow {
         if (pipeline.negated()) {
           traits = traits.with(Trait.TESTED).with(Trait.UNTRAPPED);
         }
-        visit(new Use(pipeline, statement, last || statement.background(), place.with(traits)));
+        visit(new Use(pipeline, statement, ends, place.with(traits)));
       }
     }
+  }
+
+  private static boolean definesAFunction(Statement statement) {
+    return statement.chain().getFirst().lastCommand().kind() == Kind.FUNCTION;
   }
 
   private Traits beforeLast(Statement statement, Place place) {
@@ -176,8 +204,12 @@ final class StatusFlow {
       pipelines.add(use);
     }
     boolean forks = stages.size() > 1 || use.isAJob();
+    boolean groupsAreTrapped = stages.size() == 1 || !use.statement().background();
     for (Stage stage : stages) {
-      Ending own = stage.command().text().startsWith("{") ? Ending.TRAPPED_LATE : Ending.UNTRAPPED;
+      Ending own =
+          groupsAreTrapped && stage.command().text().startsWith("{")
+              ? Ending.TRAPPED_LATE
+              : Ending.UNTRAPPED;
       visit(stage.command(), forks ? use.place().in(own) : use.place());
     }
   }
@@ -228,10 +260,19 @@ final class StatusFlow {
         && calls.stream()
             .filter(call -> call.command().words().size() > 1)
             .filter(call -> call.command().text().contains("wait"))
-            .filter(call -> !CALL_NO_ARGUMENT.contains(call.command().name()))
+            .filter(call -> mayWait(call.command().name()))
             .anyMatch(
                 call ->
                     !call.command().name().equals("wait") || call.traits().has(trait, followed));
+  }
+
+  /** A program can't wait for the shell's jobs. */
+  private boolean mayWait(String name) {
+    return name.equals("wait")
+        || RUN_ARGUMENTS.contains(name)
+        || isFunction(name)
+        || !PLAIN_NAME.matcher(name).matches()
+        || (sourcesAFile() && !CALL_NO_ARGUMENT.contains(name));
   }
 
   /** A function that is handed to another, or that unknown text may call, may be tested there. */
@@ -239,7 +280,7 @@ final class StatusFlow {
     if (!followed.add(function)) {
       return false;
     }
-    Pattern name = Pattern.compile("(?<![\\w./-])" + Pattern.quote(function) + "(?![\\w./-])");
+    Pattern name = wholeWord(function);
     for (Call call : calls) {
       Command command = call.command();
       boolean indirect =

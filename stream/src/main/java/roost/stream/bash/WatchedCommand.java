@@ -26,9 +26,12 @@ public final class WatchedCommand {
       Pattern.compile("(?s)(\\S*/)?(\\w*grep|rg|diff|cmp|test|read|\\[|\\[\\[)(\\s.*)?|\\(\\(.*");
   private static final Pattern SHARES_FUNCTIONS =
       Pattern.compile(
-          "(export|declare|typeset)( +-\\w+)* +-\\w*f|set +-\\w*a|allexport|\\btype +\\w");
+          "(?<![\\w./-])((export|declare|typeset)( +-\\w+)* +-\\w*f|set +-\\w*a|allexport|type +\\w)");
   private static final Pattern CONTROLS_JOBS =
-      Pattern.compile("kill(all)?\\b(?! +-0)|\\b(wait|jobs|disown|fg|bg) [^;\n]*%");
+      Pattern.compile(
+          "\\bp?kill(all)?\\b(?! +-0)|(?<![\\w./-])(wait|jobs|disown|fg|bg)\\b[^;&|\n]*[ \t][\"']?%");
+  private static final Pattern JOBS = StatusFlow.wholeWord("jobs");
+  private static final Pattern TRAP = StatusFlow.wholeWord("trap");
   private static final Pattern NAMES_LAST_STAGE = Pattern.compile("(?<!wait \"?)\\$!|\\$\\{!\\}");
 
   private final String command;
@@ -41,14 +44,21 @@ public final class WatchedCommand {
     this.command = command;
     flow = new StatusFlow(new Parser(new Source(command)).all());
     reporters = new Reporters(command);
-    sharesFunctions = SHARES_FUNCTIONS.matcher(command).find();
-    mayControlJobs = CONTROLS_JOBS.matcher(command).find() || flow.sourcesAFile();
+    sharesFunctions = mayRun(SHARES_FUNCTIONS);
+    mayControlJobs = mayRun(CONTROLS_JOBS) || flow.sourcesAFile();
+  }
+
+  /** Quoted text counts too, since a trap, a variable or another shell may run it. */
+  private boolean mayRun(Pattern code) {
+    return code.matcher(command).results().count() > flow.countInData(code);
   }
 
   /** The text to run in the command's place, which for most commands is the same. */
   public static String of(String command) {
     try {
       String text = new WatchedCommand(command).withChecks();
+      // Bash would pass over a syntax error that a check brought into backquotes.
+      new Parser(new Source(text)).all();
       return text.getBytes(UTF_8).length > LONGEST_ARGUMENT ? command : text;
     } catch (Syntax.Unreadable | StackOverflowError e) {
       return command;
@@ -103,9 +113,9 @@ public final class WatchedCommand {
       int allowed = last ? allowedStatus(use) : 0;
       boolean couldNotice =
           stage.kind() == Kind.FUNCTION
-              || stage.text().contains("jobs")
+              || JOBS.matcher(stage.text()).find()
               // It would get to run its exit trap.
-              || (stage.kind() == Kind.COMPOUND && stage.text().contains("trap "))
+              || (stage.kind() == Kind.COMPOUND && TRAP.matcher(stage.text()).find())
               || (last && NAMES_LAST_STAGE.matcher(command).find())
               // Its own background jobs would get the input, where they get none.
               || (i == 0 && flow.mayStartJobs(stage));

@@ -23,6 +23,10 @@ class WatchedCommandTest {
       strings = {
         "a | b & kill %1",
         "a | b & wait %a",
+        "a | b & trap 'wait \"%1\"' EXIT",
+        "a | b & grep -l kill f | xargs pkill",
+        "a | ! b &",
+        "a | b & echo $! | sed 's,^,kill ,' | sh",
         ". lib; a | b &",
         "alias a=b\na | b &",
         "a | b & cat <<END\n"
