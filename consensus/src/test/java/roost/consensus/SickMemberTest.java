@@ -41,6 +41,20 @@ class SickMemberTest {
   }
 
   @Test
+  void aFollowerThatGetsOnlyHeartbeatsDoesNotCount() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      TestNode leader = group.leader();
+      TestNode sick = group.node(group.followers().getFirst());
+      group.relay(leader.name, sick.name).loseLargePackets();
+
+      leader.member.propose(new byte[10_000]).join();
+
+      group.awaitTrue("it notices", () -> sick.status().getWaitingFor().contains("entries"));
+      assertThat(sick.status().getCaughtUp()).isFalse();
+    }
+  }
+
+  @Test
   void aLeaderThatWorksLongOnOneEntryIsNotSick() throws IOException {
     try (TestGroup group = new TestGroup(root, 1).startAll()) {
       TestNode busy = group.leader();

@@ -36,6 +36,7 @@ final class AdmissionDriver {
   private final Engine engine;
   private final Gate gate;
   private final Proposer proposer;
+  private final Arrears arrears = new Arrears();
   private volatile Set<String> excused = Set.of();
   private volatile String waitingFor = "the other members to answer";
   private @Nullable TermIndex admission;
@@ -68,7 +69,8 @@ final class AdmissionDriver {
     Map<String, MemberMove> moves = new HashMap<>(replica.roster().getMovesMap());
     ratis.movesAfter(position).forEach(move -> moves.put(move.getName(), move));
     boolean settled = standing.voter() && !role.leader().isEmpty();
-    boolean caughtUp = settled && gate.leaderCommit() - applied <= TOLERATED_LAG;
+    boolean caughtUp =
+        settled && gate.leaderCommit() - applied <= TOLERATED_LAG && !lacksOldEntries(ratis);
     boolean leader = standing.voter() && role.proof() != null;
     return MemberStatus.newBuilder()
         .setName(peers.self())
@@ -85,6 +87,10 @@ final class AdmissionDriver {
         .putAllMoves(moves)
         .setLineage(ratis.history().toWire())
         .build();
+  }
+
+  private boolean lacksOldEntries(Ratis ratis) {
+    return arrears.areOverdue(ratis.lastEntry().getIndex(), gate.leaderCommit(), System.nanoTime());
   }
 
   private static String entriesFrom(String leader) {
@@ -116,6 +122,8 @@ final class AdmissionDriver {
 
   /** Does what is due. One thread calls it, again and again. */
   void step() throws IOException, InterruptedException {
+    // Its clock must run while nobody asks for the status, too.
+    engine.with(this::lacksOldEntries);
     Role role = engine.role();
     settleAddresses(role);
     String leader = role.leader();

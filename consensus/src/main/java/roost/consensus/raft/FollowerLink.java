@@ -3,6 +3,7 @@ package roost.consensus.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -33,6 +34,7 @@ final class FollowerLink {
   private final Standing standing;
   private final HistoryFile history;
   private final Headway headway;
+  private final AtomicLong held = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
   private boolean delivered = true;
   private volatile boolean knowsHistory;
   private volatile long sentNanos = System.nanoTime();
@@ -80,8 +82,22 @@ final class FollowerLink {
     if (counts) {
       follower.updateLastRpcResponseTime();
       proof.answered(member, round);
+      if (reply.getResult() == AppendResult.SUCCESS) {
+        noteHeld(lastIndex(previous, entries));
+      }
     }
     return new Outcome(reply, answer.getVoter(), counts);
+  }
+
+  private void noteHeld(long index) {
+    long before = held.getAndAccumulate(index, Math::max);
+    if (index > before) {
+      headway.followerAdvanced(before, System.nanoTime());
+    }
+  }
+
+  private static long lastIndex(@Nullable TermIndex previous, List<LogEntryProto> entries) {
+    return (previous == null ? -1 : previous.getIndex()) + entries.size();
   }
 
   /** Entries that have once failed to arrive no longer pass for slow. */
@@ -123,7 +139,7 @@ final class FollowerLink {
 
   private RaftCall call(
       @Nullable TermIndex previous, List<LogEntryProto> entries, long commitIndex) {
-    long last = (previous == null ? -1 : previous.getIndex()) + entries.size();
+    long last = lastIndex(previous, entries);
     AppendEntriesRequestProto request =
         state
             .newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement())

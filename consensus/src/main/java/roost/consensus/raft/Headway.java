@@ -18,6 +18,9 @@ final class Headway {
   private long lastApplied = -1;
   private long movedNanos;
 
+  /** The end of the log when the wait began. */
+  private long awaited = -1;
+
   Headway(long nowNanos) {
     movedNanos = nowNanos;
   }
@@ -31,7 +34,17 @@ final class Headway {
     transfersDueNanos.remove(member);
   }
 
-  /** Nor is a leader stuck that is busy applying one large entry. */
+  /**
+   * A follower that counts now holds more than {@code held}. Only the way to the entries that wait
+   * is headway: a leader with a hung disk can go on handing out newer ones.
+   */
+  synchronized void followerAdvanced(long held, long nowNanos) {
+    if (held < awaited) {
+      movedNanos = nowNanos;
+    }
+  }
+
+  /** Nor is a leader stuck that is busy applying one large entry, or has just filled a member. */
   synchronized void worked(long nowNanos) {
     movedNanos = nowNanos;
   }
@@ -45,6 +58,7 @@ final class Headway {
     }
     if (moved || !leading || applied >= logged) {
       movedNanos = nowNanos;
+      awaited = logged;
     }
     if (nowNanos - movedNanos <= patienceNanos
         || transfersDueNanos.values().stream().anyMatch(due -> due - nowNanos > 0)) {

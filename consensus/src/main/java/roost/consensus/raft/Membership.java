@@ -1,21 +1,14 @@
 package roost.consensus.raft;
 
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import roost.consensus.admission.Admission;
 import roost.wire.RoostException;
-import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JoinRequest;
 import roost.wire.proto.LogPosition;
 import roost.wire.proto.MemberChange;
-import roost.wire.proto.MemberStatus;
 import roost.wire.proto.MovedMembers;
 import roost.wire.proto.RecoverReply;
 import roost.wire.proto.ReplaceRequest;
@@ -24,20 +17,19 @@ import roost.wire.rpc.Addresses;
 /** Serves the requests that change who takes part: admission, replacement and recovery. */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
-  private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(20);
-  private static final Duration RECOVERY_POLL = Duration.ofMillis(50);
 
   private final Peers peers;
   private final Engine engine;
   private final Proposer proposer;
   private final AdmissionDriver driver;
-  private final ReentrantLock recovering = new ReentrantLock();
+  private final Recovery recovery;
 
   Membership(Peers peers, Engine engine, Proposer proposer, AdmissionDriver driver) {
     this.peers = peers;
     this.engine = engine;
     this.proposer = proposer;
     this.driver = driver;
+    recovery = new Recovery(peers, engine, driver);
   }
 
   LogPosition join(JoinRequest request) throws IOException {
@@ -110,69 +102,8 @@ final class Membership {
     }
   }
 
-  /** Has the member with the most up-to-date log stand before those that answer now. */
   RecoverReply recover(Empty request) throws IOException, InterruptedException {
-    return switch (driver.decide(peers.names())) {
-      case Admission.Follow follow -> RecoverReply.newBuilder().setLeader(follow.leader()).build();
-      case Admission.AwaitElection _ -> RecoverReply.newBuilder().setLeader(awaitLeader()).build();
-      case Admission.AwaitMembers members when !members.leader().isEmpty() ->
-          throw new RoostException(
-              ErrorCode.NOT_LEADER, peers.self() + " waits for " + members.reason());
-      case Admission.AwaitMembers members ->
-          throw new RoostException(
-              ErrorCode.UNAVAILABLE,
-              ("Recovery needs %d of the %d metadata nodes, and %s did not answer. Nothing was"
-                      + " changed. Start more of them, on empty folders if theirs are lost.")
-                  .formatted(
-                      peers.quorum(), peers.names().size(), String.join(", ", members.absent())));
-      case Admission.AwaitChoice choice ->
-          throw invalid("Nothing was changed. The nodes wait for " + choice.reason());
-      case Admission.Restart restart ->
-          restart.candidate().equals(peers.self())
-              ? standBefore(restart.electorate().keySet())
-              : peers.call(
-                  restart.candidate(),
-                  MemberMethods.RECOVER,
-                  request,
-                  RECOVERY_PATIENCE.plusSeconds(5));
-    };
-  }
-
-  private RecoverReply standBefore(Set<String> present) throws IOException, InterruptedException {
-    Set<String> absent = new TreeSet<>(peers.names());
-    absent.removeAll(present);
-    if (!recovering.tryLock()) {
-      throw new RoostException(
-          ErrorCode.UNAVAILABLE, "Another recovery is under way. Wait for it.");
-    }
-    try {
-      if (!absent.isEmpty()) {
-        LOG.warn("{} goes on without {}, on an operator's order", peers.self(), absent);
-        engine.with(ratis -> ratis.skipTerms(Divergence.termsForRecovery()));
-        driver.excuse(absent);
-      }
-      return RecoverReply.newBuilder().setLeader(awaitLeader()).addAllAbsent(absent).build();
-    } finally {
-      driver.excuse(Set.of());
-      recovering.unlock();
-    }
-  }
-
-  private String awaitLeader() throws IOException, InterruptedException {
-    long start = System.nanoTime();
-    while (true) {
-      MemberStatus status = driver.status();
-      if (status.getCaughtUp()) {
-        return status.getFollows();
-      }
-      if (System.nanoTime() - start > RECOVERY_PATIENCE.toNanos()) {
-        throw new RoostException(
-            ErrorCode.UNAVAILABLE,
-            "No leader was elected: %s waits for %s"
-                .formatted(peers.self(), status.getWaitingFor()));
-      }
-      Thread.sleep(RECOVERY_POLL);
-    }
+    return recovery.recover(request);
   }
 
   private String known(String name) throws RoostException {

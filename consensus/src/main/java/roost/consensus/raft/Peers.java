@@ -24,6 +24,7 @@ import roost.wire.proto.MemberMove;
 import roost.wire.proto.MemberRoute;
 import roost.wire.proto.MemberStatus;
 import roost.wire.proto.MovedMembers;
+import roost.wire.proto.RecoverReply;
 import roost.wire.proto.Roster;
 import roost.wire.rpc.Exchange;
 import roost.wire.rpc.Method;
@@ -160,6 +161,10 @@ final class Peers {
   <Q extends Message, R extends Message> R call(
       String name, Method<Q, R> method, Q request, Duration timeout) throws RoostException {
     return rpc.call(address(name), method, request, timeout);
+  }
+
+  RecoverReply recoverAt(String name) throws RoostException {
+    return rpc.callWhileAlive(address(name), MemberMethods.RECOVER, Empty.getDefaultInstance());
   }
 
   Exchange openSnapshot(MemberRoute route, Duration timeout) throws RoostException {

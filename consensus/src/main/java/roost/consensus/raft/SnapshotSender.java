@@ -27,13 +27,18 @@ record SnapshotSender(
     try (Exchange exchange = peers.openSnapshot(route, STALL_TIMEOUT)) {
       Path checkpoint = outgoing.resolve("state");
       replica.store().checkpoint(checkpoint);
+      long bytes = 0;
       for (Path file : Trees.list(checkpoint)) {
         sendFile(exchange, file, member);
+        bytes += Files.size(file);
       }
+      // The member has yet to take what the sockets hold, and then reads it all to check it.
+      headway.sending(member, bytes, System.nanoTime());
       exchange.send(SnapshotChunk.getDefaultInstance());
       exchange.timeout(INSTALL_TIMEOUT);
       exchange.receive(Empty.parser());
       exchange.finish();
+      headway.worked(System.nanoTime());
     } catch (IOException e) {
       if (!(e instanceof RoostException refusal) || refusal.code() == ErrorCode.CORRUPT) {
         // This member stops if the damage is its own. Otherwise it could never refill another.

@@ -38,6 +38,16 @@ class HeadwayTest {
     assertThat(stuckAt(51, 6, 7)).isTrue();
   }
 
+  @Test
+  void onlyAFollowersWayToTheWaitingEntriesIsHeadway() {
+    assertThat(stuckAt(0, 5, 100)).isFalse();
+    headway.followerAdvanced(50, Duration.ofSeconds(9).toNanos());
+    assertThat(stuckAt(18, 5, 200)).isFalse();
+
+    headway.followerAdvanced(100, Duration.ofSeconds(18).toNanos());
+    assertThat(stuckAt(20, 5, 200)).isTrue();
+  }
+
   private boolean stuckAt(long second, long applied, long logged) {
     return headway.isStuck(true, applied, logged, Duration.ofSeconds(second).toNanos());
   }

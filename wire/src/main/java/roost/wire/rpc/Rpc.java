@@ -29,6 +29,9 @@ public final class Rpc implements AutoCloseable {
   /** A node that is out of reach must show life on a new connection, and soon. */
   private static final Duration SECOND_CHANCE = Duration.ofSeconds(1);
 
+  private static final Duration LONG_SILENCE = Duration.ofSeconds(30);
+  private static final Duration ENDLESS = Duration.ofDays(365);
+
   private final Credential credential;
   private final Tls tls;
   private final IdleLinks idle;
@@ -56,16 +59,30 @@ public final class Rpc implements AutoCloseable {
   public <Q extends Message, R extends Message> R call(
       String address, Method<Q, R> method, Q request, Duration timeout) throws RoostException {
     try (Exchange exchange = open(address, method, request, timeout)) {
-      try {
-        R reply = exchange.receive(method.reply().get());
+      return reply(exchange, method);
+    }
+  }
+
+  /** For work whose time has no bound. Waits for as long as the peer shows life. */
+  public <Q extends Message, R extends Message> R callWhileAlive(
+      String address, Method<Q, R> method, Q request) throws RoostException {
+    try (Exchange exchange = open(address, method, request, SILENCE)) {
+      exchange.timeout(LONG_SILENCE, ENDLESS);
+      return reply(exchange, method);
+    }
+  }
+
+  private static <R extends Message> R reply(Exchange exchange, Method<?, R> method)
+      throws RoostException {
+    try {
+      R reply = exchange.receive(method.reply().get());
+      exchange.finish();
+      return reply;
+    } catch (RoostException e) {
+      if (exchange.peerFailed()) {
         exchange.finish();
-        return reply;
-      } catch (RoostException e) {
-        if (exchange.peerFailed()) {
-          exchange.finish();
-        }
-        throw e;
       }
+      throw e;
     }
   }
 
