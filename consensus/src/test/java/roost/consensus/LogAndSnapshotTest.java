@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +51,52 @@ class LogAndSnapshotTest {
       group.wipe(group.allBut(List.of(lagging.name)));
       group.startAll().assertAllHoldAcknowledged();
     }
+  }
+
+  /** A test's node runs on after its failure, which shows how often the leader tries. */
+  @Test
+  void aMemberThatCannotStoreASnapshotStopsAndIsNotFlooded() throws Exception {
+    try (TestGroup group = new TestGroup(root, 3, SMALL).startAll()) {
+      TestNode lagging = leaveOneBehind(group);
+      Trees.delete(group.folder(lagging.name).resolve("scratch"));
+
+      group.heal();
+
+      group.awaitTrue("it to fail", lagging.failure::isDone);
+      assertThat(lagging.failure.join()).hasMessageContaining("Cannot store the leader's snapshot");
+      long start = System.nanoTime();
+      group.awaitTrue("five tries", () -> lagging.failures.get() >= 5);
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void aSnapshotThatIsCutOffStopsNobody() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, SMALL).startAll()) {
+      TestNode lagging = leaveOneBehind(group);
+      Path scratch = group.folder(lagging.name).resolve("scratch");
+      for (String other : group.allBut(List.of(lagging.name))) {
+        group.relay(other, lagging.name).slowDown(4000);
+      }
+      group.heal();
+      group.awaitTrue("a snapshot to begin", () -> scratch.toFile().list().length > 0);
+      group.isolate(lagging.name);
+      group.awaitTrue("it to break off", () -> scratch.toFile().list().length == 0);
+
+      for (String other : group.allBut(List.of(lagging.name))) {
+        group.relay(other, lagging.name).slowDown(Long.MAX_VALUE);
+      }
+      group.heal();
+
+      group.assertAllHoldAcknowledged();
+    }
+  }
+
+  private static TestNode leaveOneBehind(TestGroup group) {
+    TestNode lagging = group.node(group.followers().getFirst());
+    group.isolate(lagging.name);
+    writeUntilTrimmed(group, lagging.status().getLastEntry().getIndex());
+    return lagging;
   }
 
   private static void writeUntilTrimmed(TestGroup group, long index) {

@@ -39,11 +39,12 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
   final List<String> roles = new CopyOnWriteArrayList<>();
   final AtomicInteger reloads = new AtomicInteger();
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  final AtomicInteger failures = new AtomicInteger();
   private final Rpc rpc = new Rpc(SECURITY);
 
   TestNode(MemberConfig config, Limits limits) throws IOException {
     name = config.name();
-    member = new Member(config, rpc, this, this, limits, failure::complete);
+    member = new Member(config, rpc, this, this, limits, this::fail);
     server = new RpcServer("127.0.0.1:0", SECURITY);
     member.start(server);
     server.start();
@@ -59,6 +60,11 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
     }
     transaction.put(ByteBuffer.allocate(9).put(FIRST_KEY).putLong(index).array(), command);
     return ("took " + command.length).getBytes(UTF_8);
+  }
+
+  private void fail(Throwable cause) {
+    failures.incrementAndGet();
+    failure.complete(cause);
   }
 
   private static void toil(Transaction transaction) {

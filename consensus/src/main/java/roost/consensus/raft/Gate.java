@@ -6,7 +6,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import roost.consensus.admission.History;
 import roost.consensus.admission.Standing;
 import roost.consensus.storage.MemberFolder;
 import roost.wire.RoostException;
@@ -81,7 +80,6 @@ final class Gate {
   /** Goes on from a leader's snapshot, which ends at {@code position}, if this log can't. */
   void install(LeaderHistory leader, MemberFolder.ReplicaFolder staged, TermIndex position)
       throws IOException {
-    HistoryFile.write(staged, History.of(leader.getLineage()));
     synchronized (appending) {
       if (!histories.continues(leader)) {
         engine.giveUpHistory(staged);

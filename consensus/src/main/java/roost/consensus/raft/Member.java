@@ -109,7 +109,8 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.APPEND, gate::append);
     server.handle(MemberMethods.READ_INDEX, readIndex::serve);
     server.stream(
-        MemberMethods.SNAPSHOT, new SnapshotReceiver(peers, gate, folder.scratch())::receive);
+        MemberMethods.SNAPSHOT,
+        new SnapshotReceiver(peers, gate, folder.scratch(), this::fail)::receive);
     server.stream(MemberMethods.BACKUP, (_, exchange) -> StatePages.send(this, exchange));
     disk.start(() -> closed);
     repeat("admission", this::tend);

@@ -28,6 +28,9 @@ final class Replicator extends LogAppenderBase {
   private static final Duration HEARTBEAT = Duration.ofMillis(200);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
+  private static final Duration FIRST_SNAPSHOT_PAUSE = Duration.ofMillis(500);
+  private static final Duration LONGEST_SNAPSHOT_PAUSE = Duration.ofSeconds(30);
+
   private static final int BATCH_BYTES = 4 << 20;
 
   private final String member;
@@ -44,6 +47,8 @@ final class Replicator extends LogAppenderBase {
   private long sentRound;
   private long sentCommit;
   private long heartbeatDueNanos = System.nanoTime();
+  private long snapshotDueNanos = System.nanoTime();
+  private long snapshotPauseNanos = FIRST_SNAPSHOT_PAUSE.toNanos();
 
   Replicator(
       RaftServer.Division server,
@@ -145,6 +150,10 @@ final class Replicator extends LogAppenderBase {
       }
 
       getFollower().updateNextIndex(last + 1);
+      if (!entries.isEmpty() || next == getRaftLog().getNextIndex()) {
+        snapshotDueNanos = System.nanoTime();
+        snapshotPauseNanos = FIRST_SNAPSHOT_PAUSE.toNanos();
+      }
     } else {
       backUp(next, reply);
     }
@@ -175,9 +184,19 @@ final class Replicator extends LogAppenderBase {
     }
   }
 
-  private void sendSnapshot() throws IOException {
+  /** Each costs a checkpoint and its transfer, so they get rarer until the log serves again. */
+  private void sendSnapshot() throws IOException, InterruptedException {
     probeFromTheEnd();
-    snapshots.send(link.route(true));
+    if (System.nanoTime() - snapshotDueNanos < 0) {
+      Thread.sleep(RETRY_PAUSE);
+      return;
+    }
+    try {
+      snapshots.send(link.route(true));
+    } finally {
+      snapshotDueNanos = System.nanoTime() + snapshotPauseNanos;
+      snapshotPauseNanos = Math.min(2 * snapshotPauseNanos, LONGEST_SNAPSHOT_PAUSE.toNanos());
+    }
   }
 
   /** The follower's answer to a probe says where it stands, and shows that it is there. */

@@ -3,10 +3,16 @@ package roost.consensus.raft;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
+import roost.consensus.admission.History;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
 import roost.folders.Syncs;
@@ -18,19 +24,74 @@ import roost.wire.proto.MemberRoute;
 import roost.wire.proto.SnapshotChunk;
 import roost.wire.rpc.Exchange;
 
-/** Takes a leader's checkpoint into the scratch space, checks it, and installs it. */
-record SnapshotReceiver(Peers peers, Gate gate, Path scratch) {
+/**
+ * Takes a leader's checkpoint into the scratch space, checks it, and installs it. A failed write
+ * stops the member. A broken link or a damaged snapshot ends only the call.
+ */
+final class SnapshotReceiver {
+  private record Staged(MemberFolder.ReplicaFolder folder, TermIndex position) {}
+
+  private final Peers peers;
+  private final Gate gate;
+  private final Path scratch;
+  private final Consumer<Throwable> onFailedWrite;
+  private final ReentrantLock receiving = new ReentrantLock();
+  private final AtomicReference<@Nullable Exchange> latest = new AtomicReference<>();
+  private long tries;
+
+  SnapshotReceiver(Peers peers, Gate gate, Path scratch, Consumer<Throwable> onFailedWrite) {
+    this.peers = peers;
+    this.gate = gate;
+    this.scratch = scratch;
+    this.onFailedWrite = onFailedWrite;
+  }
+
+  /** One at a time, so that what a cut link left can't take the room that the next try needs. */
   void receive(MemberRoute route, Exchange exchange) throws IOException {
     peers.check(route);
-    MemberFolder.ReplicaFolder staged =
-        new MemberFolder.ReplicaFolder(Files.createTempDirectory(scratch, "incoming"));
+    Exchange earlier = latest.getAndSet(exchange);
+    if (earlier != null) {
+      earlier.close();
+    }
+    receiving.lock();
     try {
-      receiveFiles(exchange, Files.createDirectory(staged.state()));
-      gate.install(route.getLeader(), staged, verify(staged.state()));
+      stageAndInstall(route, exchange);
     } finally {
-      Trees.delete(staged.path());
+      latest.compareAndSet(exchange, null);
+      receiving.unlock();
     }
     exchange.send(Empty.getDefaultInstance());
+  }
+
+  private void stageAndInstall(MemberRoute route, Exchange exchange) throws IOException {
+    Path incoming = scratch.resolve("incoming" + ++tries);
+    try {
+      Staged staged = stage(route, exchange, incoming);
+      gate.install(route.getLeader(), staged.folder(), staged.position());
+    } finally {
+      Trees.delete(incoming);
+    }
+  }
+
+  /** Whatever the link or the leader is to blame for is a RoostException. */
+  private Staged stage(MemberRoute route, Exchange exchange, Path incoming) throws IOException {
+    try {
+      MemberFolder.ReplicaFolder folder =
+          new MemberFolder.ReplicaFolder(Files.createDirectory(incoming));
+      receiveFiles(exchange, Files.createDirectory(folder.state()));
+      HistoryFile.write(folder, History.of(route.getLeader().getLineage()));
+      return new Staged(folder, verify(folder.state()));
+    } catch (RoostException | ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException e) {
+      IOException failure =
+          new IOException(
+              "Cannot store the leader's snapshot in %s: %s. Free space there or mend the disk"
+                  .formatted(scratch, e.getMessage()),
+              e);
+      onFailedWrite.accept(failure);
+      throw failure;
+    }
   }
 
   private static void receiveFiles(Exchange exchange, Path directory) throws IOException {
@@ -56,6 +117,10 @@ record SnapshotReceiver(Peers peers, Gate gate, Path scratch) {
       store.verify();
       return Replica.appliedIn(state);
     } catch (IOException | UncheckedIOException e) {
+      // Opening a database writes to it.
+      if (RocksStore.lackedSpace(e)) {
+        throw new IOException("No space left on device", e);
+      }
       throw new RoostException(ErrorCode.CORRUPT, "The snapshot is damaged: " + e.getMessage(), e);
     }
   }

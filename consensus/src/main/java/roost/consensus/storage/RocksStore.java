@@ -97,6 +97,13 @@ public final class RocksStore implements AutoCloseable {
         cause);
   }
 
+  /** Whether a database could not be opened because its disk is full. */
+  public static boolean lackedSpace(Exception failure) {
+    return failure.getCause() instanceof RocksDBException cause
+        && cause.getStatus() != null
+        && cause.getStatus().getSubCode() == Status.SubCode.NoSpace;
+  }
+
   /** Indexes and filters are cut up and kept in the cache, so the cache bounds them too. */
   private static Options options(Cache cache, Filter filter) {
     BlockBasedTableConfig tables =
