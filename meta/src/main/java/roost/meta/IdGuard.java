@@ -88,7 +88,7 @@ public final class IdGuard {
     HeartbeatReply.Builder told =
         HeartbeatReply.newBuilder()
             .setHorizon(Horizons.furthest(own, spent))
-            .setAppliedIndex(state.lastIndex());
+            .setAppliedIndex(ownIndex());
     if (!beat.getLastEra().equals(eras.current())) {
       told.addAllEras(eras.all());
     }
@@ -97,11 +97,16 @@ public final class IdGuard {
 
   /** Only for workers that have reported to this leader: in a first report it shows a loss. */
   public AppliedIndex applied() {
-    ClusterRecord cluster = state.cluster();
     return AppliedIndex.newBuilder()
-        .setClusterId(cluster.getId())
-        .setIndex(cluster.getLastIndex())
+        .setClusterId(state.cluster().getId())
+        .setIndex(ownIndex())
         .build();
+  }
+
+  /** A deposed leader's state moves on, and such an index would look like a loss to the next. */
+  private long ownIndex() {
+    long index = state.lastIndex();
+    return state.endsIn(term) ? index : inheritedIndex;
   }
 
   /** For this leader's commands. It is only as good as the reports that have come so far. */

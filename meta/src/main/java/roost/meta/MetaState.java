@@ -50,6 +50,10 @@ public final class MetaState implements StateMachine {
   private final Consumer<JobRecord> jobChanged;
   private volatile Topology topology = new Topology();
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
+
+  /** Raft's term of the last command, or 0 after a reload. It changes before {@link #cluster}. */
+  private volatile long lastTerm;
+
   private @Nullable Groups changedGroups;
   private @Nullable JobRecord changedJob;
 
@@ -65,6 +69,11 @@ public final class MetaState implements StateMachine {
   /** The index of the last command. Like every index in the state, it may be above Raft's. */
   public long lastIndex() {
     return cluster.getLastIndex();
+  }
+
+  /** Whether the last command was logged in this term of Raft's. */
+  boolean endsIn(long term) {
+    return lastTerm == term;
   }
 
   /** Time as the log has seen it pass. */
@@ -104,6 +113,7 @@ public final class MetaState implements StateMachine {
     if (Replies.isOutdated(command, cluster(store).getLogMillis())) {
       return Reply.newBuilder().setOutdated(true).build().toByteArray();
     }
+    lastTerm = term;
     cluster = advance(cluster(store), command, term, index);
     try {
       Restoration.admit(command, cluster);
@@ -134,6 +144,7 @@ public final class MetaState implements StateMachine {
 
   @Override
   public void reload(View state) {
+    lastTerm = 0;
     cluster = cluster(state);
     int format = cluster.getFormat();
     if (format > FORMAT) {

@@ -261,6 +261,22 @@ class IdsTest {
   }
 
   @Test
+  void aDeposedLeaderTellsNoIndexOfTheNextTerm() throws RoostException {
+    Leader deposed = new Leader(TestLog.withBlock());
+    deposed.open("a");
+    long handedOver = deposed.log.state.lastIndex();
+    assertThat(deposed.knowledge().getAppliedIndex()).isEqualTo(handedOver);
+    deposed.log.term++;
+    Leader next = new Leader(deposed.log);
+    next.log.put("/later");
+
+    next.hear("a", deposed.knowledge());
+
+    assertThat(next.ids.hasLossToLog()).isFalse();
+    assertThat(deposed.ids.applied().getIndex()).isLessThanOrEqualTo(handedOver);
+  }
+
+  @Test
   void aLostEraIsOnRecordUntilAnAdminResumesAndThenNoMore() throws RoostException {
     Leader lost = new Leader(TestLog.withBlock());
     lost.open("a");
