@@ -96,7 +96,7 @@ public final class Trash {
         Purge.newBuilder()
             .setPath(RoostPaths.normalize(path))
             .setRecursive(recursive)
-            .setRefuseIfBelow(!recursive);
+            .setRefuseIfBelow(true);
     boolean changed = false;
     String doubtful = "";
     do {

@@ -163,6 +163,45 @@ class PurgeTest {
   }
 
   @Test
+  void aFolderStaysWhileAnothersRemovalNeedsItToFollowAMove() throws IOException {
+    log.run(by("ann", createFiles(log.file("/in/b7/sub/ann", 1))));
+    log.run(by("bob", createFiles(log.file("/in/b7/sub/bob", 1))));
+    discard("/in/b7/sub/bob");
+
+    assertRefused(DENIED, "belongs to bob", () -> log.run(by("ann", guardedPurge("/in/b7"))));
+
+    log.run(by("admin", move("/in", "/cohort")));
+    log.run(by("admin", purge("/cohort")));
+    assertThat(inTrash()).isEmpty();
+  }
+
+  @Test
+  void aFolderGoesIfTheRefusedRemovalsWereANamesakes() throws IOException {
+    log.run(by("bob", createFiles(log.file("/x/bob", 1))));
+    discard("/x/bob", "/x");
+    log.run(by("ann", createFiles(log.file("/x/ann", 1))));
+
+    assertThat(log.run(by("ann", guardedPurge("/x"))).getPurged().getRefusal()).contains("bob");
+    assertThat(log.paths()).isEmpty();
+  }
+
+  @Test
+  void anOlderEntryStillTakesTheFolderOfAnothersRemoval() throws IOException {
+    log.run(by("ann", createFiles(log.file("/x/ann", 1))));
+    log.run(by("bob", createFiles(log.file("/x/bob", 1))));
+    discard("/x/bob");
+
+    assertThat(log.run(by("ann", purge("/x"))).getPurged().getRefusal()).contains("bob");
+    assertThat(log.paths()).isEmpty();
+  }
+
+  private static Command.Builder guardedPurge(String path) {
+    Command.Builder command = purge(path);
+    command.getPurgeBuilder().setRefuseIfBelow(true);
+    return command;
+  }
+
+  @Test
   void onlyAnAdminPurgesWhatHasNoOwner() throws IOException {
     log.put("/cohort/a", "/b");
     log.run(by("ann", move("/b", "/mine/b")));

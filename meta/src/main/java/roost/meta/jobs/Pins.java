@@ -109,7 +109,10 @@ public final class Pins {
       purged.setNextId(found.nextId());
     } catch (RoostException refusal) {
       // An admin's repeat finds what went under another name only while the folder is there.
-      if (!exists || found.nextId() != 0 || !allHadThePath(found.parts(), path)) {
+      if (!exists
+          || found.nextId() != 0
+          || !allHadThePath(found.parts(), path)
+          || (recursive && request.getRefuseIfBelow() && found.needsFolder(store, path))) {
         throw refusal;
       }
       purged.setRefusal(refusal.failure().getMessage().replace(" Nothing was changed.", ""));

@@ -3,6 +3,7 @@ package roost.meta.namespace;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +60,16 @@ final class Lineage {
             .map(depth -> path.plus(wanted.names().subList(Math.min(depth, whole), whole)))
             .toList();
     return new Parts(meant, meant.size() < depths.size());
+  }
+
+  /** Whether the removal is traced through this folder's record. */
+  boolean passesThrough(Removal removal, long folder) {
+    Set<Long> seen = new HashSet<>();
+    Long next = removal.hasFolder() ? removal.getFolder() : null;
+    while (next != null && next != folder && seen.add(next)) {
+      next = above(FolderTotals.read(view, next));
+    }
+    return next != null && next == folder;
   }
 
   /** A measure of the work so far. */

@@ -78,4 +78,18 @@ public record TrashSearch(List<RemovedPart> parts, String doubtful, long nextId)
     boolean cleared = stray == null || (fromId == 0 && !stray.mayHaveComeTo(path, relatedFolders));
     return new TrashSearch(parts, cleared ? "" : doubtful, 0);
   }
+
+  /** Whether a part needs the folder at this path to follow the moves of the folders above. */
+  public boolean needsFolder(View view, FilePath path) {
+    Tree tree = Tree.current(view);
+    Link folder = tree.find(path);
+    if (folder == null || !folder.hasFolder()) {
+      return false;
+    }
+    Lineage lineage = new Lineage(view, path);
+    return parts.stream()
+        .map(part -> tree.storedChild(Trash.FOLDER, Trash.name(part.getId())))
+        .anyMatch(
+            top -> top != null && lineage.passesThrough(top.getRemoval(), folder.getFolder()));
+  }
 }
