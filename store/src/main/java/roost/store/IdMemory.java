@@ -144,13 +144,13 @@ final class IdMemory implements EraWitness {
   private void saveOnOneDisk() throws IOException {
     saving.lock();
     try {
+      List<IOException> failures = new ArrayList<>();
       for (Path folder : folders) {
-        if (!isFull.test(folder)) {
-          save(List.of(folder));
+        if (trySave(folder, failures)) {
           return;
         }
       }
-      throw noRoom();
+      throw failures.isEmpty() ? noRoom() : failures.getFirst();
     } finally {
       saving.unlock();
     }
@@ -186,7 +186,7 @@ final class IdMemory implements EraWitness {
     }
   }
 
-  /** Fails if every disk is too full to take what has changed. */
+  /** Fails if no disk takes what has changed. */
   @Override
   public CompletableFuture<?> startSave() {
     if (behind().isEmpty()) {
@@ -194,8 +194,9 @@ final class IdMemory implements EraWitness {
     }
     return disk.start(
         () -> {
-          if (!saveWhereThereIsRoom(this::behind)) {
-            throw noRoom();
+          List<IOException> failures = new ArrayList<>();
+          if (!saveWherePossible(this::behind, failures)) {
+            throw failures.isEmpty() ? noRoom() : failures.getFirst();
           }
         });
   }
@@ -204,7 +205,11 @@ final class IdMemory implements EraWitness {
   void refresh() throws IOException {
     boolean withIndex = takeIndexIfDue();
     if (withIndex || !behind().isEmpty()) {
-      disk.run(() -> saveWhereThereIsRoom(() -> withIndex ? folders : behind()));
+      List<IOException> failures = new ArrayList<>();
+      disk.run(() -> saveWherePossible(() -> withIndex ? folders : behind(), failures));
+      if (!failures.isEmpty()) {
+        throw failures.getFirst();
+      }
     }
   }
 
@@ -257,21 +262,31 @@ final class IdMemory implements EraWitness {
   }
 
   /** Returns whether some disk has all that was noted before the call. */
-  private boolean saveWhereThereIsRoom(Supplier<List<Path>> wanted) throws IOException {
+  private boolean saveWherePossible(Supplier<List<Path>> wanted, List<IOException> failures) {
     saving.lock();
     try {
       List<Path> due = wanted.get();
-      List<Path> roomy = new ArrayList<>();
+      boolean saved = due.size() < folders.size();
       for (Path folder : due) {
-        if (!isFull.test(folder)) {
-          roomy.add(folder);
-        }
+        saved |= trySave(folder, failures);
       }
-      save(roomy);
-      return !roomy.isEmpty() || due.size() < folders.size();
+      return saved;
     } finally {
       saving.unlock();
     }
+  }
+
+  /** A disk may have room and still take no new file, as when it is out of inodes. */
+  private boolean trySave(Path folder, List<IOException> failures) {
+    try {
+      if (!isFull.test(folder)) {
+        save(List.of(folder));
+        return true;
+      }
+    } catch (IOException e) {
+      failures.add(e);
+    }
+    return false;
   }
 
   private void save(List<Path> targets) throws IOException {

@@ -170,6 +170,27 @@ class IdMemoryTest {
     assertThat(reportOf(root).getHighestEra()).isEqualTo(LOST);
   }
 
+  @Test
+  void aDiskThatTakesNoNewFileHoldsUpNoWrite() throws IOException {
+    Path stuck = root.resolve("stuck");
+    Path sound = Files.createDirectory(root.resolve("sound"));
+    Path obstacle = Files.createDirectories(stuck.resolve(IdMemory.FILE + ".new"));
+    IdMemory alone = new IdMemory(List.of(stuck), new Disk(), List.of(LOST));
+    assertThatThrownBy(() -> Disk.await(alone.startSave())).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> alone.witness(7)).isInstanceOf(IOException.class);
+    IdMemory ids = new IdMemory(List.of(stuck, sound), new Disk(), List.of(LOST));
+
+    Disk.await(ids.startSave());
+    assertThat(reportOf(sound).getHighestEra()).isEqualTo(LOST);
+    Disk.await(ids.startSave());
+    ids.witness(7);
+    assertThat(reportOf(sound).getAppliedIndex()).isEqualTo(7);
+
+    Files.delete(obstacle);
+    ids.refresh();
+    assertThat(reportOf(stuck).getHighestEra()).isEqualTo(LOST);
+  }
+
   private static Path aside(Path disk, long block) {
     return disk.resolve(SetAside.FOLDER)
         .resolve("000000000000000b")
