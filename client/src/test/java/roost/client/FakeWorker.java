@@ -55,6 +55,9 @@ final class FakeWorker implements AutoCloseable {
   /** The fault strikes once, when this many more bytes have been written or read. */
   private final AtomicLong bytesToFault = new AtomicLong(Long.MAX_VALUE);
 
+  /** Once it has taken this many more bytes, it breaks the write off and refuses later ones. */
+  final AtomicLong room = new AtomicLong(Long.MAX_VALUE);
+
   private volatile Fault fault;
   volatile String refusal;
   volatile Duration refusalDelay = Duration.ZERO;
@@ -148,6 +151,11 @@ final class FakeWorker implements AutoCloseable {
       Frames.verifyAll(ByteBuffer.wrap(frames), grant.getBlock(), offset);
       if (offset + frames.length > grant.getCapacity()) {
         throw new AssertionError("Frames past the block's capacity");
+      }
+      if (room.addAndGet(-frames.length) < 0) {
+        refusal = "Its disk has failed";
+        cluster.meta.sealed.add(grant.getBlock());
+        throw new RoostException(ErrorCode.UNAVAILABLE, refusal);
       }
       if (bytesToFault.addAndGet(-frames.length) < 0) {
         cluster.meta.sealed.add(grant.getBlock());

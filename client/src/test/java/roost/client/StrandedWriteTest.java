@@ -101,6 +101,31 @@ class StrandedWriteTest extends ClusterTestBase {
     assertThat(read(client, "/f")).isEqualTo(bytes(10_000_000));
   }
 
+  @Test
+  void aFileRecordsWhatAFailedMoveWrote() throws Exception {
+    long block = Frames.blockId(1, 1);
+    try (Upload upload = client.upload()) {
+      try (OutputStream out = upload.create("/f")) {
+        out.write(bytes(6_000_000));
+      }
+      upload.finish();
+      worker(0).room.set(5_000_000);
+      cluster.workers.subList(1, 6).forEach(worker -> worker.refusal = "A member is silent");
+      cluster.meta.sealed.add(block);
+      assertThatThrownBy(() -> upload.commit(files -> Namespace.create(files, List.of())))
+          .hasMessageContaining("had to move");
+
+      cluster.workers.subList(1, 6).forEach(worker -> worker.refusal = null);
+      upload.commit(files -> Namespace.create(files, List.of()));
+    }
+
+    assertThat(cluster.meta.data("/f").getStraysList())
+        .filteredOn(copy -> copy.getBlock() == Frames.blockId(1, 2))
+        .anyMatch(copy -> copy.getStart() == 0)
+        .anyMatch(copy -> copy.getEnd() >= 5_000_000);
+    assertThat(read(client, "/f")).isEqualTo(bytes(6_000_000));
+  }
+
   /** As after a pause that outlasts the writer's lease. Freed bytes read as zeros. */
   @Test
   void aStreamWhoseBytesWereFreedFailsAndSavesNothing() throws Exception {

@@ -38,6 +38,10 @@ public final class Draft {
     return StrayCopy.newBuilder().setBlock(block).setStart(start).setEnd(end).build();
   }
 
+  static StrayCopy stray(Extent extent) {
+    return stray(extent.getBlock(), extent.getOffset(), Frames.storedEnd(extent));
+  }
+
   /** A later receipt covers an earlier one that has the same start. */
   void keep(WriteReceipt receipt) {
     int last = data.getReceiptsCount() - 1;

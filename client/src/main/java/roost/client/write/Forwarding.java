@@ -1,5 +1,6 @@
 package roost.client.write;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -10,11 +11,14 @@ import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.StrayCopy;
 
 /** Points files to the latest copies of their bytes. */
 final class Forwarding {
   /** By block and offset. */
   private final Map<Long, NavigableMap<Long, Holdings.Move>> moves = new HashMap<>();
+
+  private final Map<Long, NavigableMap<Long, List<StrayCopy>>> litter = new HashMap<>();
 
   Forwarding(Collection<Batch> batches) {
     for (Batch batch : batches) {
@@ -23,11 +27,17 @@ final class Forwarding {
             .computeIfAbsent(move.from().getBlock(), _ -> new TreeMap<>())
             .put(move.from().getOffset(), move);
       }
+      for (Holdings.Litter left : batch.holdings.litter()) {
+        litter
+            .computeIfAbsent(left.of().getBlock(), _ -> new TreeMap<>())
+            .computeIfAbsent(left.of().getOffset(), _ -> new ArrayList<>())
+            .addAll(left.copies());
+      }
     }
   }
 
   List<NamedFile> apply(List<NamedFile> files) {
-    return moves.isEmpty() ? files : files.stream().map(this::apply).toList();
+    return moves.isEmpty() && litter.isEmpty() ? files : files.stream().map(this::apply).toList();
   }
 
   private NamedFile apply(NamedFile file) {
@@ -45,15 +55,15 @@ final class Forwarding {
     data.getReceiptsList().forEach(draft::keep);
     data.getStraysList().forEach(draft::add);
     for (Extent extent : data.getExtentsList()) {
+      within(extent, litter).forEach(copies -> copies.forEach(draft::add));
       Extent rest = extent;
-      for (Holdings.Move move : movesWithin(extent)) {
+      for (Holdings.Move move : within(extent, moves)) {
         // Only an extent's last frame is short.
         long before =
             (move.from().getOffset() - rest.getOffset()) / Frames.FULL_BYTES * Frames.DATA_BYTES;
         draft.append(rest.toBuilder().setLength(before).build());
         append(move.to(), draft);
-        Extent left = move.from();
-        draft.add(Draft.stray(left.getBlock(), left.getOffset(), Frames.storedEnd(left)));
+        draft.add(Draft.stray(move.from()));
         rest =
             rest.toBuilder()
                 .setOffset(Frames.storedEnd(move.from()))
@@ -64,8 +74,8 @@ final class Forwarding {
     }
   }
 
-  private Collection<Holdings.Move> movesWithin(Extent extent) {
-    NavigableMap<Long, Holdings.Move> inBlock = moves.get(extent.getBlock());
+  private static <T> Collection<T> within(Extent extent, Map<Long, NavigableMap<Long, T>> places) {
+    NavigableMap<Long, T> inBlock = places.get(extent.getBlock());
     return inBlock == null
         ? List.of()
         : inBlock.subMap(extent.getOffset(), Frames.storedEnd(extent)).values();

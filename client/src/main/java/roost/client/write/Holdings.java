@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.Frames;
 import roost.wire.proto.Extent;
 import roost.wire.proto.FileData;
+import roost.wire.proto.StrayCopy;
 
 /**
  * Where a batch's synced bytes lie, and where those went that had to be written again. Files keep
@@ -41,10 +42,14 @@ final class Holdings {
   /** A piece's first place, and its copy. */
   record Move(Extent from, FileData to) {}
 
+  /** A piece, and where tries to move it have left some of its bytes. */
+  record Litter(Extent of, List<StrayCopy> copies) {}
+
   /** By block and offset. */
   private final Map<Long, NavigableMap<Long, Piece>> unmoved = new HashMap<>();
 
   private final List<Move> moves = new ArrayList<>();
+  private final List<Litter> litter = new ArrayList<>();
 
   /**
    * Adds a synced frame.
@@ -89,6 +94,18 @@ final class Holdings {
     if (pieces.isEmpty()) {
       unmoved.remove(from.getBlock());
     }
+  }
+
+  synchronized void failedToMove(Extent piece, FileData partial) {
+    List<StrayCopy> copies = new ArrayList<>(partial.getStraysList());
+    partial.getExtentsList().forEach(extent -> copies.add(Draft.stray(extent)));
+    if (!copies.isEmpty()) {
+      litter.add(new Litter(piece, copies));
+    }
+  }
+
+  synchronized List<Litter> litter() {
+    return List.copyOf(litter);
   }
 
   synchronized List<Move> moves() {

@@ -58,7 +58,12 @@ final class Mover {
       }
       lane.sync();
     } catch (IOException | RuntimeException e) {
+      // Closing makes the copies note what was sent and not yet synced.
+      lane.close();
       batch.holdings.discard(Set.copyOf(copies));
+      for (int i = 0; i < copies.size(); i++) {
+        batch.holdings.failedToMove(pieces.get(i), copies.get(i).build());
+      }
       throw e;
     }
     for (int i = 0; i < pieces.size(); i++) {
