@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import roost.store.disk.Disk;
+import roost.throttle.FileWork;
 
 /** A real disk that can fill up, have bad sectors, fail a sync or take its time. */
 final class FaultyDisk extends Disk {
@@ -25,12 +26,14 @@ final class FaultyDisk extends Disk {
   final AtomicInteger syncs = new AtomicInteger();
   final AtomicInteger syncsToFail = new AtomicInteger();
   final Map<Path, Long> free = new ConcurrentHashMap<>();
+  volatile FileWork beforeRead = () -> {};
   volatile boolean losesWrites;
   volatile boolean failsReads;
   volatile long syncMillis;
 
   @Override
   protected void read(FileChannel file, ByteBuffer into, long offset) throws IOException {
+    beforeRead.run();
     if (failsReads || !badPagesIn(offset, into.remaining()).isEmpty()) {
       throw new IOException("Input/output error");
     }

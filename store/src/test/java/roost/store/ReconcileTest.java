@@ -90,6 +90,25 @@ class ReconcileTest {
   }
 
   @Test
+  void aFileThatVanishesAsOneRangeIsMendedIsFetchedWhole() throws Exception {
+    cluster.meta.keepOnly(block, first, last);
+    Arrays.fill(whole, (int) middle.getOffset(), (int) last.getOffset(), (byte) 0);
+    await("the hole is there", () -> isIntact("a1") && isIntact("a2") && isIntact("b1"));
+    cluster.flipBit("b1", block, last.getOffset() + 100);
+    Path file = cluster.folder("b1").block(block);
+    FaultyDisk disk = cluster.node("b1").disk();
+    disk.beforeRead =
+        () -> {
+          disk.beforeRead = () -> {};
+          Files.delete(file);
+        };
+
+    reportDamage("b1", last.getOffset());
+
+    await("b1 is repaired", () -> Files.exists(file) && isIntact("b1"));
+  }
+
+  @Test
   void badSectorsAtTheEdgesOfFramesAreMended() throws Exception {
     FaultyDisk disk = cluster.node("b1").disk();
     for (long edge = last.getOffset(); edge <= whole.length; edge += Frames.FULL_BYTES) {

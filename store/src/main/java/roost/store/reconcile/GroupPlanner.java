@@ -227,18 +227,21 @@ public final class GroupPlanner {
       Copy copy = copies.getOrDefault(state.getBlock(), NO_COPY);
       Set<Long> offsets = suspects.getOrDefault(state.getBlock(), Set.of());
       boolean unproven = proving && !verified.contains(state.getBlock());
-      List<Range> doubtful =
-          Range.live(state).stream()
-              .filter(
-                  range ->
-                      unproven
-                          || copy.unfinished()
-                          || range.end() > copy.length()
-                          || offsets.contains(ANYWHERE)
-                          || offsets.stream().anyMatch(range::contains))
-              .toList();
+      List<Range> doubtful = new ArrayList<>();
+      long trustedEnd = 0;
+      for (Range range : Range.live(state)) {
+        if (unproven
+            || copy.unfinished()
+            || range.end() > copy.length()
+            || offsets.contains(ANYWHERE)
+            || offsets.stream().anyMatch(range::contains)) {
+          doubtful.add(range);
+        } else {
+          trustedEnd = range.end();
+        }
+      }
       if (!doubtful.isEmpty()) {
-        mends.add(new Mend(state.getBlock(), doubtful, state.getSealed()));
+        mends.add(new Mend(state.getBlock(), doubtful, state.getSealed(), trustedEnd));
       }
     }
     return mends;

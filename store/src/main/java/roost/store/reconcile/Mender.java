@@ -309,6 +309,10 @@ final class Mender {
         folder.markUnfinished(path);
         file = localWorker.disk().open(path, CREATE, READ, WRITE);
         lengthAtStart = file.size();
+        if (lengthAtStart < mend.trustedEnd()) {
+          // The marker stays, so the next plan covers every range.
+          throw new IOException("its file has gone or shrunk, so all of it will be checked");
+        }
       }
       return file;
     }

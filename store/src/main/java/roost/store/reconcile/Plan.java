@@ -18,10 +18,11 @@ public record Plan(
    * Verifies these ranges, and fetches the frames that are bad or missing.
    *
    * @param sealed whether the block's live ranges can no longer grow
+   * @param trustedEnd where the last live range ends that it leaves out as good, or 0
    */
-  public record Mend(long block, List<Range> ranges, boolean sealed) {
+  public record Mend(long block, List<Range> ranges, boolean sealed, long trustedEnd) {
     Mend within(List<Range> live) {
-      return new Mend(block, Range.common(ranges, live), sealed);
+      return new Mend(block, Range.common(ranges, live), sealed, trustedEnd);
     }
   }
 }

@@ -133,14 +133,16 @@ class GroupPlannerTest {
     live(0, 100, 300, 400, 900, 1100);
     suspects.put(BLOCK, Set.of(200L, 300L));
     assertThat(plan(0).mends())
-        .containsExactly(new Mend(BLOCK, List.of(new Range(300, 400), new Range(900, 1100)), true));
+        .containsExactly(
+            new Mend(BLOCK, List.of(new Range(300, 400), new Range(900, 1100)), true, 100));
   }
 
   @Test
   void anUnfinishedCopyIsVerifiedWhateverItsLength() throws RoostException {
     live(0, 1000);
     copies.put(BLOCK, new Copy(1000, true));
-    assertThat(plan(0).mends()).containsExactly(new Mend(BLOCK, List.of(new Range(0, 1000)), true));
+    assertThat(plan(0).mends())
+        .containsExactly(new Mend(BLOCK, List.of(new Range(0, 1000)), true, 0));
   }
 
   private void live(long... bounds) {
