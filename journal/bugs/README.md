@@ -13,6 +13,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A batch whose calls were all in LGT was taken as missing](batch-without-gt.md)
 - [A chromosome in shards was skipped like an index](shards-skipped.md)
 - [A client failed once its own worker was forgotten](own-worker-forgotten.md)
+- [A client with 1,500 threads failed its saves at a failover](threads-overflow-lobby.md)
 - [A close was acknowledged on holders that had died](close-on-dead-holders.md)
 - [A codec that reused its buffer lost its keys](codec-reuses-buffer.md)
 - [A command that was retried after a long pause ran twice](purge-runs-twice.md)
@@ -22,6 +23,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A disk that hung under a reference's copy stopped its whole worker](hung-disk-never-lost.md)
 - [A drain let the only holders go before the resume, in two more ways](held-drain-ends-early.md)
 - [A drain that waited for a resume ended when its worker rebooted](held-drain-ends-at-a-restart.md)
+- [A drained worker kept a job retrying on a broken installation](drained-worker-hid-broken-installation.md)
 - [A failed import left an empty target](import-leaves-empty-target.md)
 - [A failed record without ALT let a PLINK record be turned round](failed-no-alt-turns-indel.md)
 - [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
@@ -32,15 +34,18 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A full start on folders that lacked only the last seconds freed those files' bytes](last-second-passes-unnoticed.md)
 - [A full temporary folder emptied the trash, and a full data disk cost tries](full-tmp-empties-trash.md)
 - [A group whose only live copy was a standby's was never repaired](standby-alone-not-repaired.md)
+- [A hard link to an excluded link was imported](import-hard-linked-link.md)
 - [A helper's output was cut while storage stalled](stream-helper-cut.md)
 - [A job could crash or stall its worker through the budget files](budget-files-damaged.md)
 - [A job failed for disks that others had filled](job-blamed-for-full-disks.md)
 - [A job failed for space beside roomy disks of the same workers](task-tied-to-one-disk.md)
 - [A job failed for space that the trash held](trash-starves-jobs.md)
+- [A job met what an earlier one had left in its runner](next-job-met-leftovers.md)
 - [A job succeeded on a failed attempt's kept output, or on a mix of two attempts](failed-attempt-kept.md)
 - [A job that waited for room failed when it got some](job-fails-when-room-returns.md)
 - [A job whose `Check` throws succeeded if it had nothing to sample](check-skipped.md)
 - [A job whose reference had a long name was retried for ever](long-reference-never-ends.md)
+- [A joiner that lost power held up its sources' other repairs for five minutes](lost-joiner-keeps-permits.md)
 - [A kept job's notices ended the workers, again after each restart](notices-kill-workers.md)
 - [A large commit made the leader step down](large-commit-deposes-leader.md)
 - [A later scan chose another cohort's shuffle, or failed for the space that it held](wrong-shuffle.md)
@@ -48,13 +53,16 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A leader whose log file hung never stepped down](leader-with-hung-disk.md)
 - [A line without ALT, written twice, blanked every variant at its position](no-alt-twice.md)
 - [A link defeated `import --exclude`](import-exclude-link.md)
+- [A lone phenotype's plots lacked its name](lone-plot-unnamed.md)
 - [A long heading failed a scan in its reducers](long-column-name.md)
 - [A map that fitted on half of the workers never tried them](job-fails-beside-roomy-workers.md)
 - [A mapper that kept reading was killed for "no progress"](stream-reader-timed-out.md)
+- [A metadata follower that got no entries passed for caught up](starved-follower-counts.md)
 - [A metadata node with a damaged table stayed ready](damaged-database.md)
 - [A misspelt `scan --exclude` let a withdrawn batch in](misspelt-exclude.md)
 - [A moved metadata node was not found after a full stop](moved-metadata-nodes.md)
 - [A padded record without ALT did not count for shortened variants](no-alt-padded.md)
+- [A padded variant passed for a gVCF, and a failed gVCF record did not](padded-variant-called-gvcf.md)
 - [A plotted scan's output depended on its submitter](points-depend-on-submitter.md)
 - [A power cut left an empty export](export-power-cut.md)
 - [A purge of a moved folder missed what had been removed from a purged one inside it](purge-loses-lineage.md)
@@ -63,11 +71,13 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A recovery that was cut short blocked a later full start](cut-recovery-is-a-rival.md)
 - [A reference block with a real ALT was read as one site](block-beside-real-alt.md)
 - [A repair stayed for ever with a target that got nowhere](repair-without-progress.md)
+- [A repair waits beside a trash that has the room](repair-waits-beside-trash.md)
 - [A repair went round between workers on which the group couldn't fit](repair-circles.md)
 - [A repeated call passed over its earlier failure](close-retried.md)
 - [A repeated write left a copy that outlived the file's purge](stray-copies-outlive-purge.md)
 - [A restart of the cluster purged the trash, with room to spare](restart-empties-trash.md)
 - [A restart of the only roomy worker failed a job for space](restart-fails-job-for-space.md)
+- [A restart purged the trash for a job, and a short cut failed one](absent-worker-costs-trash-or-job.md)
 - [A restore gave groups to stale copies, and destroyed newer files](restore-prefers-stale-copies.md)
 - [A rolling restart went on past workers that nobody could reach](closed-port-on-a-quiet-cluster.md)
 - [A row of means hid ids and row numbers](summary-row-hides-ids.md)
@@ -76,7 +86,10 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A scan with `--max-p` was killed for making no progress](max-p-times-out.md)
 - [A second column of ids was fitted as a covariate](second-id-column.md)
 - [A shipped program lost to the worker's](stream-shadowed-program.md)
+- [A slow recovery exited 5, and took effect all the same](slow-recovery-exits-5.md)
+- [A slow start passed for lost changes, and purged bytes stayed](slow-start-holds-deletion.md)
 - [A sound zstd file with a long window was called damaged](zstd-window-called-damage.md)
+- [A standby could leave though a holder had read only part of a block](partial-mend-passes-for-proof.md)
 - [A standby left on the strength of the holders' file lengths](standby-leaves-on-lengths.md)
 - [A start that a power cut ended counted as a rival history](cut-start-counts-as-history.md)
 - [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
@@ -94,6 +107,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A withdrawn batch came in by a link to one of its own links](link-through-excluded-link.md)
 - [A worker in a restart loop was never replaced](crash-loop-stops-repair.md)
 - [A worker lived on after one of its loops had died](store-loops-die.md)
+- [A worker or a disk with room was passed over](room-passed-over.md)
 - [A worker that answered only pings was never cut off](port-shut-but-pinged.md)
 - [A worker that kept restarting made groups without end](flapping-piles-up-groups.md)
 - [A worker that missed `meta resume --anyway` deleted the only copies of saved files](late-worker-frees-moved-group.md)
@@ -104,14 +118,17 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [After a recovery, a close and a job succeeded with bytes that were on no machine](recovered-work-without-bytes.md)
 - [After a recovery, one new write made `meta resume` free saved files](resume-frees-moved-files.md)
 - [After a recovery, one write purged the whole trash for nothing](recovery-empties-trash.md)
+- [After a restart, a shuffle that needed every worker failed for space](restart-fails-large-shuffle.md)
 - [After an upgrade from format 1, the metadata nodes disagreed and saved files vanished](upgrade-splits-members.md)
 - [After an upgrade, any analyst could purge the whole cohort](purge-without-owner.md)
 - [After lost changes, a drain let go of the only copies](drain-before-resume.md)
 - [After lost changes, workers freed the only bytes of the lost files](lost-changes-free-bytes.md)
 - [After the upgrade, a purge of a moved folder left the old release's removals](purge-missed-old-trash.md)
 - [An abandoned recovery wiped out a later one](abandoned-recovery-wins.md)
+- [An encrypted archive was skipped](encrypted-archive-skipped.md)
 - [An idle metadata node with a hung disk counted as ready](idle-metadata-disk-hung.md)
 - [An import ran for ever on a name that was listed twice](import-never-ends.md)
+- [An interrupted call hid that it may have taken effect](interrupt-hides-a-change.md)
 - [An unmounted disk went unnoticed, and blocks landed on its mount point](leftover-identity-hides-unmount.md)
 - [An unrelated job kept purged bytes](purge-held-by-other-job.md)
 - [Another file system's "no space" purged the trash of well-filled disks](other-disk-empties-trash.md)
@@ -126,12 +143,14 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Damage that was met during another repair was not repaired](damage-report-ignored.md)
 - [Eight workers without runners failed a job that others could run](many-workers-without-runners.md)
 - [Empty splits of a gzip file started mappers](stream-gzip-splits.md)
+- [Exit 5, "nothing changed", after a change](exit-5-after-a-change.md)
 - [Files without genotypes failed a scan](sidecars-refused.md)
-- [Finds that are open, with their causes](open-finds.md)
 - [Firth's fit could stop short of its peak](firth-stops-early.md)
+- [Forty small jobs started hundreds of JVMs](many-jobs-many-jvms.md)
 - [Four small faults of `put`, `import` and `ls`](small-client-faults.md)
 - [GP that adds up to less than one gave too small a dosage](gp-not-normalised.md)
 - [Half a bgzip table was scanned as if whole](table-cut-short.md)
+- [Hung disks made the metadata leader run out of open files](witness-calls-pile-up.md)
 - [Insertions of different lengths became one row](insertions-pooled.md)
 - [Jobs used a worker's first disk however full it was](added-disks-unused-by-jobs.md)
 - [Jobs' arguments and maps' records had no bound on their sum](jobs-records-unbounded.md)
@@ -166,6 +185,8 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [P depended on where a fit without an end had stopped](certain-samples-in-tails.md)
 - [PLINK's non-carriers of an indel became 1/1](indel-turned-on-a-guess.md)
 - [Phenotypes of a sub-cohort failed the scan after its maps](subcohort-phenotypes.md)
+- [Purged bytes stayed for as long as a repair took](purge-waits-for-repair.md)
+- [Records without ALT gave samples genotypes that they lack](no-alt-invents-genotypes.md)
 - [Records without ALT were joined to indels the wrong way round](no-alt-joins-indel.md)
 - [Repair stayed on a full disk beside an empty one](replaced-disk-unused.md)
 - [Replacing all five metadata nodes stranded the workers](replace-all-five.md)

@@ -1,0 +1,12 @@
+# A repair waits beside a trash that has the room
+
+**Open. Found by** an independent model tester (`operator10`).
+
+**How it showed.** Four small workers held 115 MiB of files and 100 MiB of trash. Seven repair delays after one died, 179 of 230 blocks still lacked a copy.
+
+**Cause.** `Repair.targetsFor` needs room for a whole group, about 80 GB at the brief's size. `Shortage.of` takes from the trash only when most workers are under 16 GiB, as the manual says.
+
+**Considered, and not built.** Counting a repair that fits nowhere as a shortage. A running job's shuffle can take that room for an hour, and the leader doesn't know on which workers the trash lies.
+So it could purge removals that the manual promises to keep, and gain nothing. That is for good, whereas the repair waits for a day at most. Moving part of a group would be exact, but groups don't split.
+
+**Test.** `TrashKeeperTest.orIfARepairFitsNowhere`, expected to fail.
