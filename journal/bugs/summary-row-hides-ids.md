@@ -8,4 +8,4 @@ Found by an independent model tester (`scan4`). It came with the fix for [summar
 
 **Fix.** They are made again on the rows that have genotypes, so no label matters (`Doubts`). A row with a usual label such as `Total` is an error again, unless it has genotypes.
 
-**Test.** `RowsWithoutGenotypesTest`, `ChoiceTest.aSummaryRowMakesNoCovariateOfIdsOrRowNumbers`, `TableTextTest.refusesASummaryRowUnlessItHasGenotypes`. **Cost.** These errors come after the maps. A sample named `Total` that has no genotypes must be removed.
+**Test.** `RowsWithoutGenotypesTest`, `ChoiceTest.aSummaryRowMakesNoCovariateOfIds`, `TableTextTest.refusesASummaryRowUnlessItHasGenotypes`. **Cost.** These errors come after the maps. A sample named `Total` that has no genotypes must be removed.
