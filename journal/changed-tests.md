@@ -232,8 +232,24 @@ A model that did not write the changes read them, and ran none. The first is as 
 | `TestCluster` of `meta` | Its workers copy from standbys too, as real ones do, and its leader is told when a resume is due |
 
 ## Changes that came with judging row numbers by their heading
+[Checked later](#a-fourth-check).
 
 | Test | Change |
 |---|---|
 | `ChoiceTest`: `anyOtherColumnNamedXIsACovariate`, `rowNumbersAreKnownAfterTheIdsToo`, `rowNumbersMayStartAgainWhereTablesWereJoined`, and two rows of `aSummaryRowMakesNoCovariateOfIdsOrRowNumbers` | They demanded the deleted guesses. Their successors demand an error where those columns were fitted or dropped, and that a blank in a row of means changes nothing |
 | `CovariatesTest.takesCovariatesFromASecondTableByTheirIds` | Its covariate `X` is now `C` |
+
+## A fourth check
+A model that did not write the changes read those from `e35eb148` to `63b80d99`, and those of `adc87f28` and `e235f28f`. It ran none.
+
+| Test | Verdict |
+|---|---|
+| `ChoiceTest` | Right for the new rule. The old cases demanded guesses from values, which [fitted row numbers](bugs/row-numbers-as-covariate.md). The new ones demand an error, and that the column is fitted once it is named. The heading `row` has no case now |
+| `CovariatesTest` | As strict. Only the column's name changed |
+| `StreamJobTest`, since `e35eb148` | Stricter: four known bugs became tests, and no case went |
+| `StreamJobTest` and `PlainBashTest`, in `adc87f28` | **Looser, with reason.** The [parser](bugs/stream-pipelines.md) changed sound commands, and its tests went with it, which left the module as in `643883c7`. The second try brought back most, some reworded |
+| What did not come back | The expected failure of a sourced background pipeline, though that is still a known issue. Failures in `set -e; cat <(...)`, the input of a pipeline in `$((...))`, and a few sound commands. Two cases went with their behaviour: replaced traps, which the manual forbids, and a `kill` that is handed on |
+| `RandomCommand`, as it came back | **Looser than the first try's, for failures.** Only three plain commands stand beside the failure, to avoid the known issues. No failure stands in a here-document's `$(...)` any more, though the manual names no such gap. Sound commands have more forms |
+| `GroupPlannerTest`, `RepairSlotsTest` | Stricter: they also demand a mend's trusted end, and a refusal when no slot is free |
+| `TrashKeeperTest`, in `e235f28f` | One case was added |
+| `SpaceTest`, `MetaNodeTest`, `SkippedFilesTest`, `RunnerPoolTest`, `FileCommandsTest`, `ChangingAClusterTest`, `LostChangesTest` and the fakes | Shared helpers, new names and added cases. As strict: no limit or seed changed, and the shared `await` keeps its three minutes |
