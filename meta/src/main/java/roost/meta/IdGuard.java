@@ -115,7 +115,15 @@ public final class IdGuard {
     if (unheard.size() >= Groups.COPIES) {
       least.setBlock(spent.getBlock() + blockGap);
     }
-    return IdFloor.newBuilder().setLeader(leader).setLeast(least).build();
+    return IdFloor.newBuilder()
+        .setLeader(leader)
+        .setLeast(least)
+        .setLastJobBeforeLoss(lastJobBeforeLoss())
+        .build();
+  }
+
+  private long lastJobBeforeLoss() {
+    return sawLaterIndex ? inheritedIndex : 0;
   }
 
   /** The last leader may have skipped to this very index, and been lost before it told anyone. */
@@ -169,9 +177,9 @@ public final class IdGuard {
     return job <= inheritedIndex;
   }
 
-  /** Whether changes were certainly lost since the last leader, and the log has dealt with that. */
-  public synchronized boolean hasLoggedFreshLoss() {
-    return sawLaterIndex && redone;
+  /** Whether changes were certainly lost after the job began. Any leader may have logged that. */
+  public boolean ranThroughLoss(long job) {
+    return job <= state.cluster().getLastJobBeforeLoss();
   }
 
   /** The end of a job that ran through it. */
@@ -186,11 +194,11 @@ public final class IdGuard {
     return !examined.isEmpty() || state.topology().workers().isEmpty();
   }
 
-  /**
-   * Whether the log's indexes or epoch lie below the {@link #floor}, until a command carries it.
-   */
+  /** Whether the state lies below the {@link #floor}, until a command carries it. */
   public synchronized boolean isSkipDue() {
-    return state.lastIndex() < spent.getIndex() || state.epoch(term) < spent.getEpoch();
+    return state.lastIndex() < spent.getIndex()
+        || state.epoch(term) < spent.getEpoch()
+        || state.cluster().getLastJobBeforeLoss() < lastJobBeforeLoss();
   }
 
   private boolean startedInLostChanges(Heartbeat beat) {

@@ -263,6 +263,8 @@ public final class MetaState implements StateMachine {
             .setIndexOffset(indexOffset)
             .setLastIndex(index + indexOffset)
             .setTermOffset(Math.max(cluster.getTermOffset(), least.getEpoch() - term))
+            .setLastJobBeforeLoss(
+                Math.max(cluster.getLastJobBeforeLoss(), command.getFloor().getLastJobBeforeLoss()))
             .setStampMillis(command.getTimeMillis())
             .setLogMillis(cluster.getLogMillis() + step);
     if (cluster.getId().isEmpty()) {

@@ -245,6 +245,28 @@ class IdsTest {
   }
 
   @Test
+  void theNextLeaderKnowsWhichJobsRanThroughALoss() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    long old = new Leader(log).submit();
+    log.failOver();
+    Leader witness = new Leader(log);
+    log.run(witness.ids.redo());
+    witness.ids.noteRedone();
+    assertThat(witness.ids.ranThroughLoss(old)).isFalse();
+
+    witness.hear("a", Heartbeat.newBuilder().setAppliedIndex(log.state.lastIndex() + 1));
+    assertThat(witness.ids.isSkipDue()).isTrue();
+    long fresh = witness.submit();
+    log.failOver();
+    Leader next = new Leader(log);
+    next.submit();
+
+    assertThat(next.ids.ranThroughLoss(old)).isTrue();
+    assertThat(next.ids.ranThroughLoss(fresh)).isFalse();
+    assertThat(next.ids.isSkipDue()).isFalse();
+  }
+
+  @Test
   void anOrdinaryElectionShowsNoLoss() throws RoostException {
     Leader first = new Leader(TestLog.withBlock());
     first.open("a");

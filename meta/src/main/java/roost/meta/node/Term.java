@@ -249,11 +249,8 @@ final class Term implements AutoCloseable {
 
   /** Such a job may have ended since, and would wait for ever for files that were then freed. */
   private void failJobsIfChangesWereLost() throws RoostException, InterruptedException {
-    if (!ids.hasLoggedFreshLoss()) {
-      return;
-    }
     long oldest = oldestJob();
-    if (ids.isInherited(oldest)) {
+    if (ids.ranThroughLoss(oldest)) {
       proposer.await(Command.newBuilder().setEndJob(ids.failureOf(oldest)));
     }
   }
