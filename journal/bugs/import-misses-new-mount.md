@@ -6,11 +6,11 @@
 
 **Cause.** A confined runner's mount namespace gets only mounts that propagate.
 
-**Fix.** A new job gets a new runner if the mounts have changed, unless all of them propagate. The kernel's `poll` on the table says whether they have.
+**Fix.** A new job gets a new runner if the mounts have changed. The kernel's `poll` on the table says whether they have.
 
 **A first fix fell short.** It compared the text of the lines without `shared:`. Another model tester (`clients9`) showed two gaps: whether a mount propagates depends on its parent, not on itself,
-and a rotated snapshot that is bound again can have the very same line.
+and a rotated snapshot that is bound again can have the very same line. The second fix still excused a change if all mounts were shared, but a runner that began before they were gets none (`core11`). Now every change counts.
 
-**Tests.** `RunnerPoolTest.aNewJobGetsARunnerThatSeesNewMounts`, `PrivateMountsTest`.
+**Tests.** `RunnerPoolTest.aNewJobGetsARunnerThatSeesNewMounts`, `MountTableTest`.
 
 **Cost.** One runner's start after such a change.

@@ -52,7 +52,7 @@ final class RunnerProcess implements Runner {
   private final Outbox<RunnerOrder> orders = new Outbox<>(RunnerOrder.getDefaultInstance());
   private final CompletableFuture<String> ending = new CompletableFuture<>();
   private final CompletableFuture<Boolean> attached = new CompletableFuture<>();
-  private final PrivateMounts mounts = PrivateMounts.now();
+  private final MountTable mounts = MountTable.now();
   private final AtomicLong runsOrdered = new AtomicLong();
   private volatile Footprint footprint = Footprint.NONE;
   private volatile Footprint programs = Footprint.NONE;
@@ -88,7 +88,7 @@ final class RunnerProcess implements Runner {
 
   @Override
   public boolean missesMounts() {
-    return !mounts.equals(PrivateMounts.now());
+    return !mounts.equals(MountTable.now());
   }
 
   @Override

@@ -4,25 +4,21 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import roost.throttle.Libc;
 
 /**
- * Where any of the worker's mounts doesn't propagate, a confined runner may have them as they were
- * at its start. Only the kernel can say whether they have changed: another folder that is mounted
- * in the same place can have the same line in the table.
+ * The worker's mounts, which a confined runner may have as they were at its start. Only the kernel
+ * can say whether they have changed: another folder that is mounted in the same place can have the
+ * same line in the table.
  *
  * @param changes how often a change has been seen
  */
-record PrivateMounts(long changes) {
-  private static final Path TABLE = Path.of("/proc/self/mountinfo");
+record MountTable(long changes) {
+  private static final String TABLE = "/proc/self/mountinfo";
   private static final int O_RDONLY_AND_CLOEXEC = 0x80000;
   private static final short POLLPRI = 2;
   private static final MethodHandle OPEN = Libc.function("open", JAVA_INT, ADDRESS, JAVA_INT);
@@ -32,18 +28,18 @@ record PrivateMounts(long changes) {
   private static int table = -1;
   private static long seen;
 
-  static synchronized PrivateMounts now() {
-    if (mayHaveChanged() && !allPropagate()) {
+  static synchronized MountTable now() {
+    if (mayHaveChanged()) {
       seen++;
     }
-    return new PrivateMounts(seen);
+    return new MountTable(seen);
   }
 
   /** Since the last call. A failure counts, which at worst costs a new runner. */
   private static boolean mayHaveChanged() {
     try (Arena arena = Arena.ofConfined()) {
       if (table < 0) {
-        table = (int) OPEN.invokeExact(arena.allocateFrom(TABLE.toString()), O_RDONLY_AND_CLOEXEC);
+        table = (int) OPEN.invokeExact(arena.allocateFrom(TABLE), O_RDONLY_AND_CLOEXEC);
         return true;
       }
       MemorySegment pollFd = arena.allocate(JAVA_INT, 2);
@@ -52,15 +48,6 @@ record PrivateMounts(long changes) {
       return (int) POLL.invokeExact(pollFd, 1L, 0) != 0;
     } catch (Throwable e) {
       throw new IllegalStateException("A native call failed", e);
-    }
-  }
-
-  private static boolean allPropagate() {
-    try {
-      return Files.readAllLines(TABLE, ISO_8859_1).stream()
-          .allMatch(line -> line.contains(" shared:"));
-    } catch (IOException e) {
-      return false;
     }
   }
 }

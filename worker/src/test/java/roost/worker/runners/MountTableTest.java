@@ -10,16 +10,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PrivateMountsTest {
+class MountTableTest {
   @ParameterizedTest
   @CsvSource({
     "mount --bind new source, true, false",
     "mount -t tmpfs x new; mount --make-shared new, mount --bind new source, true",
     "mount --bind new source, umount source; mv new old; mkdir new; mount --bind new source, true",
-    "mount --make-rshared /, mount --bind new source, false"
+    "true, mount --make-rshared /; mount --bind new source, true"
   })
-  void aChangeCountsUnlessAllMountsPropagate(
-      String before, String change, boolean counts, @TempDir Path folder) throws Exception {
+  void everyChangeCounts(String before, String change, boolean counts, @TempDir Path folder)
+      throws Exception {
     Process probe =
         new ProcessBuilder(
                 List.of(
@@ -48,9 +48,9 @@ class PrivateMountsTest {
 
     static void main(String[] scripts) throws IOException, InterruptedException {
       run(scripts[0]);
-      PrivateMounts first = PrivateMounts.now();
+      MountTable first = MountTable.now();
       run(scripts[1]);
-      System.out.print("changed: " + !first.equals(PrivateMounts.now()));
+      System.out.print("changed: " + !first.equals(MountTable.now()));
     }
 
     private static void run(String script) throws IOException, InterruptedException {
