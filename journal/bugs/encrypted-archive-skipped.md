@@ -7,7 +7,8 @@ Found by an independent model tester (`runners7`), after the fix for [other wrap
 **Cause.** Bytes that matched no listed signature were taken for harmless, and encryption was known only by a suffix after `.vcf`. The list lacked zlib's `785e`.
 
 **Fix.** The burden is turned round. Bytes that still look random after decompression are an error, whatever made them, unless the file is named as a kind that is dense by nature.
-Encrypted text is known by its first line, and an archive may name no encrypted file. The list has `785e`.
+Encrypted text is known by its armour anywhere in the first MiB, or by its suffix, and an archive may name no encrypted file.
+At first only three openings at byte 0 counted, and another tester (`jobs11`) got S/MIME, PEM and armour in a tar past them. The list has `785e`.
 
 **Test.** `SkippedFilesTest.whatLooksEncryptedIsNotSkipped` and the three after it.
 

@@ -86,9 +86,29 @@ class SkippedFilesTest extends ScanFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"-----BEGIN PGP MESSAGE-----", "-----BEGIN AGE ENCRYPTED FILE-----", "U2FsdGVkX1"})
+      strings = {
+        "-----BEGIN PGP MESSAGE-----",
+        "-----BEGIN AGE ENCRYPTED FILE-----",
+        "U2FsdGVkX1",
+        "\uFEFF\r\n-----BEGIN PGP MESSAGE-----\r",
+        "-----BEGIN PKCS7-----",
+        "-----BEGIN CMS-----",
+        "MIME-Version: 1.0\nContent-Type: application/x-pkcs7-mime; smime-type=enveloped-data"
+      })
   void norIsWhatWasEncryptedToText(String start) throws IOException {
     assertRefusedUnlessExcluded("batch2.asc", (start + "\nAAAA\n").getBytes(UTF_8));
+  }
+
+  @Test
+  void norArmourInsideAnotherFile() throws IOException {
+    assertRefusedUnlessExcluded(
+        "batch2", ("\0".repeat(512) + "-----BEGIN PGP MESSAGE-----\nAAAA\n").getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"batch2.tgz.enc", "batch2.p7m"})
+  void norWhatIsNamedAsEncrypted(String name) throws IOException {
+    assertRefusedUnlessExcluded(name, "AAAA\n".getBytes(UTF_8));
   }
 
   @Test

@@ -35,9 +35,13 @@ public final class HiddenGenotypes {
               + VcfFiles.ENCRYPTED
               + ")$");
 
-  /** OpenPGP's and age's armour, and OpenSSL's Base64. */
+  /** OpenPGP's and age's armour, and OpenSSL's PEM, S/MIME and Base64. */
   private static final Pattern ENCRYPTED_TEXT =
-      Pattern.compile("-----BEGIN (PGP MESSAGE|AGE ENCRYPTED FILE)-----|U2FsdGVkX1");
+      Pattern.compile(
+          "-----BEGIN (PGP MESSAGE|AGE ENCRYPTED FILE|PKCS7|CMS)-----\\r?\\n|application/(x-)?pkcs7-mime|^U2FsdGVkX1");
+
+  private static final Pattern ENCRYPTED_NAME =
+      Pattern.compile("(?i)\\.(" + VcfFiles.ENCRYPTED + ")$");
 
   /** Pictures, documents, signatures and other data whose bytes look random by nature. */
   private static final Pattern DENSE =
@@ -66,8 +70,9 @@ public final class HiddenGenotypes {
           "it holds BCF, which is not read, and would be lost; convert it to .vcf.gz");
     }
     List<String> members = ArchiveMembers.of(bytes);
-    if (ENCRYPTED_TEXT.matcher(start).lookingAt()
-        || (members.isEmpty() && seen.looksRandom() && !DENSE.matcher(path).find())) {
+    boolean looksEncrypted =
+        ENCRYPTED_TEXT.matcher(start).find() || (members.isEmpty() && seen.looksRandom());
+    if (ENCRYPTED_NAME.matcher(path).find() || (looksEncrypted && !DENSE.matcher(path).find())) {
       return Optional.of(
           "it seems to be encrypted, or compressed in an unknown way, and any genotypes in it would be lost; decrypt or unpack it");
     }
