@@ -231,6 +231,8 @@ class StreamJobTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "cat <<H\n$(false | cat)\nH\n:",
+        "set -e; cat <(seq 3 | false)",
         "echo $(false | wc -l)",
         "echo $(seq 3 | false)",
         "echo `echo $(false | cat; echo more)`",
@@ -315,6 +317,13 @@ class StreamJobTest {
   @KnownBug("a shell that waits for a background stage would take the signals meant for it")
   void aFailedBackgroundStageOfACommandThatKillsFailsTheAttempt() {
     assertThatThrownBy(() -> task.map(mapOnly("false | cat & wait; sleep 1000 & kill -KILL $!")))
+        .hasMessageContaining("status");
+  }
+
+  @Test
+  @KnownBug("only traps watch a sourced file, and bash gives them no background statuses")
+  void aFailedBackgroundStageInASourcedFileFailsTheAttempt() {
+    assertThatThrownBy(() -> task.map(mapOnly("echo 'false | cat & wait' >lib; . ./lib")))
         .hasMessageContaining("status");
   }
 

@@ -108,6 +108,7 @@ class ChoiceTest extends TableFixture {
         "...1.x",
         "V1",
         "V1.x",
+        "row",
         "row_nr"
       })
   void rowNumbersAreKnownByTheirHeadingInAnyPattern(String heading) throws IOException {
