@@ -6,7 +6,7 @@
 
 **Cause.** `Exclusions` noted the inodes of excluded files, but not of excluded links.
 
-**Fix.** It notes both, and a link with such an inode is reported and left out.
+**Fix.** It notes both, and a path that leads through a link with such an inode is reported and left out. The first try looked only at the path itself, as `core11` noticed.
 
 **Test.** `ImporterTest.norByAHardLinkToAnExcludedLink`.
 

@@ -46,9 +46,12 @@ class ImporterTest extends ClusterTestBase {
     link("b2/one", Path.of("../.store/content"));
     Files.createLink(
         Files.createDirectory(source.resolve("copy")).resolve("one"), source.resolve("b2/one"));
+    link("through", Path.of("copy/one"));
 
-    assertThat(deal("b2")).extracting(ImportEntry::target).doesNotContain("/t/copy/one");
-    assertThat(problems).singleElement().asString().contains("/copy/one: ");
+    assertThat(deal("b2"))
+        .extracting(ImportEntry::target)
+        .doesNotContain("/t/copy/one", "/t/through");
+    assertThat(problems).hasSize(2).anyMatch(p -> p.contains("/copy/one: "));
   }
 
   @ParameterizedTest

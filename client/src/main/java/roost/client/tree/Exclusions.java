@@ -61,35 +61,32 @@ final class Exclusions {
       return false;
     }
     Path real = path.toRealPath();
-    if (isWithin(real, own) || followsExcludedLink(path.toAbsolutePath())) {
+    Set<Path> links = new HashSet<>();
+    addLinksFollowed(path.toAbsolutePath(), links);
+    if (isWithin(real, own) || links.stream().anyMatch(link -> isWithin(link, own))) {
       return true;
     }
-    boolean shared =
-        isWithin(real, linked) || fileKeys.contains(found.fileKey()) || isHardLinkedLink(path);
+    boolean shared = isWithin(real, linked) || fileKeys.contains(found.fileKey());
+    for (Path link : links) {
+      // `cp -al` of a folder of links makes hard links of those.
+      shared |= fileKeys.contains(Files.getAttribute(link, "fileKey", NOFOLLOW_LINKS));
+    }
     if (shared) {
       skips.add(path, "it is another name of something that is excluded. Exclude it too");
     }
     return shared;
   }
 
-  /** As {@code cp -al} makes them of a folder of links. */
-  private boolean isHardLinkedLink(Path path) throws IOException {
-    return Files.isSymbolicLink(path)
-        && fileKeys.contains(Files.getAttribute(path, "fileKey", NOFOLLOW_LINKS));
-  }
-
   /** An excluded file may be a link into a store, where the real path shows nothing of it. */
-  private boolean followsExcludedLink(Path path) throws IOException {
+  private static void addLinksFollowed(Path path, Set<Path> links) throws IOException {
     for (Path step = path; step != null; step = step.getParent()) {
       if (Files.isSymbolicLink(step)) {
         Path link = placeOf(step);
-        if (isWithin(link, own)
-            || followsExcludedLink(link.resolveSibling(Files.readSymbolicLink(link)))) {
-          return true;
+        if (links.add(link)) {
+          addLinksFollowed(link.resolveSibling(Files.readSymbolicLink(link)), links);
         }
       }
     }
-    return false;
   }
 
   /** Where a link itself lies, with no link above it. */
