@@ -25,6 +25,9 @@ final class Leftovers {
   private static final int MOUNT_POINT_FIELD = 4;
   private static final int MOST_AT_FIRST = 1000;
 
+  /** By the umask. */
+  private static final Set<Object> JVM_FOLDER_MODES = Set.of(040755, 040700);
+
   private final Set<String> mountPoints;
   private final Set<String> atFirst;
 
@@ -43,6 +46,19 @@ final class Leftovers {
       return !look(atFirst.size() + 1).equals(atFirst);
     } catch (IOException | DirectoryIteratorException e) {
       return true;
+    }
+  }
+
+  /** Any JVM that a task runs leaves this folder, empty. It tells a later job nothing. */
+  static boolean isLeftByEveryJvm(Path path) throws IOException {
+    return path.endsWith("hsperfdata_" + System.getProperty("user.name"))
+        && JVM_FOLDER_MODES.contains(Files.getAttribute(path, "unix:mode", NOFOLLOW_LINKS))
+        && isEmpty(path);
+  }
+
+  private static boolean isEmpty(Path folder) throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(folder)) {
+      return !children.iterator().hasNext();
     }
   }
 
@@ -74,7 +90,7 @@ final class Leftovers {
           }
           if (mountPoints.contains(child.toString())) {
             found.add(child.toString());
-          } else {
+          } else if (!isLeftByEveryJvm(child)) {
             walk(child, found, enough);
           }
         }
