@@ -15,4 +15,5 @@ Counting every delivery would be wrong: a leader with a hung disk can hand out n
 
 **Tests.** `SlowRecoveryTest`, `HeadwayTest`.
 
-**Cost.** A leader that is stuck while it refills a member steps down when that ends, which is up to 2 minutes later if the member hangs over its snapshot.
+**Cost.** A leader that is stuck while it refills a member that a quorum needs steps down when that ends, which is up to 2 minutes later if the member hangs over its snapshot.
+At first that held for any member: see [straggler-keeps-hung-leader](straggler-keeps-hung-leader.md).

@@ -18,8 +18,10 @@ final class Headway {
   private long lastApplied = -1;
   private long movedNanos;
 
-  /** The end of the log when the wait began. */
+  /** The end of the log when the wait began, or the next entry if none was waiting. */
   private long awaited = -1;
+
+  private long replicated = -1;
 
   Headway(long nowNanos) {
     movedNanos = nowNanos;
@@ -39,12 +41,33 @@ final class Headway {
    * is headway: a leader with a hung disk can go on handing out newer ones.
    */
   synchronized void followerAdvanced(long held, long nowNanos) {
-    if (held < awaited) {
+    if (held < awaited && needsFollowers()) {
       movedNanos = nowNanos;
     }
   }
 
-  /** Nor is a leader stuck that is busy applying one large entry, or has just filled a member. */
+  /** A member has installed a snapshot. */
+  synchronized void filled(long nowNanos) {
+    if (needsFollowers()) {
+      movedNanos = nowNanos;
+    }
+  }
+
+  /** Told again and again: enough followers for a quorum hold the log up to {@code index}. */
+  synchronized void replicatedTo(long index) {
+    replicated = index;
+  }
+
+  /** If not, only the leader's own part is missing, and feeding a straggler is no headway. */
+  private boolean needsFollowers() {
+    return replicated < awaited;
+  }
+
+  private boolean isTransferring(long nowNanos) {
+    return transfersDueNanos.values().stream().anyMatch(due -> due - nowNanos > 0);
+  }
+
+  /** Nor is a leader stuck that is busy applying one large entry. */
   synchronized void worked(long nowNanos) {
     movedNanos = nowNanos;
   }
@@ -58,10 +81,9 @@ final class Headway {
     }
     if (moved || !leading || applied >= logged) {
       movedNanos = nowNanos;
-      awaited = logged;
+      awaited = Math.max(logged, applied + 1);
     }
-    if (nowNanos - movedNanos <= patienceNanos
-        || transfersDueNanos.values().stream().anyMatch(due -> due - nowNanos > 0)) {
+    if (nowNanos - movedNanos <= patienceNanos || (needsFollowers() && isTransferring(nowNanos))) {
       return false;
     }
     // If every leader is this slow, one must be left to finish.

@@ -2,6 +2,7 @@ package roost.consensus.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -299,6 +300,7 @@ final class Ratis implements AutoCloseable {
     if (replica.hasWorked()) {
       headway.worked(System.nanoTime());
     }
+    headway.replicatedTo(replicatedIndex());
     boolean stuck =
         headway.isStuck(
             info.isLeader(),
@@ -325,6 +327,17 @@ final class Ratis implements AutoCloseable {
                 null,
                 silence.toMillis()))
         .isSuccess();
+  }
+
+  /** How far enough followers hold the log to make a quorum with this member, if it leads. */
+  private long replicatedIndex() {
+    long[] held = division.getInfo().getFollowerMatchIndices();
+    int needed = peers.quorum() - 1;
+    if (held == null || needed == 0 || held.length < needed) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    Arrays.sort(held);
+    return held[held.length - needed];
   }
 
   /** Ratis declines if its last term left no entry; its timer then starts the election. */

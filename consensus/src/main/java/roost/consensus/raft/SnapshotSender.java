@@ -38,7 +38,7 @@ record SnapshotSender(
       exchange.timeout(INSTALL_TIMEOUT);
       exchange.receive(Empty.parser());
       exchange.finish();
-      headway.worked(System.nanoTime());
+      headway.filled(System.nanoTime());
     } catch (IOException e) {
       if (!(e instanceof RoostException refusal) || refusal.code() == ErrorCode.CORRUPT) {
         // This member stops if the damage is its own. Otherwise it could never refill another.

@@ -48,6 +48,28 @@ class HeadwayTest {
     assertThat(stuckAt(20, 5, 200)).isTrue();
   }
 
+  @Test
+  void feedingAMemberThatNoQuorumNeedsIsNoHeadway() {
+    assertThat(stuckAt(0, 90, 100)).isFalse();
+    headway.replicatedTo(100);
+
+    long later = Duration.ofSeconds(9).toNanos();
+    headway.followerAdvanced(50, later);
+    headway.filled(later);
+    headway.sending("b", 4 << 20, later);
+
+    assertThat(stuckAt(11, 90, 100)).isTrue();
+  }
+
+  @Test
+  void aLargeEntryAfterALullGetsItsTime() {
+    headway.replicatedTo(5);
+    assertThat(stuckAt(0, 5, 5)).isFalse();
+    headway.sending("b", 4 << 20, 0);
+
+    assertThat(stuckAt(30, 5, 6)).isFalse();
+  }
+
   private boolean stuckAt(long second, long applied, long logged) {
     return headway.isStuck(true, applied, logged, Duration.ofSeconds(second).toNanos());
   }

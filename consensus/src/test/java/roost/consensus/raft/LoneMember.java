@@ -52,6 +52,7 @@ abstract class LoneMember implements Engine.Listener, StateMachine {
   final Standing standing = new Standing(NAME, 1);
   volatile CompletableFuture<Boolean> diskMoves = CompletableFuture.completedFuture(true);
   volatile Consumer<RequestVoteRequestProto> beforeVote = _ -> {};
+  volatile Consumer<AppendEntriesRequestProto> beforeAppend = _ -> {};
   private RpcServer others;
   MemberFolder folder;
   Replica replica;
@@ -61,7 +62,9 @@ abstract class LoneMember implements Engine.Listener, StateMachine {
   /** The member has synced ten entries of term 1, and has stopped. */
   @BeforeEach
   void start(@TempDir Path root) throws IOException {
-    others = WillingMember.start(SECRET, request -> beforeVote.accept(request));
+    others =
+        WillingMember.start(
+            SECRET, request -> beforeVote.accept(request), request -> beforeAppend.accept(request));
     var members =
         new TreeMap<>(Map.of(NAME, "127.0.0.1:0", "b", others.address(), "c", others.address()));
     RocksStore.loadLibrary(root);
@@ -137,6 +140,8 @@ abstract class LoneMember implements Engine.Listener, StateMachine {
 
   @Override
   public byte[] apply(long term, long index, byte[] command, Transaction transaction) {
+    // The log's writer is held up only as it starts, so a later stall shows here.
+    diskMoves.join();
     return command;
   }
 

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -63,6 +65,34 @@ class StalledLogTest extends LoneMember {
     diskMoves.complete(true);
     assertThat(leadsWithin(Duration.ofSeconds(30))).isTrue();
     assertThat(ratis.stepDownIfStuck(patience)).isFalse();
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsDoesNotStayToFeedAStraggler() throws Exception {
+    ratis = startRatis();
+    standing.admit();
+    assertThat(leadsWithin(Duration.ofSeconds(30))).isTrue();
+    AtomicInteger batchesToStraggler = new AtomicInteger();
+    beforeAppend =
+        request -> {
+          if (request.getEntriesCount() > 0
+              && request.getServerRequest().getReplyId().toStringUtf8().equals("c")) {
+            batchesToStraggler.incrementAndGet();
+            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+          }
+        };
+
+    diskMoves = new CompletableFuture<>();
+    int batches = 12;
+    for (int i = 0; i < batches; i++) {
+      var _ = ratis.submit(Replica.entry(new byte[2 << 20]));
+    }
+    while (!ratis.stepDownIfStuck(Duration.ofMinutes(5))) {
+      assertThat(batchesToStraggler).hasValueLessThan(batches);
+      Thread.sleep(100);
+    }
+
+    assertThat(ratis.role().leader()).isEmpty();
   }
 
   /** A new leader replaces all entries but the first, and the disk hangs before they are gone. */

@@ -16,11 +16,14 @@ import roost.wire.rpc.RpcServer;
 final class WillingMember {
   private WillingMember() {}
 
-  static RpcServer start(String secret, Consumer<RequestVoteRequestProto> beforeVote)
+  static RpcServer start(
+      String secret,
+      Consumer<RequestVoteRequestProto> beforeVote,
+      Consumer<AppendEntriesRequestProto> beforeAppend)
       throws IOException {
     RpcServer server = new RpcServer("127.0.0.1:0", secret);
     server.handle(MemberMethods.VOTE, call -> grant(call, beforeVote));
-    server.handle(MemberMethods.APPEND, WillingMember::accept);
+    server.handle(MemberMethods.APPEND, call -> accept(call, beforeAppend));
     server.start();
     return server;
   }
@@ -41,8 +44,10 @@ final class WillingMember {
     return answer(reply.build());
   }
 
-  private static RaftAnswer accept(RaftCall call) throws IOException {
+  private static RaftAnswer accept(RaftCall call, Consumer<AppendEntriesRequestProto> beforeAppend)
+      throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(call.getBody().toByteArray());
+    beforeAppend.accept(request);
     return answer(
         AppendEntriesReplyProto.newBuilder()
             .setTerm(request.getLeaderTerm())
