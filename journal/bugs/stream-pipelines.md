@@ -68,5 +68,14 @@ The tests are `PlainBashTest`, `WatchedCommandTest` and more cases in `StreamJob
 
 Look-alikes such as `skill`, `find -type f` or `--jobs` also turned checks off. `kill` still counts in quoted text, except that of `grep` and the like, since `sed 's/^/kill /' | sh` runs it.
 
+**What it still broke.** An independent model tester (`stream12`) found more regressions:
+
+- A `for` over no words fires no trap, so the pipeline before it was unseen. It now gets a check.
+- Any `wait` in the text withheld the `CHLD` trap, even where no check stood in. The crash needs a background job, so a command that can start none keeps the trap.
+- A check fired a trap set for `return` in lower case, and a parent ran an exit trap that a group's function had set.
+- A parent hid its stage from `pgrep -P`, and kept a lock on descriptor 200. `\grep` and `env grep` couldn't answer 1.
+
+A command that does have jobs and `wait` still misses an unchecked pipeline at the end of a piped loop, which the traps alone saw. The trap would bring back the crash in sound commands.
+
 **Still open:** the places without a check that `docs/jobs.md` lists, a last stage whose status is tested only on some calls, and the crash beside `eval`.
 The crash has no expected failure, since it shows only by chance. Without the trap, `eval "$c" & wait` would miss every failed early stage.

@@ -36,8 +36,13 @@ roost_check_early_stages() {
   fi
   roost_earlier=$roost_statuses roost_statuses=${*:1:$#-1}
   # functrace would hand the command's own RETURN trap down to the functions that it calls.
-  if [[ $BASH_COMMAND == trap\ *RETURN* ]]; then
-    set +o functrace
+  if [[ $BASH_COMMAND == trap\ * ]]; then
+    # The signal's name may be in any case, but a `return` in the trap's action is not one.
+    roost_return='[Rr][Ee][Tt][Uu][Rr][Nn]' roost_arguments=${BASH_COMMAND#trap }
+    if [[ $BASH_COMMAND == *RETURN* || "${roost_arguments##*[\'\"]} " == *\ $roost_return\ * ||
+      $roost_arguments == *[!-]\ [\'\"]${roost_return}[\'\"]* ]]; then
+      set +o functrace
+    fi
   fi
   roost_shell=$BASHPID
   [[ $BASH_COMMAND != trap\ * ]] || roost_shell=unsure$BASHPID
@@ -55,6 +60,7 @@ roost_check_last_stage() {
 # The next two are called by the text that Reporters adds, in a shell that they end.
 # This takes the status to end with, the highest that the last stage may have, and all the stages'.
 roost_judge() {
+  builtin trap - RETURN # It may be the command's own.
   roost_check_all_but_one "${@:3}"
   ((${@: -1} <= $2)) || roost_check_all_but_one "${@: -1}" ''
   builtin exit "$1"
@@ -67,7 +73,7 @@ roost_await() {
   # A pipe must end when the stage closes it.
   for roost_file in /proc/self/fd/*; do
     roost_file=${roost_file##*/}
-    ((roost_file == 200)) || exec {roost_file}>&-
+    [[ $roost_file == 200 && /proc/self/fd/200 -ef ${ROOST_COMMAND_MARKER-} ]] || exec {roost_file}>&-
   done
   builtin wait "$1"
   roost_judge "$?" "$2" "$?"
@@ -77,10 +83,16 @@ roost_check='roost_check_early_stages "${PIPESTATUS[@]}" "$_"'
 roost_judge=roost_judge roost_await=roost_await
 roost_shell='' roost_substitutes='' roost_shuns_children='' roost_hears_children='' roost_statuses='' roost_earlier=''
 [[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
-# A command that waits gets the CHLD trap only if it runs text to which no checks were added.
+# A command that may wait for jobs gets the CHLD trap only if it runs text to which no checks were added.
 case " ${BASH_EXECUTION_STRING#*;}" in
   *eval* | *source* | *alias* | *[[:space:]\;\&\|\(].\ *) ;;
-  *wait*) roost_shuns_children=1 ;;
+  *wait*)
+    # Jobs come from a lone &, a coproc or a function that was imported.
+    if [[ "$BASH_EXECUTION_STRING " == *[!\&\<\>\|]\&[!\&\>]* || $BASH_EXECUTION_STRING == *coproc* ]] ||
+      compgen -A function -X 'roost_*' >/dev/null 2>&1; then
+      roost_shuns_children=1
+    fi
+    ;;
 esac
 set -o errtrace -o functrace
 trap 'roost_check_last_stage "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR

@@ -218,6 +218,14 @@ class StreamJobTest {
         "printf '#!/bin/sh\\necho $1' >time; chmod +x time; PATH=.:$PATH; set -o posix\ntime -v | cat & wait",
         "seq 3 | (exit 3) & f() { \"$@\" || echo $?; }; f wait $!",
         "set -o posix; seq 2 | tac & wait; for i in 1; do : | false || echo no; done | cat",
+        "f() { trap 'echo end' return; seq 2 | tac; echo on; }; f || exit 1",
+        "g() { :; }; f() { trap 'echo end' 'Return'; g; echo on; }; f",
+        "s=RETURN; f() { trap 'echo end' $s; seq 2 | tac; echo on; }; f || exit 1",
+        "g() { trap 'echo bye' EXIT; }; f() { g; }; { echo a; f; } | cat & wait",
+        "g() { trap 'echo bye' EXIT; }; c=g; { echo a; $c; } | cat & wait",
+        "mkfifo p; (flock 200; : 200>&- | cat p 200>&- &) 200>l; flock -w 20 l echo free; : >p",
+        "seq 3 | \\grep x & seq 3 | \"grep\" x & seq 3 | env A=b timeout 60 grep x & wait",
+        "for i in 1; do seq 2 | tac; for p in a; do echo $? ${PIPESTATUS[@]}; done; done | cat",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
@@ -276,6 +284,14 @@ class StreamJobTest {
         "trap : RETURN; f() { false | cat; :; }; f",
         "echo $( (false) | (cat) )",
         "cat ${REF:-<(false | cat)}",
+        "wait; for i in 1; do false | cat; for p in $none; do :; done; done | cat",
+        "for i in 1; do false | cat; { for p; do :; done; } | (f() { :; }); done & wait",
+        "wait; for i in 1; do false | cat; f() { :; }; for p in; do :; done; :; done | cat",
+        "for i in 1; do false | cat; done | cat; : ${PIPESTATUS[0]} && echo please wait >&2",
+        "for i in 1; do false | cat; done\\\n| cat; echo please wait >&2",
+        "trap ': ; return 1' USR1; eval 'f() { false | cat; :; }'; f",
+        "trap : return; f() { false | cat; :; }; f",
+        "g() { :; }; f() { trap : EXIT; : | { g; exit 1; } | cat & wait; }; f",
         "set -eo pipefail; seq 999999 | head -1; echo next"
       })
   void aFailedStageFailsTheAttemptWhereverItStands(String mapper) {
@@ -331,6 +347,13 @@ class StreamJobTest {
   @KnownBug("whether a function's status is tested is decided for all of its calls at once")
   void aFailedLastStageOfAFunctionThatIsTestedElsewhereFailsTheAttempt() {
     String mapper = "f() { seq 3 | false; }; main() { f || echo; f; :; }; main || exit 1";
+    assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");
+  }
+
+  @Test
+  @KnownBug("a check would replace PIPESTATUS, and a CHLD trap can crash a shell that waits")
+  void aFailedStageBeforePipestatusInACommandThatWaitsFailsTheAttempt() {
+    String mapper = "for i in 1; do false | cat; done | cat; : ${PIPESTATUS[0]}; : & wait";
     assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");
   }
 

@@ -25,6 +25,9 @@ final class StatusFlow {
   private static final Set<String> RUN_OTHER_TEXT = Set.of("eval", "source", ".");
   private static final Set<String> CALL_NO_ARGUMENT = Set.of("echo", "printf", "export");
   private static final Set<String> RUN_ARGUMENTS = Set.of("eval", "trap", "command", "builtin");
+  private static final Pattern LOOP_OVER_WORDS = Pattern.compile("(for|select)\\b(?!\\s*\\()");
+  private static final Pattern GROUP = Pattern.compile("\\{|\\((?!\\()");
+  private static final Pattern RETURN = Pattern.compile("(?i)['\"]?return['\"]?");
   private static final Pattern FILTER = Pattern.compile("[zef]?grep|rg|cut|sort");
 
   /** What may hold of a place in the text, on some run. */
@@ -133,6 +136,34 @@ final class StatusFlow {
     return calls("source") || calls(".");
   }
 
+  /** Bash takes the signal's name in any case. */
+  boolean trapsReturn() {
+    return calls.stream()
+        .map(Call::command)
+        .filter(command -> command.name().equals("trap"))
+        .flatMap(command -> command.words().stream().skip(2))
+        .anyMatch(RETURN.asMatchPredicate());
+  }
+
+  /** Whether it is found in the command, or in a function that this may call. */
+  boolean mayReach(Pattern code, Command command) {
+    return mayReach(code, command.text(), new HashSet<>());
+  }
+
+  private boolean mayReach(Pattern code, String text, Set<String> followed) {
+    boolean mayCallAny =
+        calls.stream()
+            .map(Call::command)
+            .filter(
+                call -> call.name().equals("eval") || !PLAIN_NAME.matcher(call.name()).matches())
+            .anyMatch(call -> text.contains(call.text()));
+    return code.matcher(text).find()
+        || functions.stream()
+            .filter(function -> mayCallAny || wholeWord(function.name()).matcher(text).find())
+            .map(Command::text)
+            .anyMatch(body -> followed.add(body) && mayReach(code, body, followed));
+  }
+
   /** Whether it, or a function that it names, may start something in the background. */
   boolean mayStartJobs(Command command) {
     return startsJobs(command)
@@ -163,8 +194,9 @@ final class StatusFlow {
         Statement next = list.get(i + 1);
         place = place.with(place.traits().testedAs((_, _) -> readsStatus(next, new HashSet<>())));
       }
-      // No trap comes before a function's definition.
-      boolean ends = last || statement.background() || definesAFunction(list.get(i + 1));
+      boolean ends =
+          statement.background()
+              || list.subList(i + 1, list.size()).stream().allMatch(StatusFlow::mayFireNoTrap);
       List<Pipeline> chain = statement.chain();
       for (int j = 0; j < chain.size(); j++) {
         Pipeline pipeline = chain.get(j);
@@ -177,8 +209,19 @@ final class StatusFlow {
     }
   }
 
-  private static boolean definesAFunction(Statement statement) {
-    return statement.chain().getFirst().lastCommand().kind() == Kind.FUNCTION;
+  private static boolean mayFireNoTrap(Statement statement) {
+    return statement.chain().getFirst().stages().stream()
+        .allMatch(stage -> mayFireNoTrap(stage.command()));
+  }
+
+  /** No trap comes before a function's definition, or a loop over no words. */
+  private static boolean mayFireNoTrap(Command command) {
+    return command.kind() == Kind.FUNCTION
+        || (command.kind() == Kind.COMPOUND
+            && (LOOP_OVER_WORDS.matcher(command.text()).lookingAt()
+                || (GROUP.matcher(command.text()).lookingAt()
+                    && command.parts().getFirst().statements().stream()
+                        .allMatch(StatusFlow::mayFireNoTrap))));
   }
 
   private Traits beforeLast(Statement statement, Place place) {

@@ -24,12 +24,18 @@ public final class WatchedCommand {
   private static final int ANY_STATUS = 255;
   private static final Pattern QUESTION =
       Pattern.compile("(?s)(\\S*/)?(\\w*grep|rg|diff|cmp|test|read|\\[|\\[\\[)(\\s.*)?|\\(\\(.*");
+  private static final Pattern BEFORE_PROGRAM =
+      Pattern.compile(
+          "(\\S*/)?(command|env|exec|nice|nohup|stdbuf|time|timeout)|-.*|\\d[\\d.]*[smhd]?|\\w+=.*");
   private static final Pattern SHARES_FUNCTIONS =
       Pattern.compile(
           "(?<![\\w./-])((export|declare|typeset)( +-\\w+)* +-\\w*f|set +-\\w*a|allexport|type +\\w)");
   private static final Pattern CONTROLS_JOBS =
       Pattern.compile(
           "\\bp?kill(all)?\\b(?! +-0)|(?<![\\w./-])(wait|jobs|disown|fg|bg)\\b[^;&|\n]*[ \t][\"']?%");
+  private static final Pattern LISTS_CHILDREN =
+      Pattern.compile(
+          "\\bpgrep\\b[^;&|\n]*\\s(-\\w*P|--parent)|--ppid\\b|\\bpstree\\b|/task/\\S*/children");
   private static final Pattern JOBS = StatusFlow.wholeWord("jobs");
   private static final Pattern TRAP = StatusFlow.wholeWord("trap");
   private static final Pattern NAMES_LAST_STAGE = Pattern.compile("(?<!wait \"?)\\$!|\\$\\{!\\}");
@@ -45,7 +51,7 @@ public final class WatchedCommand {
     flow = new StatusFlow(new Parser(new Source(command)).all());
     reporters = new Reporters(command);
     sharesFunctions = mayRun(SHARES_FUNCTIONS);
-    mayControlJobs = mayRun(CONTROLS_JOBS) || flow.sourcesAFile();
+    mayControlJobs = mayRun(CONTROLS_JOBS) || mayRun(LISTS_CHILDREN) || flow.sourcesAFile();
   }
 
   /** Quoted text counts too, since a trap, a variable or another shell may run it. */
@@ -90,7 +96,8 @@ public final class WatchedCommand {
         };
     return (mayEndUnseen && use.endsItsList())
         || (use.place().traits().has(Trait.UNTRAPPED) && allowedStatus(use) < ANY_STATUS)
-        || (flow.calls("trap") && command.contains("RETURN"));
+        || (flow.calls("trap") && command.contains("RETURN"))
+        || flow.trapsReturn();
   }
 
   private boolean couldNoticeACheck(Use use) {
@@ -115,7 +122,7 @@ public final class WatchedCommand {
           stage.kind() == Kind.FUNCTION
               || JOBS.matcher(stage.text()).find()
               // It would get to run its exit trap.
-              || (stage.kind() == Kind.COMPOUND && TRAP.matcher(stage.text()).find())
+              || (stage.kind() == Kind.COMPOUND && flow.mayReach(TRAP, stage))
               || (last && NAMES_LAST_STAGE.matcher(command).find())
               // Its own background jobs would get the input, where they get none.
               || (i == 0 && flow.mayStartJobs(stage));
@@ -134,10 +141,19 @@ public final class WatchedCommand {
     return endsWithAQuestion(use.pipeline().lastCommand()) ? 1 : 0;
   }
 
+  /** What a simple command runs, without quotes and past the likes of {@code env}. */
+  private static String program(Command command) {
+    return command.words().stream()
+        .map(word -> word.replaceAll("[\\\\'\"]", ""))
+        .dropWhile(BEFORE_PROGRAM.asMatchPredicate())
+        .findFirst()
+        .orElse("");
+  }
+
   /** Whether status 1 may just mean "no", as it does for grep. */
   private static boolean endsWithAQuestion(Command command) {
     return (command.kind() == Kind.SIMPLE
-            ? QUESTION.matcher(command.name()).matches()
+            ? QUESTION.matcher(program(command)).matches()
             : QUESTION.matcher(command.text()).matches())
         || (command.kind() == Kind.COMPOUND
             && command.parts().stream()

@@ -25,6 +25,8 @@ class WatchedCommandTest {
         "a | b & wait %a",
         "a | b & trap 'wait \"%1\"' EXIT",
         "a | b & grep -l kill f | xargs pkill",
+        "a | b & pgrep -P $$ b",
+        "a | b & ps --ppid $$",
         "a | ! b &",
         "a | b & echo $! | sed 's,^,kill ,' | sh",
         ". lib; a | b &",
