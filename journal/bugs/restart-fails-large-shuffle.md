@@ -8,7 +8,7 @@
 
 **A first idea** was to leave all partitions without a home for a moment. But a home frees a run only once all its partitions have other homes. Dealing them evenly still failed the job: the three also hold the logs of all maps that ran meanwhile.
 
-**Fix.** If a job fills a home while a lost one is back, it deals all awaited partitions out by the room that workers have for them, each to a worker other than its old home, and its time starts again. That happens once for each loss.
+**Fix.** If a job fills a home while a lost one is back, it deals all awaited partitions out by the room that workers have for them, each to a worker other than its old home, and its time starts again. That happened once for each loss, which was [not enough](shuffle-piled-on-late-worker.md).
 
 **Left.** The senders' logs stay where the maps ran, so a shuffle that only just fits on all workers can still fail.
 

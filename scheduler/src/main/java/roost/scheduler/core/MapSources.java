@@ -1,6 +1,7 @@
 package roost.scheduler.core;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ final class MapSources {
   private final long job;
   private final long[] digests;
   private final long[] outputs;
+  private final long[] logBytes;
   private final @Nullable Worker[] sources;
   private final Map<Worker, SortedSet<Integer>> mapsBySource = new HashMap<>();
 
@@ -36,6 +38,7 @@ final class MapSources {
     this.job = job;
     this.digests = new long[maps];
     this.outputs = new long[maps];
+    this.logBytes = new long[maps];
     this.sources = new Worker[maps];
   }
 
@@ -48,13 +51,14 @@ final class MapSources {
     return digest.isEmpty() || digests[map] == mapDigest;
   }
 
-  void set(int map, TaskResult result, Worker source) {
+  void set(int map, TaskResult result, Worker source, long bytes) {
     if (!agreesWith(map, result.getDigest())) {
       digest = OptionalLong.empty();
     }
     clear(map);
     digests[map] = result.getDigest();
     outputs[map] = result.getOutput();
+    logBytes[map] = bytes;
     sources[map] = source;
     mapsBySource.computeIfAbsent(source, _ -> new TreeSet<>()).add(map);
   }
@@ -89,6 +93,15 @@ final class MapSources {
 
   List<Integer> mapsOn(Worker worker) {
     return new ArrayList<>(mapsBySource.getOrDefault(worker, new TreeSet<>()));
+  }
+
+  /** What the maps that have finished put out. */
+  long logBytes() {
+    return Arrays.stream(logBytes).sum();
+  }
+
+  long logBytesOn(Worker worker) {
+    return mapsOn(worker).stream().filter(map -> !isOrphan(map)).mapToLong(m -> logBytes[m]).sum();
   }
 
   /** Fixes the job's digest. Every map must be done. */

@@ -54,7 +54,7 @@ final class Outcomes {
       job.recorder.record(task, result, attempt.worker);
     } else if (task.phase == Phase.MAP) {
       job.space.mapFinished(task.wasDone ? 0 : usage.getShuffleBytes());
-      job.shuffle.acceptMap(task, attempt.worker, result);
+      job.shuffle.acceptMap(task, attempt.worker, result, usage.getShuffleBytes());
       job.shuffle.keepOutputs(attempt.worker, List.of(result));
     } else {
       stage.accept(task, result);

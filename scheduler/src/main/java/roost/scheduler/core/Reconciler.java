@@ -107,7 +107,7 @@ final class Reconciler {
 
   private static void take(Job job, Task task, Worker worker, TaskResult held) {
     if (task.done()) {
-      job.shuffle.sources.set(task.index, held, worker);
+      job.shuffle.sources.set(task.index, held, worker, held.getUsage().getShuffleBytes());
       job.shuffle.addMapper(worker);
     } else if (!job.partsDone() && held.getAbridged()) {
       awaitEnd(job, task, worker, held);
@@ -118,7 +118,7 @@ final class Reconciler {
       } else if (!task.wasDone) {
         job.tally.addEarlierMap(task.index, held.getUsage());
       }
-      job.shuffle.acceptMap(task, worker, held);
+      job.shuffle.acceptMap(task, worker, held, held.getUsage().getShuffleBytes());
       Outcomes.limitCounters(job);
     }
   }

@@ -35,6 +35,9 @@ final class ShuffleTracker {
   /** Every home makes new plans from each change, so small ones are gathered. */
   private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** One may not do: no partition can stay at its home, and later maps' logs take room too. */
+  private static final int DEALS_FOR_A_JOIN = 3;
+
   final MapSources sources;
   final Briefings briefings;
   final KeptSurvey kept;
@@ -48,8 +51,8 @@ final class ShuffleTracker {
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
   private final Set<Long> damaged = new HashSet<>();
 
-  /** Workers whose partitions the others have had to take. */
-  private final Set<Worker> lostHomes = new HashSet<>();
+  /** Workers that have taken part in a deal of the partitions since they last joined the job. */
+  private final Set<Worker> dealtIn = new HashSet<>();
 
   private JobRecord record;
   private Overlaps overlaps = Overlaps.NONE;
@@ -58,6 +61,7 @@ final class ShuffleTracker {
   private boolean started;
   private boolean setupChanged;
   private long outputsSentAt;
+  private int dealsLeft;
 
   ShuffleTracker(
       Context context, Roster roster, Crew crew, TaskTable tasks, JobRecord record, Plan plan) {
@@ -107,6 +111,7 @@ final class ShuffleTracker {
     if (!collecting) {
       collecting = true;
       boolean begunEarlier = !homes.isEmpty();
+      dealtIn.addAll(begunEarlier ? homes.workers() : crew.inService());
       kept.bestHomes().forEach(homes::keep);
       kept.sources().forEach(this::addMapper);
       Set<Integer> homeless = Set.copyOf(homes.homeless(_ -> true));
@@ -232,9 +237,9 @@ final class ShuffleTracker {
   }
 
   /** Takes a map's output as the one that reducers read. */
-  void acceptMap(Task task, Worker holder, TaskResult result) {
+  void acceptMap(Task task, Worker holder, TaskResult result, long logBytes) {
     tasks.maps.accept(task, result);
-    sources.set(task.index, result, holder);
+    sources.set(task.index, result, holder, logBytes);
     addMapper(holder);
   }
 
@@ -281,35 +286,56 @@ final class ShuffleTracker {
     sources.mapsOn(worker).forEach(sources::orphan);
     setupChanged |= mappers.remove(worker);
     kept.forget(worker);
-    if (!homes.partitionsOn(worker).isEmpty()) {
-      lostHomes.add(worker);
-    }
+    dealtIn.remove(worker);
     evict(worker);
   }
 
   /**
-   * Deals the partitions out again if the job has filled this home while a lost one is back. Each
-   * full home would otherwise pass all that it has to that one.
+   * Deals the partitions out again if the job has filled this home after a worker joined. Each full
+   * home would otherwise pass all that it has to that one.
    */
-  boolean spreadAgain(Worker fullHome) {
+  boolean spreadAgain(Worker fullHome, Set<Worker> full) {
     List<Worker> workers = crew.inService();
-    List<Worker> back = workers.stream().filter(lostHomes::contains).toList();
-    if (back.isEmpty() || !fullWorkers.isOwnDoing(fullHome)) {
+    boolean joined = !dealtIn.containsAll(workers);
+    if ((!joined && dealsLeft == 0) || !fullWorkers.isOwnDoing(fullHome)) {
       return false;
     }
-    back.forEach(lostHomes::remove);
-    double held = (double) fullWorkers.heldOn(fullHome);
-    double bytesEach = held / homes.partitionsOn(fullHome).size();
-    Map<Worker, Double> shares = new LinkedHashMap<>();
-    for (Worker worker : workers) {
-      double has = homes.partitionsOn(worker).size() * bytesEach + roster.room().bytesOn(worker);
-      // One that has restarted may still be deleting its old files.
-      shares.put(worker, Math.max(has, back.contains(worker) ? held : 1));
+    Map<Worker, Double> shares = roomForPartitions(workers, fullHome, full);
+    if (!joined && shares.values().stream().mapToDouble(each -> each).sum() < sources.logBytes()) {
+      return false;
     }
+    dealsLeft = (joined ? DEALS_FOR_A_JOIN : dealsLeft) - 1;
+    dealtIn.addAll(workers);
     refill(homes.dealAgain(awaitedHomes(), shares, this::isNeeded));
     setupChanged = true;
     fullWorkers.forgetMoves();
     return true;
+  }
+
+  /** About how many bytes each worker could take once it has given up its present partitions. */
+  private Map<Worker, Double> roomForPartitions(
+      List<Worker> workers, Worker fullHome, Set<Worker> full) {
+    double bytesEach =
+        Math.max(
+            (double) sources.logBytes() / homes.notices(),
+            (double) heldBesideLogs(fullHome) / homes.partitionsOn(fullHome).size());
+    long reserve = roster.room().bytesOn(fullHome);
+    Map<Worker, Double> shares = new LinkedHashMap<>();
+    for (Worker worker : workers) {
+      double runs = homes.partitionsOn(worker).size() * bytesEach;
+      double freed = full.contains(worker) ? Math.min(runs, heldBesideLogs(worker)) : runs;
+      long free = Math.max(0, roster.room().bytesOn(worker) - reserve);
+      // One that has restarted may still be deleting its old files.
+      long least =
+          dealtIn.contains(worker) ? 0 : fullWorkers.heldOn(fullHome) - sources.logBytesOn(worker);
+      shares.put(worker, Math.max(freed + free, (double) Math.max(1, least)));
+    }
+    return shares;
+  }
+
+  /** The logs stay where their maps ran, so only the rest is room for partitions. */
+  private long heldBesideLogs(Worker fullHome) {
+    return Math.max(0, fullWorkers.heldOn(fullHome) - sources.logBytesOn(fullHome));
   }
 
   /** Moves a full home's partitions to workers that may have room. False if there are none. */

@@ -173,7 +173,7 @@ final class Space {
     if (now - since < MOMENT_NANOS || shuffle.awaitedOn(home).isEmpty()) {
       return;
     }
-    if (shuffle.spreadAgain(home)) {
+    if (shuffle.spreadAgain(home, fullHomes.keySet())) {
       fullHomes.clear();
       startAgain();
     } else if (!shuffle.moveOffFull(home, fullHomes.keySet())) {

@@ -1,0 +1,170 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.DISK_BYTES;
+import static roost.scheduler.core.Script.JOB;
+import static roost.scheduler.core.Script.hello;
+import static roost.wire.proto.Phase.MAP;
+import static roost.wire.proto.Phase.REDUCE;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import roost.scheduler.core.Room.Trash;
+import roost.scheduler.core.Script.Run;
+import roost.testing.KnownBug;
+import roost.wire.proto.HomePartitions;
+import roost.wire.proto.JobSpec;
+import roost.wire.proto.JobState;
+import roost.wire.proto.ShuffleOutOfSpace;
+import roost.wire.proto.Usage;
+import roost.wire.proto.WorkerEvent;
+
+/** A shuffle fits on four equal workers and not on three, and the fourth comes late. */
+class JoiningWorkerTest {
+  private static final List<String> FIRST = List.of("a1", "a2", "b1");
+  private static final String LATE = "b2";
+  private static final int PARTITIONS = 24;
+
+  /** In all, the logs and the homes' runs take seven eighths of four disks. */
+  private static final long LOG_BYTES = DISK_BYTES * 7 / 12;
+
+  private final JobSpec.Builder job = spec().setMaps(3).setReduces(PARTITIONS);
+  private final Map<String, Long> logs = new HashMap<>();
+  private final int[] weights = IntStream.range(0, PARTITIONS).map(_ -> 1).toArray();
+  private Script script = new Script(FIRST.toArray(String[]::new));
+
+  @Test
+  void itWasAwayWhenTheJobWasSubmitted() {
+    script.submit(job);
+
+    fillThreeAndAddTheFourth(LOG_BYTES);
+
+    assertAllFourReduce();
+  }
+
+  @Test
+  void itLeftInMidJob() {
+    script.attach(hello(LATE));
+    script.submit(job);
+    script.kill(LATE);
+
+    fillThreeAndAddTheFourth(LOG_BYTES);
+
+    assertAllFourReduce();
+  }
+
+  @Test
+  void itCameBackWhileThereWasNoLeader() {
+    script = new Script();
+    script.submit(job);
+    for (int i = 0; i < FIRST.size(); i++) {
+      HomePartitions.Builder kept = HomePartitions.newBuilder().setJob(JOB);
+      IntStream.range(8 * i, 8 * i + 8).forEach(kept::addPartitions);
+      script.attach(hello(FIRST.get(i)).addHomes(kept));
+    }
+    script.attach(hello(LATE));
+    script.pass(Duration.ofSeconds(3));
+
+    finishMaps(LOG_BYTES);
+    fillDisks(120, false);
+
+    assertAllFourReduce();
+  }
+
+  @Test
+  void oneHomeHadTakenAllPartitionsMeanwhile() {
+    script = new Script();
+    script.submit(job);
+    HomePartitions.Builder all = HomePartitions.newBuilder().setJob(JOB);
+    IntStream.range(0, PARTITIONS).forEach(all::addPartitions);
+    script.attach(hello("a1").addHomes(all));
+    script.attach(hello("a2"));
+    script.attach(hello("b1"));
+    finishMaps(LOG_BYTES);
+    script.attach(hello(LATE));
+
+    fillDisks(60, false);
+
+    assertAllFourReduce();
+  }
+
+  @Test
+  void aShuffleThatIsTooLargeForFourStillFails() {
+    script.submit(job);
+
+    fillThreeAndAddTheFourth(DISK_BYTES * 9 / 12);
+
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  @KnownBug("a deal takes all partitions for equal, and a full home can only hand on all of them")
+  void thePartitionsAreUneven() {
+    IntStream.range(0, PARTITIONS).forEach(each -> weights[each] = each % 4 == 0 ? 5 : 1);
+    script.submit(job);
+
+    fillThreeAndAddTheFourth(LOG_BYTES);
+
+    assertAllFourReduce();
+  }
+
+  private void fillThreeAndAddTheFourth(long logBytes) {
+    finishMaps(logBytes);
+    fillDisks(30, true);
+    script.attach(hello(LATE));
+    fillDisks(60, false);
+  }
+
+  private void finishMaps(long logBytes) {
+    script.pass(Duration.ofSeconds(8));
+    script.usage = Usage.newBuilder().setShuffleBytes(logBytes).build();
+    for (Run map : script.running(MAP)) {
+      logs.merge(map.worker(), logBytes, Long::sum);
+      script.finish(map);
+    }
+    assertThat(logs).hasSize(3);
+  }
+
+  /** Each home pulls what fits beside its logs, and says so if that is not all. */
+  private void fillDisks(int seconds, boolean oneIsAway) {
+    for (int second = 0; second < seconds && script.proposed.isEmpty(); second++) {
+      Map<String, Long> wanted = bytesWanted();
+      Map<String, Long> free = new HashMap<>(oneIsAway ? Map.of() : Map.of(LATE, DISK_BYTES));
+      wanted.forEach((worker, bytes) -> free.put(worker, Math.max(0, DISK_BYTES - bytes)));
+      Room room = Room.of(free, Duration.ZERO, Trash.NOTHING);
+      script.on(new Event.Measured(room.awaitingWorker(oneIsAway)));
+      ShuffleOutOfSpace.Builder full =
+          ShuffleOutOfSpace.newBuilder().setJob(JOB).setHeldBytes(DISK_BYTES);
+      wanted.keySet().stream()
+          .sorted()
+          .filter(worker -> wanted.get(worker) > DISK_BYTES)
+          .forEach(worker -> script.say(worker, WorkerEvent.newBuilder().setOutOfSpace(full)));
+      script.pass(Duration.ofSeconds(1));
+    }
+  }
+
+  private Map<String, Long> bytesWanted() {
+    long shuffled = logs.values().stream().mapToLong(Long::longValue).sum();
+    long unit = shuffled / IntStream.of(weights).sum();
+    Map<String, Long> wanted = new HashMap<>(logs);
+    for (var home : script.setupOf("a1").getHomesList()) {
+      home.getPartitionsList().stream()
+          .filter(each -> each < PARTITIONS)
+          .forEach(
+              each -> wanted.merge(home.getWorker().getName(), weights[each] * unit, Long::sum));
+    }
+    return wanted;
+  }
+
+  private void assertAllFourReduce() {
+    assertThat(script.proposed).isEmpty();
+    assertThat(bytesWanted().values()).allMatch(bytes -> bytes <= DISK_BYTES);
+    script.collect();
+    assertThat(script.running(REDUCE)).extracting(Run::worker).contains("a1", "a2", "b1", LATE);
+  }
+}
