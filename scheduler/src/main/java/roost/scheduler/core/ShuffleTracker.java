@@ -323,7 +323,7 @@ final class ShuffleTracker {
     Map<Worker, Double> shares = new LinkedHashMap<>();
     for (Worker worker : workers) {
       double runs = homes.partitionsOn(worker).size() * bytesEach;
-      double freed = full.contains(worker) ? Math.min(runs, heldBesideLogs(worker)) : runs;
+      double freed = full.contains(worker) ? Math.min(runs, (double) heldBesideLogs(worker)) : runs;
       long free = Math.max(0, roster.room().bytesOn(worker) - reserve);
       // One that has restarted may still be deleting its old files.
       long least =

@@ -84,6 +84,7 @@ final class Space {
   private OptionalLong stuckSince = OptionalLong.empty();
   private long shuffleBytes;
   private long stuckLast;
+  private int liveWorkers;
   private boolean workerIsAway;
   private boolean stuckBesideAllWorkers;
   private boolean refusedSinceExcused;
@@ -97,6 +98,7 @@ final class Space {
     this.tasks = tasks;
     this.shuffle = shuffle;
     began = context.now();
+    liveWorkers = roster.live().size();
   }
 
   void mapFinished(long shuffledBytes) {
@@ -189,6 +191,11 @@ final class Space {
   }
 
   void tick() {
+    if (roster.live().size() > liveWorkers) {
+      // Earlier refusals say nothing of the room that a newcomer brings.
+      startAgain();
+    }
+    liveWorkers = roster.live().size();
     Room room = roster.room();
     if (room.bytes() > mostRoom.bytes()
         && context.now() - room.age().toNanos() - REPORT_NANOS >= began) {

@@ -94,6 +94,21 @@ class JoiningWorkerTest {
   }
 
   @Test
+  void refusalsFromBeforeItCameDoNotFailTheJob() {
+    script.submit(spec().setMaps(1).setReduces(PARTITIONS));
+    for (int tries = 0; tries < 2; tries++) {
+      script.failForSpace(script.only(MAP), DISK_BYTES / 2);
+      script.pass(Duration.ofSeconds(8));
+    }
+    script.attach(hello(LATE));
+
+    script.failForSpace(script.only(MAP), DISK_BYTES / 2);
+    script.pass(Duration.ofSeconds(3));
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
   void aShuffleThatIsTooLargeForFourStillFails() {
     script.submit(job);
 
