@@ -72,9 +72,14 @@ public final class Restoration {
     return isFrozen(state) || mayHaveLostChanges(state, recovery);
   }
 
+  /** The log's index at the last resume, or 0. */
+  public static long resumedIndex(View state) {
+    return MetaState.cluster(state).getResumedIndex();
+  }
+
   /** Whether a resume is over, and none is due. A worker may have missed it. */
   public static boolean hasResumed(View state, long recovery) {
-    return MetaState.cluster(state).getResumedIndex() > 0 && !awaitsResume(state, recovery);
+    return resumedIndex(state) > 0 && !awaitsResume(state, recovery);
   }
 
   /** Whether a missing block was found outside its group, and some block has been missing since. */

@@ -186,6 +186,36 @@ class RelocationTest {
     assertThat(cluster.isHealthy()).isTrue();
   }
 
+  @Test
+  void outsidersKeepABlockUntilThreeServeItOnlyIfItsGroupIsOlderThanAResume()
+      throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    long block = Frames.blockId(group.getId(), 1);
+    cluster.stop("r1w2", "r1w3");
+    cluster.run(5);
+    assertThat(isScarce(cluster, block)).isFalse();
+
+    resumeAfterLostChanges(
+        cluster,
+        Relocate.newBuilder().setResume(true).addInventories(hasBlock("r1w1", group, 1, 10)));
+    assertThat(isScarce(cluster, block)).as("one copy").isTrue();
+    cluster.start("r1w2");
+    assertThat(isScarce(cluster, block)).as("two").isTrue();
+    cluster.start("r1w3");
+    assertThat(isScarce(cluster, block)).as("three").isFalse();
+
+    cluster.workers.get("r1w3").damaged.add(block);
+    cluster.run(1);
+    assertThat(isScarce(cluster, block)).as("one of three is damaged").isTrue();
+    assertThat(isScarce(cluster, block + 1)).isFalse();
+  }
+
+  private static boolean isScarce(TestCluster cluster, long block) {
+    long resumedIndex = Restoration.resumedIndex(cluster.log.store);
+    return cluster.leader.scarce(Frames.group(block), resumedIndex).test(block);
+  }
+
   private static void resumeAfterLostChanges(TestCluster cluster, Relocate.Builder relocate)
       throws RoostException {
     CopyRanking.rank(relocate);

@@ -339,11 +339,11 @@ public final class Controller {
     return hinted.build();
   }
 
-  /** See {@link Copies#unserved}. The answer doesn't change, and any thread may ask it. */
-  public LongPredicate unserved(int id) {
+  /** See {@link Copies#scarce}. The answer doesn't change, and any thread may ask it. */
+  public LongPredicate scarce(int id, long resumedIndex) {
     readClock();
     GroupRecord group = topology.findGroup(id);
-    return group == null ? _ -> false : copies.unserved(group);
+    return group == null ? _ -> false : copies.scarce(group, resumedIndex);
   }
 
   /** See {@link Copies#hasStrayOfMissingBlock}. */

@@ -61,11 +61,20 @@ public final class Copies {
         || damaged(holders, group).stream().anyMatch(block -> of(block, holders, group) <= 1);
   }
 
-  /** The blocks of the group of which no live worker of it has a good copy at this moment. */
-  public LongPredicate unserved(GroupRecord group) {
-    List<Set<Long>> lacking =
-        serving(group).stream().map(name -> roster.damagedBlocks(name, group)).toList();
-    return block -> lacking.stream().allMatch(blocks -> blocks.contains(block));
+  /**
+   * The blocks that a worker outside the group must keep at this moment: those with no good copy in
+   * it, or with fewer than three if the group is older than the last resume. A worker that missed
+   * the resume may be one of the real holders, and then its copy is no spare one.
+   */
+  public LongPredicate scarce(GroupRecord group, long resumedIndex) {
+    int enough = group.getFormed() < resumedIndex ? Groups.COPIES : 1;
+    List<String> holders = serving(group);
+    if (machines(holders) < enough) {
+      return _ -> true;
+    }
+    Set<Long> blocks = damaged(holders, group);
+    blocks.removeIf(block -> of(block, holders, group) >= enough);
+    return blocks::contains;
   }
 
   /** Whether a worker has a missing block of a group that it is not in. */

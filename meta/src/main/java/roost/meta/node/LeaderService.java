@@ -189,10 +189,12 @@ final class LeaderService {
         throw new RoostException(
             ErrorCode.NOT_FOUND, "There is no placement group " + request.getGroup());
       }
-      LongPredicate unserved = current.call(leader -> leader.unserved(request.getGroup()));
+      long resumedIndex = Restoration.resumedIndex(snapshot);
+      LongPredicate scarce =
+          current.call(leader -> leader.scarce(request.getGroup(), resumedIndex));
       manifest
           .getBlocksBuilderList()
-          .forEach(block -> block.setUnserved(unserved.test(block.getBlock())));
+          .forEach(block -> block.setScarce(scarce.test(block.getBlock())));
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))
           .setLocation(leadership.withHints(manifest.getLocation()))

@@ -23,7 +23,7 @@ import roost.wire.proto.WorkerInfo;
  *
  * <p>Bytes are destroyed only if two manifests of this worker's own cluster, at one epoch and the
  * delete delay apart, both call them garbage. Nothing of that survives a restart. Outside the group
- * a worker keeps the live bytes of blocks that nobody in it serves.
+ * a worker keeps the live bytes of blocks of which it has too few copies.
  */
 public final class GroupPlanner {
   /** Changes arrive through heartbeats, so this is only a safety net. */
@@ -114,7 +114,7 @@ public final class GroupPlanner {
     Map<Long, BlockState> listed = new HashMap<>();
     manifest.getBlocksList().forEach(state -> listed.put(state.getBlock(), state));
 
-    keptForOthers = member ? List.of() : unservedAmong(copies, manifest);
+    keptForOthers = member ? List.of() : scarceAmong(copies, manifest);
     Set<Long> kept = Set.copyOf(keptForOthers);
 
     long delay = Duration.ofMillis(manifest.getDeleteDelayMillis()).toNanos();
@@ -159,7 +159,7 @@ public final class GroupPlanner {
     return enough;
   }
 
-  /** The blocks that the last plan kept outside the group, since nobody in it serves them. */
+  /** The blocks that the last plan kept outside the group, which has too few copies of them. */
   List<Long> keptForOthers() {
     return keptForOthers;
   }
@@ -181,9 +181,9 @@ public final class GroupPlanner {
         && sources.subList(0, HOLDERS).stream().anyMatch(holder -> holder.getName().equals(self));
   }
 
-  private static List<Long> unservedAmong(Map<Long, Copy> copies, Manifest manifest) {
+  private static List<Long> scarceAmong(Map<Long, Copy> copies, Manifest manifest) {
     return manifest.getBlocksList().stream()
-        .filter(state -> state.getUnserved() && state.getLiveCount() > 0)
+        .filter(state -> state.getScarce() && state.getLiveCount() > 0)
         .filter(state -> copies.getOrDefault(state.getBlock(), NO_COPY).length() > state.getLive(0))
         .map(BlockState::getBlock)
         .toList();

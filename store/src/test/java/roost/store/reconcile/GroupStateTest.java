@@ -128,15 +128,15 @@ class GroupStateTest {
   }
 
   @Test
-  void outsideItsGroupAWorkerKeepsABlockUntilOneInsideServesIt() throws RoostException {
+  void outsideItsGroupAWorkerKeepsABlockWhileItIsScarce() throws RoostException {
     Manifest.Builder moved = smallFiles(1).toBuilder().clearLocation();
     Manifest served = moved.build();
-    moved.getBlocksBuilder(0).setUnserved(true);
-    Manifest unserved = moved.build();
+    moved.getBlocksBuilder(0).setScarce(true);
+    Manifest scarce = moved.build();
 
-    reconcile(unserved, ONE_BLOCK, 0);
+    reconcile(scarce, ONE_BLOCK, 0);
     assertThat(state.isDue(MINUTE)).isTrue();
-    assertThat(state.plan(unserved, ONE_BLOCK, MINUTE, MINUTE).deletes()).isEmpty();
+    assertThat(state.plan(scarce, ONE_BLOCK, MINUTE, MINUTE).deletes()).isEmpty();
     assertThat(report().getStrayBlocksList()).containsExactly(7L);
 
     reconcile(served, ONE_BLOCK, 2 * MINUTE);
