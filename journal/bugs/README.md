@@ -20,12 +20,15 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A commit could start or end inside a frame](commit-inside-a-frame.md)
 - [A copy that couldn't be opened was never replaced](bad-inode-never-repaired.md)
 - [A covariate without a name was dropped silently](nameless-covariate-dropped.md)
+- [A deposed leader could make the next one see a loss that never was](deposed-leader-tells-later-index.md)
 - [A disk that hung under a reference's copy stopped its whole worker](hung-disk-never-lost.md)
 - [A drain let the only holders go before the resume, in two more ways](held-drain-ends-early.md)
 - [A drain that waited for a resume ended when its worker rebooted](held-drain-ends-at-a-restart.md)
 - [A drained worker kept a job retrying on a broken installation](drained-worker-hid-broken-installation.md)
 - [A failed import left an empty target](import-leaves-empty-target.md)
 - [A failed record without ALT let a PLINK record be turned round](failed-no-alt-turns-indel.md)
+- [A failover just after a lossy recovery left jobs retrying for ever](failover-spares-lost-jobs.md)
+- [A file that vanished before its repair came back in part, and counted as whole](vanished-file-mended-in-part.md)
 - [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
 - [A flipped bit in the leader's plan file failed a running job](plan-file-fails-job.md)
 - [A former holder kept purged bytes for 30 minutes after a resume](former-holder-slept-through-resume.md)
@@ -51,6 +54,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A later scan chose another cohort's shuffle, or failed for the space that it held](wrong-shuffle.md)
 - [A leader that could send only heartbeats stayed in office](leader-loses-large-packets.md)
 - [A leader whose log file hung never stepped down](leader-with-hung-disk.md)
+- [A leader with a hung disk stayed in office while it fed a straggler](straggler-keeps-hung-leader.md)
 - [A line without ALT, written twice, blanked every variant at its position](no-alt-twice.md)
 - [A link defeated `import --exclude`](import-exclude-link.md)
 - [A lone phenotype's plots lacked its name](lone-plot-unnamed.md)
@@ -59,6 +63,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A mapper that kept reading was killed for "no progress"](stream-reader-timed-out.md)
 - [A metadata follower that got no entries passed for caught up](starved-follower-counts.md)
 - [A metadata node with a damaged table stayed ready](damaged-database.md)
+- [A metadata node without room for a snapshot was sent one for ever](snapshot-never-fits.md)
 - [A misspelt `scan --exclude` let a withdrawn batch in](misspelt-exclude.md)
 - [A moved metadata node was not found after a full stop](moved-metadata-nodes.md)
 - [A padded record without ALT did not count for shortened variants](no-alt-padded.md)
@@ -86,6 +91,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A scan with `--max-p` was killed for making no progress](max-p-times-out.md)
 - [A second column of ids was fitted as a covariate](second-id-column.md)
 - [A shipped program lost to the worker's](stream-shadowed-program.md)
+- [A shuffle still piled on a worker that came late](shuffle-piled-on-late-worker.md)
 - [A slow recovery exited 5, and took effect all the same](slow-recovery-exits-5.md)
 - [A slow start passed for lost changes, and purged bytes stayed](slow-start-holds-deletion.md)
 - [A sound zstd file with a long window was called damaged](zstd-window-called-damage.md)
@@ -98,6 +104,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A tab that ends each line hid a lost column](ending-tab-taken-for-call.md)
 - [A table's first sample became its header](table-without-header.md)
 - [A task that left its thread interrupted was tried for ever](interrupt-retried-for-ever.md)
+- [A task that ran `java` cost its runner](java-task-ends-runner.md)
 - [A task whose temporary file fitted nowhere was tried for ever](temp-file-fills-disks.md)
 - [A task's credential outlived its job, and acted for any job](task-credential-outlived-its-job.md)
 - [A task's folder whose name wasn't UTF-8 was never deleted](latin1-folder-stays.md)
@@ -168,6 +175,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [One analyst's code could change another's scan](analysts-shared-runners-and-kept-output.md)
 - [One bad disk could stop a whole worker](one-bad-disk-stops-worker.md)
 - [One bit in the leader's MANIFEST kept every emptied node from catching up](damaged-manifest-stops-refill.md)
+- [One disk that took no new file stopped all of a worker's writes](one-disk-blocks-spent-ids.md)
 - [One failed write left a hidden hole in a node's Raft log](failed-log-write-forgotten.md)
 - [One flipped bit in a runner's copy of a jar gave wrong output](jar-copy-unchecked.md)
 - [One flipped bit on one worker ended all writes](one-bit-ends-writes.md)
@@ -215,8 +223,10 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Two tests of the scan's statistics had become weaker](weakened-statistics-tests.md)
 - [Unused kept output kept a job's reference out](kept-blocks-reference.md)
 - [VCF lines that end in a tab were refused](vcf-trailing-tab.md)
+- [What a failed move had written escaped a purge](failed-move-escapes-purge.md)
 - [What an ended job left in `/tmp` stayed while its analyst ran another](ended-jobs-temporary-files.md)
 - [With `--pass-only`, a batch's carriers were tested as 0/0](failed-record-becomes-reference.md)
+- [Workers that missed a resume deleted two of a file's three copies](late-worker-frees-second-copy.md)
 - [Writes insisted on a rack that came and went, or on a head whose disk hung](writes-need-unreliable-workers.md)
 - [`--whole-file` showed a file another's index](stream-stale-index.md)
 - [`/health` was 200 with no live worker](health-while-restarting.md)
