@@ -73,6 +73,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A purge of a moved folder missed what had been removed from a purged one inside it](purge-loses-lineage.md)
 - [A purged file stayed on the disks while others wrote to its block](purged-bytes-stay.md)
 - [A purged file's notices and keys stayed in `kept/`](purged-text-stays.md)
+- [A read of freed bytes waited for a worker that was cut off](read-waits-for-cut-off-fetch.md)
 - [A recovery that was cut short blocked a later full start](cut-recovery-is-a-rival.md)
 - [A reference block with a real ALT was read as one site](block-beside-real-alt.md)
 - [A repair stayed for ever with a target that got nowhere](repair-without-progress.md)

@@ -170,6 +170,17 @@ class ReadTest extends ClusterTestBase {
   }
 
   @Test
+  @Timeout(30)
+  void doesNotWaitForItOnceEveryHolderLacksTheBytes() throws IOException {
+    write(client, "/f", bytes(1000));
+    for (FakeWorker holder : cluster.members(1)) {
+      holder.flipBit(BLOCK, 100);
+    }
+    worker(5).cutOff = true;
+    assertFails(ErrorCode.UNAVAILABLE, "good copy", () -> read(cluster.client("w5"), "/f"));
+  }
+
+  @Test
   void piecesAFileTogetherFromThreeDamagedCopies() throws IOException {
     write(client, "/f", CONTENT);
     for (int i = 0; i < 3; i++) {

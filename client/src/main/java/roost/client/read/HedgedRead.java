@@ -66,6 +66,9 @@ final class HedgedRead {
   private long next;
   private long waitingSince;
 
+  /** Whether each source that failed was reached, and had no good frame. */
+  private boolean allLackIt = true;
+
   HedgedRead(
       Rpc rpc, Throttle throttle, Suspects suspects, ReadRequest request, List<Source> sources) {
     this.rpc = rpc;
@@ -172,7 +175,19 @@ final class HedgedRead {
         && (e.code() == ErrorCode.UNREACHABLE || e.code() == ErrorCode.CONNECTION_LOST)) {
       suspects.add(worker);
     }
-    askAnother();
+    allLackIt &= failed.cause() instanceof RoostException e && e.code() == ErrorCode.CORRUPT;
+    if (!askAnother() && allLackIt) {
+      dropOverdueFetch();
+    }
+  }
+
+  /** It can only ask the same holders, and would show life for as long as it is cut off. */
+  private void dropOverdueFetch() {
+    if (running.size() == 1 && running.getFirst().source.method().equals(StoreMethods.FETCH)) {
+      Stream fetch = running.removeFirst();
+      fetch.thread.interrupt();
+      suspects.add(fetch.source.worker().getName());
+    }
   }
 
   /** Receives from one source on its own thread, which an interrupt ends. */
