@@ -59,6 +59,8 @@ final class FakeMeta {
 
   final AtomicInteger commitsLeft = new AtomicInteger(Integer.MAX_VALUE);
 
+  volatile Runnable beforeCommit = () -> {};
+
   /** Answers a writer that asks for the space of removed files. */
   volatile BooleanSupplier makeRoom = () -> false;
 
@@ -127,6 +129,7 @@ final class FakeMeta {
   }
 
   private synchronized Reply create(CreateFiles command) {
+    beforeCommit.run();
     Failure.Builder failure = Failure.newBuilder();
     if (commitsLeft.getAndDecrement() <= 0) {
       failure.setCode(ErrorCode.UNAVAILABLE).setMessage("No quorum");
@@ -155,7 +158,11 @@ final class FakeMeta {
       addParents(file.getPath());
       entries.put(
           file.getPath(),
-          Entry.newBuilder().setPath(file.getPath()).setData(file.getData()).build());
+          Entry.newBuilder()
+              .setPath(file.getPath())
+              .setData(file.getData())
+              .setSavedMillis(System.currentTimeMillis())
+              .build());
     }
     return Reply.getDefaultInstance();
   }

@@ -19,6 +19,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.client.FakeWorker.Fault;
 import roost.wire.Frames;
 import roost.wire.proto.ErrorCode;
@@ -142,6 +144,38 @@ class TreeTest extends ClusterTestBase {
     assertFails(ErrorCode.INTERNAL, "changed while", () -> client.put(file, "/f", meddler));
     assertFails(ErrorCode.INTERNAL, "changed while", () -> client.put(source, "/t", meddler));
     assertThat(cluster.meta.entries).containsOnlyKeys("/", "/t", "/t/d");
+  }
+
+  /** A large file goes in pieces. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 45_000_000})
+  void aResumeSeesAChangeBetweenTheLastReadAndTheCommit(int size) throws IOException {
+    Path file = file("f", size);
+    cluster.meta.beforeCommit = () -> touchBetweenTicks(file);
+    client.put(file, "/f");
+    assertFails(
+        ErrorCode.INTERNAL, "has changed", () -> client.resumePut(file, "/f", new Progress()));
+    client.put(source, "/t");
+    assertFails(
+        ErrorCode.INTERNAL, "has changed", () -> client.resumePut(source, "/t", new Progress()));
+
+    cluster.meta.beforeCommit = () -> {};
+    client.put(source, "/steady");
+    client.resumePut(source, "/steady", new Progress());
+  }
+
+  private static void touchBetweenTicks(Path file) {
+    long touched = nextMillisecond();
+    assertThat(file.toFile().setLastModified(touched)).isTrue();
+    nextMillisecond();
+  }
+
+  private static long nextMillisecond() {
+    long next = System.currentTimeMillis() + 1;
+    while (System.currentTimeMillis() < next) {
+      Thread.onSpinWait();
+    }
+    return next;
   }
 
   @Test

@@ -45,12 +45,17 @@ public record ImportEntry(String target, boolean folder, long size, Instant modi
         : "it has changed since it was stored. Remove " + target + " to copy it again";
   }
 
-  /** An import keeps the source's time. A put has only its own, and an earlier release's none. */
+  /**
+   * An import keeps the source's time, and a put the time at which it found the source. A stream
+   * has only that of its commit, and what the earliest releases stored has none.
+   */
   private boolean modifiedSince(Entry stored) {
-    if (stored.getData().hasSourceModifiedNanos()) {
-      return stored.getData().getSourceModifiedNanos() != stampOf(modified);
+    FileData data = stored.getData();
+    if (data.hasSourceModifiedNanos()) {
+      return data.getSourceModifiedNanos() != stampOf(modified);
     }
-    long saved = stored.getSavedMillis();
-    return saved != 0 && modified.truncatedTo(MILLIS).isAfter(Instant.ofEpochMilli(saved));
+    long taken =
+        data.hasSourceFoundMillis() ? data.getSourceFoundMillis() : stored.getSavedMillis();
+    return taken != 0 && modified.truncatedTo(MILLIS).isAfter(Instant.ofEpochMilli(taken));
   }
 }

@@ -119,7 +119,8 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
               committer.add(
                   skipped.get()
                       ? new Synced(List.of(), List.of(RoostPaths.parent(target)), batch)
-                      : new Synced(List.of(join(target, written)), List.of(), batch));
+                      : new Synced(
+                          List.of(join(cut.file().source(), target, written)), List.of(), batch));
             }
           });
     }
@@ -145,12 +146,12 @@ record Loader(Heads heads, Committer committer, Skips skips, Progress progress) 
     return draft.build();
   }
 
-  static NamedFile join(String path, FileData[] pieces) {
+  static NamedFile join(Source source, String path, FileData[] pieces) {
     Draft whole = new Draft();
     for (FileData piece : pieces) {
       whole.append(piece);
     }
-    return whole.named(path);
+    return source.stamp(whole.named(path));
   }
 
   private static long copy(Source file, long start, long limit, Lane lane, Progress progress)

@@ -26,7 +26,11 @@ interface Source {
     return file;
   }
 
-  record OnDisk(Path path, long size, FileTime modified) implements Source {
+  record OnDisk(Path path, long size, FileTime modified, long foundMillis) implements Source {
+    OnDisk(Path path, long size, FileTime modified) {
+      this(path, size, modified, System.currentTimeMillis());
+    }
+
     OnDisk(Path path, BasicFileAttributes found) {
       this(path, found.size(), found.lastModifiedTime());
     }
@@ -52,7 +56,15 @@ interface Source {
     boolean hasChanged() throws IOException {
       // NFS answers from its cache of attributes, until the file is opened again.
       FileChannel.open(path).close();
-      return !equals(new OnDisk(path, LocalWalk.attributes(path)));
+      BasicFileAttributes now = LocalWalk.attributes(path);
+      return now.size() != size || !now.lastModifiedTime().equals(modified);
+    }
+
+    @Override
+    public NamedFile stamp(NamedFile file) {
+      return file.toBuilder()
+          .setData(file.getData().toBuilder().setSourceFoundMillis(foundMillis))
+          .build();
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.client.MemoryFile;
@@ -125,7 +126,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       } finally {
         lanes.forEach(Lane::close);
       }
-      Committer.nameAll(batch, List.of(Loader.join(path, written)), List.of());
+      Committer.nameAll(batch, List.of(Loader.join(file, path, written)), List.of());
       progress.addSaved(1);
     }
   }
@@ -145,7 +146,7 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
       if (file != null) {
         Loader.checkUnchanged(file);
       }
-      batch.save(lane, path);
+      batch.save(lane, path, file == null ? UnaryOperator.identity() : file::stamp);
       progress.addSaved(1);
     } catch (Loader.Unreadable e) {
       throw unreadable(name, e);

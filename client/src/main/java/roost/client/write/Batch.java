@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.client.cluster.Namespace;
 import roost.client.cluster.Pause;
@@ -102,10 +103,10 @@ public final class Batch implements AutoCloseable {
   }
 
   /** Ends a lane's only file, syncs it and names it. */
-  public void save(Lane lane, String path) throws IOException {
+  public void save(Lane lane, String path, UnaryOperator<NamedFile> stamp) throws IOException {
     Draft draft = lane.endFile();
     lane.sync();
-    commit(List.of(draft.named(path)), files -> Namespace.create(files, List.of()));
+    commit(List.of(stamp.apply(draft.named(path))), files -> Namespace.create(files, List.of()));
   }
 
   public long crossRackBytes() {

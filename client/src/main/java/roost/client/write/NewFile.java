@@ -3,6 +3,7 @@ package roost.client.write;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import roost.client.RoostOutputStream;
 import roost.client.cluster.Namespace;
@@ -76,7 +77,7 @@ public final class NewFile extends RoostOutputStream {
       if (streaming == null) {
         writer.smallFiles.save(path, start.toByteArray());
       } else {
-        streaming.batch().save(streaming.lane(), path);
+        streaming.batch().save(streaming.lane(), path, UnaryOperator.identity());
       }
       state = State.ENDED;
     } finally {
