@@ -13,3 +13,6 @@ At first only three openings at byte 0 counted, and another tester (`jobs11`) go
 **Test.** `SkippedFilesTest.whatLooksEncryptedIsNotSkipped` and the three after it.
 
 **Cost.** A compressed side file of an unusual kind needs `--exclude`. A file of under 128 bytes is not judged, and an archive is still judged by the names in its first MiB.
+
+**A harmless file was refused.** Another tester (`jobs11`) found that a detached `.sign` failed a scan as encrypted. It now counts as a signature, like `.sig` (`SkippedFilesTest.picturesDocumentsAndSignaturesAreOnlyCounted`).
+Its `.der` certificate is still refused, by name and with the advice to `--exclude` it: `openssl cms -encrypt -outform DER` gives an encrypted batch the same suffix.

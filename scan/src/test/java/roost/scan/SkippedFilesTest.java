@@ -118,8 +118,9 @@ class SkippedFilesTest extends ScanFixture {
     files.put("qc.pdf.gz", gzip(noiseAfter("25504446")));
     files.put("SHA256SUMS.gpg", noiseAfter("8902"));
     files.put("a.vcf.sig", noiseAfter("8902"));
+    files.put("a.vcf.sign", noiseAfter("8902"));
     files.put("qc.xlsx", zip("xl/workbook.xml", noiseAfter("")));
-    assertThat(counted("Files skipped")).isEqualTo(6);
+    assertThat(counted("Files skipped")).isEqualTo(7);
   }
 
   private static byte[] noiseAfter(String start) {

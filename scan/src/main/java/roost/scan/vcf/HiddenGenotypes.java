@@ -46,7 +46,7 @@ public final class HiddenGenotypes {
   /** Pictures, documents, signatures and other data whose bytes look random by nature. */
   private static final Pattern DENSE =
       Pattern.compile(
-          "(?i)\\.(png|jpe?g|gif|webp|heic|tiff?|mp4|mov|woff2?|pdf|doc|xls|ppt|sig|cram|2bit|bw|bigwig|bb|bigbed"
+          "(?i)\\.(png|jpe?g|gif|webp|heic|tiff?|mp4|mov|woff2?|pdf|doc|xls|ppt|sig|sign|cram|2bit|bw|bigwig|bb|bigbed"
               + "|parquet|feather|arrow|orc|h5|hdf5|mat|npy|fst|qs2?)(\\.(gz|bz2|xz|zst))?$");
 
   private HiddenGenotypes() {}
