@@ -18,7 +18,6 @@ import java.nio.file.Path;
  * opens the file for itself, and blocks.
  */
 final class PageCache {
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int PROT_READ = 1;
   private static final int MAP_SHARED = 1;
   private static final long MAP_FAILED = -1;
@@ -26,7 +25,6 @@ final class PageCache {
   private static final int FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
-  private static final MethodHandle OPEN = function("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle PAGE_SIZE = function("getpagesize", JAVA_INT);
   private static final MethodHandle MMAP =
       function("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
@@ -144,7 +142,7 @@ final class PageCache {
 
   private static boolean withFile(Path file, boolean ifAbsent, Call call) {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom("" + file), O_RDONLY_CLOEXEC);
+      int descriptor = Libc.openToRead(file);
       if (descriptor < 0) {
         return ifAbsent;
       }

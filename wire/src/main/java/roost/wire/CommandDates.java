@@ -45,7 +45,7 @@ final class CommandDates {
           .getLogMillis();
     } catch (RoostException e) {
       // The command has not been sent, so its outcome is not in doubt.
-      throw isLostReply(e)
+      throw e.isLostReply()
           ? new RoostException(ErrorCode.UNREACHABLE, e.failure().getMessage(), e)
           : e;
     }
@@ -56,10 +56,6 @@ final class CommandDates {
       latest = new Reading(reply.getLogMillis(), System.nanoTime());
     }
     return reply;
-  }
-
-  private static boolean isLostReply(RoostException e) {
-    return e.code() == ErrorCode.CONNECTION_LOST || e.code() == ErrorCode.OUTCOME_UNKNOWN;
   }
 
   private final class Tries implements MetaClient.Attempt<Reply> {
@@ -96,7 +92,7 @@ final class CommandDates {
       try {
         return learn(rpc.call(address, MetaMethods.MUTATE, dated, MetaClient.MEMBER_TIMEOUT));
       } catch (RoostException e) {
-        mayBeApplied |= isLostReply(e);
+        mayBeApplied |= e.isLostReply();
         throw e;
       }
     }

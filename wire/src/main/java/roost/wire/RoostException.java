@@ -28,6 +28,11 @@ public final class RoostException extends IOException {
     return failure.getCode();
   }
 
+  /** Whether the request may have been carried out, though no reply says so. */
+  public boolean isLostReply() {
+    return code() == ErrorCode.CONNECTION_LOST || code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
   public Failure failure() {
     return failure;
   }

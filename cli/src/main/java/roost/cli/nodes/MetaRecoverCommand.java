@@ -11,7 +11,6 @@ import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
-import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RecoverReply;
 import roost.wire.rpc.Rpc;
 
@@ -61,7 +60,7 @@ public final class MetaRecoverCommand implements Callable<Integer> {
     try {
       return rpc.callWhileAlive(address, MemberMethods.RECOVER, Empty.getDefaultInstance());
     } catch (RoostException e) {
-      lostReply |= e.code() == ErrorCode.CONNECTION_LOST || e.code() == ErrorCode.OUTCOME_UNKNOWN;
+      lostReply |= e.isLostReply();
       throw e;
     }
   }

@@ -8,6 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 import roost.throttle.Libc;
 
 /**
@@ -18,10 +19,8 @@ import roost.throttle.Libc;
  * @param changes how often a change has been seen
  */
 record MountTable(long changes) {
-  private static final String TABLE = "/proc/self/mountinfo";
-  private static final int O_RDONLY_AND_CLOEXEC = 0x80000;
+  private static final Path TABLE = Path.of("/proc/self/mountinfo");
   private static final short POLLPRI = 2;
-  private static final MethodHandle OPEN = Libc.function("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle POLL =
       Libc.function("poll", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
 
@@ -39,7 +38,7 @@ record MountTable(long changes) {
   private static boolean mayHaveChanged() {
     try (Arena arena = Arena.ofConfined()) {
       if (table < 0) {
-        table = (int) OPEN.invokeExact(arena.allocateFrom(TABLE), O_RDONLY_AND_CLOEXEC);
+        table = Libc.openToRead(TABLE);
         return true;
       }
       MemorySegment pollFd = arena.allocate(JAVA_INT, 2);
