@@ -9,6 +9,6 @@ A cut-off worker counted as present, although it takes no task. A job also goes 
 
 **Fix.** A refusal counts, for the trash too, only if no worker has been awaited since. That includes one that has been cut off for under two minutes, and one that the job still leaves out after its cut.
 
-**Tests.** `SpaceTest.theTrashIsNotAskedForAWorkerThatRestarts`, `aJobOutlastsAShortCutOfTheOnlyWorkerWithRoom` and `aJobDoesNotKeepTheDisksFullThroughALastingCut`.
+**Tests.** `AbsentRoomTest.theTrashIsNotAskedForAWorkerThatRestarts`, `aJobOutlastsAShortCutOfTheOnlyWorkerWithRoom` and `aJobDoesNotKeepTheDisksFullThroughALastingCut`.
 
 **Cost.** A job that can't fit keeps the disks full for longer during a cut.

@@ -10,6 +10,6 @@
 
 **What is left.** The JDK tells a full disk only by the system's words, which are matched in English. A streamed command that meets a full disk by itself just exits: [that came later](job-blamed-for-full-disks.md).
 
-**Tests.** `AttemptTest.aFullLocalDiskIsALackOfSpace` and `aFullDiskThatIsNotTheWorkersCostsATry`; `SpaceTest.aJobWhoseTasksStillFindRoomSomewhereGoesOn`.
+**Tests.** `AttemptTest.aFullLocalDiskIsALackOfSpace` and `aFullDiskThatIsNotTheWorkersCostsATry`; `RoomierWorkerTest.aJobWhoseTasksStillFindRoomSomewhereGoesOn`.
 
 **Cost.** A job that is too big may fail later, once every worker that runs it has refused it.

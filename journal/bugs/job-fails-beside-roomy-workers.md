@@ -10,6 +10,6 @@
 
 **Not done.** Trying every worker: a job that fits nowhere would fill each disk in turn. So a worker with less than a quarter more room is not tried.
 
-**Test.** `SpaceTest.aMapThatOutgrowsItsHoldersGoesToAWorkerWithMoreRoom`.
+**Test.** `RoomierWorkerTest.aMapThatOutgrowsItsHoldersGoesToAWorkerWithMoreRoom`.
 
 **Cost.** Such a map reads its input remotely.

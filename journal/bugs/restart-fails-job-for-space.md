@@ -8,6 +8,6 @@
 
 **Fix.** No job fails for space while a worker is away within its repair delay, which is the trash's rule too. The leader notices an absence later than the scheduler, so a worker that only the leader still counts is awaited as well.
 
-**Test.** `SpaceTest.aJobOutlastsTheRestartOfTheOnlyWorkerWithRoomButNotItsLoss`.
+**Test.** `AbsentRoomTest.aJobOutlastsTheRestartOfTheOnlyWorkerWithRoomButNotItsLoss`.
 
 **Cost.** A job that can't fit keeps the disks full for up to the repair delay after a worker's death, and through a rolling restart.

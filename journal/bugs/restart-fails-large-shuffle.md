@@ -12,6 +12,6 @@
 
 **Left.** The senders' logs stay where the maps ran, so a shuffle that only just fits on all workers can still fail.
 
-**Test.** `SpaceTest.aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart`.
+**Test.** `FullHomeTest.aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart`.
 
 **Cost.** The homes pull all that the job has shuffled once more, and neighbouring partitions no longer share a rack.

@@ -11,6 +11,6 @@ space was on its way. That space was on its way was known only to the leader tha
 
 **Rejected.** A higher threshold for "low". It would purge for any job that runs on such disks, and would miss a task whose files are gone as soon as it fails.
 
-**Tests.** `SpaceTest.aStuckJobAsksTheTrashAndFailsOnlyOnceThatHasNothingToGive` and the two after it; `TrashKeeperTest.spaceIsShortWhereAShuffleFindsNoRoom` and `aNewLeaderWaitsForTheSpaceThatTheLastOneTook`.
+**Tests.** `StuckJobTrashTest.aStuckJobAsksTheTrashAndFailsOnlyOnceThatHasNothingToGive` and the two after it; `TrashKeeperTest.spaceIsShortWhereAShuffleFindsNoRoom` and `aNewLeaderWaitsForTheSpaceThatTheLastOneTook`.
 
 **Cost.** A job that can never fit empties the trash before it fails, in rounds of three minutes at the default `--delete-delay`. One more key in the metadata.

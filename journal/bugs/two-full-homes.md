@@ -10,6 +10,6 @@
 
 That left [two nearly full homes](job-blamed-for-full-disks.md).
 
-**Test.** `SpaceTest.aPartitionPassesAnyNumberOfHomesThatOthersHaveFilled`.
+**Test.** `FullHomeTest.aPartitionPassesAnyNumberOfHomesThatOthersHaveFilled`.
 
 **Cost.** Each full home on the way takes 5 s or more.

@@ -1,0 +1,109 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.DISK_BYTES;
+import static roost.wire.proto.Phase.MAP;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import roost.scheduler.core.Room.Trash;
+import roost.wire.proto.AttemptFailure.Blame;
+import roost.wire.proto.JobState;
+
+/** A job fits only with a worker that is away or cut off. */
+class AbsentRoomTest extends SpaceScenario {
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobOutlastsTheRestartOfTheOnlyWorkerWithRoomButNotItsLoss(boolean returns) {
+    long small = DISK_BYTES / 8;
+    script.attach(Script.hello("b2"));
+    Room all =
+        Room.of(
+            Map.of("a1", small, "a2", small, "b1", small, "b2", DISK_BYTES),
+            Duration.ZERO,
+            Trash.NOTHING);
+    script.on(new Event.Measured(all));
+    script.submit(spec().setMaps(1).setReduces(0));
+    failMapsTwice(small);
+
+    script.kill("b2");
+    eachSecond(10, () -> failMaps(small));
+    Room rest =
+        Room.of(Map.of("a1", small, "a2", small, "b1", small), Duration.ZERO, Trash.NOTHING);
+    script.on(new Event.Measured(rest.awaitingWorker(true)));
+    eachSecond(100, () -> failMaps(small));
+    assertThat(script.proposed).isEmpty();
+
+    if (returns) {
+      script.attach(Script.hello("b2"));
+    }
+    script.on(new Event.Measured(returns ? all : rest));
+    eachSecond(
+        60,
+        () ->
+            script.running(MAP).stream()
+                .filter(run -> !run.worker().equals("b2"))
+                .forEach(run -> script.failForSpace(run, small)));
+    assertThat(script.proposed).hasSize(returns ? 0 : 1);
+    assertThat(script.running(MAP)).hasSize(returns ? 1 : 0);
+  }
+
+  @Test
+  void theTrashIsNotAskedForAWorkerThatRestarts() {
+    moveAMapToTheOnlyRoomyWorker(Trash.MAY_GIVE);
+
+    script.kill("b2");
+    eachSecond(20, () -> failOnHolders(0, SMALL_BYTES));
+    script.attach(Script.hello("b2"));
+    eachSecond(40, () -> failOnHolders(0, SMALL_BYTES));
+
+    assertThat(script.roomWantedFor).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAY_GIVE", "NOTHING"})
+  void aJobOutlastsAShortCutOfTheOnlyWorkerWithRoom(Trash trash) {
+    moveAMapToTheOnlyRoomyWorker(trash);
+
+    cutOffTheRoomyWorker();
+    eachSecond(60, () -> failOnHolders(0, SMALL_BYTES));
+    script.on(new Event.CutOff(Set.of()));
+    eachSecond(120, () -> failOnHolders(0, SMALL_BYTES));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+
+  @Test
+  void aJobDoesNotKeepTheDisksFullThroughALastingCut() {
+    moveAMapToTheOnlyRoomyWorker(Trash.NOTHING);
+
+    cutOffTheRoomyWorker();
+    eachSecond(180, () -> failOnHolders(0, SMALL_BYTES));
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  private void cutOffTheRoomyWorker() {
+    script.on(new Event.CutOff(Set.of("b2")));
+    script.pass(Duration.ofSeconds(4));
+    script.running(MAP).forEach(run -> script.fail(run, Blame.CLUSTER, "unreachable"));
+  }
+
+  private void moveAMapToTheOnlyRoomyWorker(Trash trash) {
+    script.attach(Script.hello("b2"));
+    script.on(new Event.Measured(onlyB2IsRoomy(trash)));
+    script.submit(spec().setMaps(1).setReduces(0));
+    failMapsTwice(SMALL_BYTES);
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+}

@@ -1,0 +1,132 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.DISK_BYTES;
+import static roost.wire.proto.Phase.MAP;
+import static roost.wire.proto.Phase.REDUCE;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import roost.scheduler.core.Room.Trash;
+import roost.scheduler.core.Script.Run;
+import roost.wire.proto.JobState;
+
+/** What becomes of the partitions of a home that has no room. */
+class FullHomeTest extends SpaceScenario {
+
+  @Test
+  void aShuffleThatFillsEveryHomeFailsItsJob() {
+    script.submit(spec().setMaps(6).setReduces(3));
+
+    eachSecond(15, () -> List.of("a1", "a2", "b1").forEach(this::isFull));
+
+    assertThat(script.proposed.remove().getEndJob().getReport().getError())
+        .contains("no room for the job's shuffle");
+  }
+
+  @Test
+  void oneFullHomeOnlyLosesItsPartitions() {
+    script.submit(spec().setMaps(3).setReduces(3));
+
+    eachSecond(15, () -> isFull("a2"));
+    script.finishAll(MAP);
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.running(REDUCE)).extracting(Run::worker).containsOnly("a1", "b1");
+  }
+
+  @Test
+  void aPartitionThatFillsASecondHomeIsNotPassedOnAgain() {
+    script.submit(spec().setMaps(3).setReduces(1));
+
+    eachSecond(20, () -> isFull(home()));
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aPartitionPassesAnyNumberOfHomesThatOthersHaveFilled() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    Set<String> full = new HashSet<>();
+
+    eachSecond(
+        40,
+        () -> {
+          if (full.size() < 2) {
+            full.add(home());
+          }
+          if (full.contains(home())) {
+            isFull(home(), 0);
+          }
+        });
+
+    assertThat(full).hasSize(2).doesNotContain(home());
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aPartitionThatOutgrowsTwoNearlyFullHomesGoesToOneWithRoom() {
+    script.submit(spec().setMaps(3).setReduces(1));
+    Set<String> full = new HashSet<>();
+
+    eachSecond(
+        40,
+        () -> {
+          if (full.size() < 2) {
+            full.add(home());
+          }
+          measure(
+              Trash.NOTHING,
+              Stream.of("a1", "a2", "b1")
+                  .mapToLong(name -> full.contains(name) ? 0 : DISK_BYTES / 2)
+                  .toArray());
+          if (full.contains(home())) {
+            isFull(home(), DISK_BYTES / 10);
+          }
+        });
+
+    assertThat(full).hasSize(2).doesNotContain(home());
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 6, false", "5, 12, true"})
+  void aShuffleThatFitsOnlyOnAllWorkersIsSpreadAgainAfterARestart(
+      int fitBesideLogs, int fitOnB2, boolean measured) {
+    script.attach(Script.hello("b2"));
+    script.submit(spec().setMaps(3).setReduces(24));
+    Runnable overfilledHomesSaySo =
+        () ->
+            script.setupOf("a1").getHomesList().stream()
+                .filter(
+                    home ->
+                        home.getPartitionsList().stream().filter(p -> p < 24).count()
+                            > (home.getWorker().getName().equals("b2") ? fitOnB2 : fitBesideLogs))
+                .forEach(home -> isFull(home.getWorker().getName()));
+
+    script.kill("b2");
+    script.on(new Event.Measured(Room.unknown(Trash.NOTHING).awaitingWorker(true)));
+    eachSecond(30, overfilledHomesSaySo);
+    script.attach(Script.hello("b2"));
+    script.on(
+        new Event.Measured(
+            Room.of(measured ? Map.of("b2", DISK_BYTES) : Map.of(), Duration.ZERO, Trash.NOTHING)));
+    eachSecond(120, overfilledHomesSaySo);
+
+    assertThat(script.proposed).isEmpty();
+    script.finishAll(MAP);
+    assertThat(script.running(REDUCE)).extracting(Run::worker).contains("a1", "a2", "b1", "b2");
+  }
+
+  private String home() {
+    return script.setupOf("a1").getHomes(0).getWorker().getName();
+  }
+}

@@ -1,0 +1,118 @@
+package roost.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scheduler.Inputs.spec;
+import static roost.scheduler.core.Script.DISK_BYTES;
+import static roost.wire.proto.Phase.MAP;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import roost.scheduler.core.Room.Trash;
+import roost.scheduler.core.Script.Run;
+
+/** Where a task goes once it has been refused for space. */
+class RoomierWorkerTest extends SpaceScenario {
+
+  @Test
+  void aJobWhoseTasksStillFindRoomSomewhereGoesOn() {
+    script.submit(spec().setMaps(200).setReduces(0));
+
+    eachSecond(
+        25,
+        () -> {
+          for (Run run : script.running(MAP)) {
+            if (run.worker().equals("b1")) {
+              script.finish(run);
+            } else {
+              script.failForSpace(run, DISK_BYTES / 50);
+            }
+          }
+          script.commitResults();
+        });
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAY_GIVE", "NOTHING"})
+  void aMapThatOutgrowsItsHoldersGoesToAWorkerWithMoreRoom(Trash trash) {
+    Stream.of("b2", "b3").forEach(name -> script.attach(Script.hello(name)));
+    long small = DISK_BYTES / 8;
+    Map<String, Long> free =
+        Map.of("a1", small, "a2", small, "b1", small, "b2", small, "b3", DISK_BYTES);
+    script.on(new Event.Measured(Room.of(free, Duration.ZERO, trash)));
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    failMapsTwice(small);
+    assertThat(script.running(MAP)).extracting(Run::worker).containsExactly("b3");
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.roomWantedFor).isEmpty();
+
+    failMaps(DISK_BYTES);
+    script.pass(Duration.ofSeconds(1));
+    assertThat(trash == Trash.NOTHING ? script.proposed.size() : script.roomWantedFor.size())
+        .isPositive();
+  }
+
+  @Test
+  void aRefusedTaskGetsTheRoomiestDiskEvenOfTheWorkerThatRefusedIt() {
+    script.attach(Script.hello("a1").setDisks(2));
+    long small = DISK_BYTES / 8;
+    measure(Trash.NOTHING, DISK_BYTES, small, small);
+    script.submit(spec().setMaps(1).setReduces(0));
+    assertThat(script.only(MAP).worker()).isEqualTo("a1");
+    assertThat(script.only(MAP).launch().getRoomiestDisk()).isFalse();
+
+    failMapsTwice(small);
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("a1");
+    assertThat(script.only(MAP).launch().getRoomiestDisk()).isTrue();
+  }
+
+  @Test
+  void oneLargeDiskIsRoomierThanThreeSmallOnes() {
+    long small = DISK_BYTES / 4;
+    Stream.of("a1", "a2", "b1").forEach(name -> script.attach(Script.hello(name).setDisks(3)));
+    script.attach(Script.hello("b2"));
+    Map<String, Long> free =
+        Map.of("a1", 3 * small, "a2", 3 * small, "b1", 3 * small, "b2", 3 * small);
+    script.on(new Event.Measured(Room.of(free, Duration.ZERO, Trash.NOTHING)));
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    failMapsTwice(small);
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
+  }
+
+  @Test
+  void aRoomyWorkerThatOnceRefusedOneTaskStillGetsAnother() {
+    script.attach(Script.hello("b2"));
+    script.on(new Event.Measured(onlyB2IsRoomy(Trash.GIVING)));
+    script.submit(spec().setMaps(2).setReduces(0));
+    eachSecond(20, () -> failOnHolders(0, SMALL_BYTES));
+    assertThat(runOf(0).worker()).isEqualTo("b2");
+    script.failForSpace(runOf(0), 1);
+    script.pass(Duration.ofSeconds(8));
+    script.finish(runOf(0));
+    script.commitResults();
+    script.on(new Event.Measured(onlyB2IsRoomy(Trash.NOTHING)));
+
+    eachSecond(40, () -> failOnHolders(1, SMALL_BYTES));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(runOf(1).worker()).isEqualTo("b2");
+  }
+
+  private Run runOf(int map) {
+    return script.running(MAP).stream()
+        .filter(run -> run.id().getTask() == map)
+        .findFirst()
+        .orElseThrow();
+  }
+}
