@@ -29,6 +29,7 @@ final class FullDisks {
     if (trash == Room.Trash.GIVING) {
       trashGaveAt = context.now();
     }
+    jobs.planned().forEach(job -> job.space.noteWhoIsThere());
     weighAll();
     List<Job> stuck =
         jobs.planned().stream()
@@ -60,11 +61,9 @@ final class FullDisks {
     long soonFree = jobs.planned().stream().mapToLong(job -> job.space.bytesSoonFree()).sum();
     for (Job job : jobs.planned()) {
       Space space = job.space;
-      boolean awaitsWorker = space.isStuck() && job.crew.awaitsWorker();
-      space.noteWorkerAway(awaitsWorker);
       boolean blameless =
           space.isStuck()
-              && (awaitsWorker
+              && (space.awaitsWorker()
                   || !space.hasUsedItsRoom(heldByAll)
                   || space.isWorthWaitingFor(soonFree));
       space.weigh(blameless, job.equals(largest));

@@ -80,7 +80,7 @@ final class Job {
                     context, roster, timeline, counterNames, each, this::placeOf, this::canStart));
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     ranges = new Ranges(plan, tasks, shuffle.kept);
-    space = new Space(context, roster, tasks, shuffle);
+    space = new Space(context, roster, crew, tasks, shuffle);
     recorder = new Recorder(context, id, tasks);
   }
 

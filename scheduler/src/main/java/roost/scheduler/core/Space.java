@@ -67,6 +67,7 @@ final class Space {
   private final Roster roster;
   private final TaskTable tasks;
   private final ShuffleTracker shuffle;
+  private final Comebacks comebacks;
   private final Map<Worker, Full> fullHomes = new LinkedHashMap<>();
 
   /** What each task wrote there before it failed. All of a worker's slots write at once. */
@@ -84,7 +85,6 @@ final class Space {
   private OptionalLong stuckSince = OptionalLong.empty();
   private long shuffleBytes;
   private long stuckLast;
-  private int liveWorkers;
   private boolean workerIsAway;
   private boolean stuckBesideAllWorkers;
   private boolean refusedSinceExcused;
@@ -92,13 +92,13 @@ final class Space {
   private long sparedUntil;
   private String complaint = "";
 
-  Space(Context context, Roster roster, TaskTable tasks, ShuffleTracker shuffle) {
+  Space(Context context, Roster roster, Crew crew, TaskTable tasks, ShuffleTracker shuffle) {
     this.context = context;
     this.roster = roster;
     this.tasks = tasks;
     this.shuffle = shuffle;
+    comebacks = new Comebacks(context, roster, crew, tasks);
     began = context.now();
-    liveWorkers = roster.live().size();
   }
 
   void mapFinished(long shuffledBytes) {
@@ -118,7 +118,7 @@ final class Space {
     Refusals after =
         refusals.getOrDefault(attempt.task, new Refusals(now, now, tries)).andOneAt(now);
     refusals.put(attempt.task, after);
-    refusedSinceExcused = true;
+    noteRefusal();
     if (after.exhausted() && !sendToRoomier(attempt.task)) {
       stuck(after.since, attempt.task + " on " + attempt.worker.name() + ": " + message);
     }
@@ -169,7 +169,7 @@ final class Space {
 
   void homeIsFull(Worker home, long heldBytes) {
     long now = context.now();
-    refusedSinceExcused = true;
+    noteRefusal();
     long since = fullHomes.getOrDefault(home, new Full(now, now, 0)).since;
     fullHomes.put(home, new Full(since, now, heldBytes));
     if (now - since < MOMENT_NANOS || shuffle.awaitedOn(home).isEmpty()) {
@@ -183,6 +183,11 @@ final class Space {
     }
   }
 
+  private void noteRefusal() {
+    refusedSinceExcused = true;
+    comebacks.noteRefusal();
+  }
+
   private void stuck(long since, String why) {
     complaint = why;
     stuckLast = context.now();
@@ -191,11 +196,6 @@ final class Space {
   }
 
   void tick() {
-    if (roster.live().size() > liveWorkers) {
-      // Earlier refusals say nothing of the room that a newcomer brings.
-      startAgain();
-    }
-    liveWorkers = roster.live().size();
     Room room = roster.room();
     if (room.bytes() > mostRoom.bytes()
         && context.now() - room.age().toNanos() - REPORT_NANOS >= began) {
@@ -216,10 +216,17 @@ final class Space {
     return isStuck() && stuckLast > time && stuckBesideAllWorkers;
   }
 
-  /** Refusals until it is back say nothing of the room that the job will have. */
-  void noteWorkerAway(boolean away) {
-    workerIsAway = away;
-    stuckBesideAllWorkers &= !away;
+  /** Call it each second. Refusals until a worker is back say nothing of the room that it has. */
+  void noteWhoIsThere() {
+    if (comebacks.bringRoom()) {
+      startAgain();
+    }
+    workerIsAway = isStuck() && comebacks.awaitsWorker();
+    stuckBesideAllWorkers &= !workerIsAway;
+  }
+
+  boolean awaitsWorker() {
+    return workerIsAway;
   }
 
   /**

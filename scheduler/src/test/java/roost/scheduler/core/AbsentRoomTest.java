@@ -6,8 +6,10 @@ import static roost.scheduler.core.Script.DISK_BYTES;
 import static roost.wire.proto.Phase.MAP;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +93,68 @@ class AbsentRoomTest extends SpaceScenario {
     eachSecond(180, () -> failOnHolders(0, SMALL_BYTES));
 
     assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkerThatKeepsComingAndGoingDoesNotKeepAnOversizedJobAlive(boolean byCuts) {
+    script.attach(Script.hello("b2"));
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    for (int round = 0; round < 12; round++) {
+      goAndComeBack("b2", byCuts);
+    }
+    assertThat(script.proposed).isEmpty();
+    for (int round = 0; round < 12; round++) {
+      goAndComeBack("b2", byCuts);
+    }
+
+    assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aStuckJobWaitsThroughARollingRestart() {
+    List<String> others = IntStream.range(0, 30).mapToObj(each -> "c" + each).toList();
+    others.forEach(name -> script.attach(Script.hello(name)));
+    script.submit(spec().setMaps(1).setReduces(0));
+
+    others.forEach(name -> goAndComeBack(name, false));
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  @Test
+  void aJobThatGetsFurtherWaitsForTheSameWorkerAgain() {
+    script.attach(Script.hello("b2"));
+    script.submit(spec().setMaps(40).setReduces(0));
+
+    for (int round = 0; round < 30; round++) {
+      goAndComeBack("b2", false);
+      script.pass(Duration.ofSeconds(8));
+      script.finish(script.running(MAP).getFirst());
+      script.commitResults();
+    }
+
+    assertThat(script.proposed).isEmpty();
+  }
+
+  /** It takes 20 s, in which every attempt is refused. */
+  private void goAndComeBack(String worker, boolean byCut) {
+    Room room = Room.unknown(Trash.NOTHING);
+    if (byCut) {
+      script.on(new Event.CutOff(Set.of(worker)));
+    } else {
+      script.kill(worker);
+      script.on(new Event.Measured(room.awaitingWorker(true)));
+    }
+    eachSecond(17, () -> failMaps(DISK_BYTES));
+    if (byCut) {
+      script.on(new Event.CutOff(Set.of()));
+    } else {
+      script.attach(Script.hello(worker));
+      script.on(new Event.Measured(room));
+    }
+    eachSecond(3, () -> failMaps(DISK_BYTES));
   }
 
   private void cutOffTheRoomyWorker() {
