@@ -73,6 +73,21 @@ class ImporterTest extends ClusterTestBase {
     assertThat(problems).isEmpty();
   }
 
+  /** Java would drop the slashes from a link that it made. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b2/", "b2//", "b2/.", "./b2/./", "b2//one", "b2/deep/..", ".//b2/"})
+  void norByALinkWhoseTargetIsSpeltWithMoreSlashes(String target) throws Exception {
+    file(".store/4f2a/one");
+    file(".store/4f2a/deep/two");
+    link("b2", Path.of(".store/4f2a"));
+    run("ln", "-s", target, source.resolve("latest").toString());
+
+    assertThat(deal("b2"))
+        .extracting(ImportEntry::target)
+        .containsExactlyInAnyOrder("/t/.store/4f2a/one", "/t/.store/4f2a/deep/two");
+    assertThat(problems).isEmpty();
+  }
+
   @Test
   void aNameThatWasListedTwiceIsStoredOnce() throws IOException {
     file("a");
@@ -99,7 +114,11 @@ class ImporterTest extends ClusterTestBase {
 
   /** Java can't set such a time. */
   private static void date(Path file, String day) throws Exception {
-    assertThat(new ProcessBuilder("touch", "-d", day, file.toString()).start().waitFor()).isZero();
+    run("touch", "-d", day, file.toString());
+  }
+
+  private static void run(String... command) throws Exception {
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
   }
 
   private List<ImportEntry> deal(String... excluded) throws IOException {

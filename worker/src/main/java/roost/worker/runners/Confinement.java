@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import roost.folders.Links;
 import roost.folders.Room;
 import roost.folders.WorkerFolder;
 import roost.throttle.Handover;
@@ -154,7 +155,7 @@ public record Confinement(
         if (TEMPORARY.stream().anyMatch(reached::startsWith)) {
           rules.put(next, "link=" + real(next));
         } else {
-          restoreCoveredLinks(rules, reached.resolve(Files.readSymbolicLink(next)));
+          restoreCoveredLinks(rules, Links.targetOf(next));
         }
       }
       reached = real(next);
