@@ -8,6 +8,8 @@ import roost.formats.TextInput;
 
 /** Copies lines, after some trouble. Given a file's name too, it makes trouble only once. */
 public class Troubled implements Job {
+  private static boolean troubleDue;
+
   @Override
   public Pipeline<?, ?, ?> define(List<String> args) {
     return Pipeline.map(
@@ -25,6 +27,17 @@ public class Troubled implements Job {
             });
   }
 
+  /** Can fail to initialise, as a library does whose thread is interrupted meanwhile. */
+  private static final class Library {
+    static {
+      if (troubleDue) {
+        throw new IllegalStateException("a bug in the library");
+      }
+    }
+
+    static void use() {}
+  }
+
   private static void misbehave(String how) throws IOException {
     List<long[]> hoard = new ArrayList<>();
     switch (how) {
@@ -38,6 +51,10 @@ public class Troubled implements Job {
       }
       case "spin" -> {
         while (true) {}
+      }
+      case "use-library", "break-library" -> {
+        troubleDue = how.equals("break-library");
+        Library.use();
       }
       case "use-hidden-library" -> picocli.CommandLine.tracer();
       default -> throw new IllegalArgumentException(how);

@@ -14,6 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import roost.folders.Room;
 import roost.runner.attempt.Attempt;
 import roost.runner.task.Tasks;
@@ -50,7 +51,7 @@ final class Runner {
   private final Inspector inspector = new Inspector();
   private long jobsWelcomed;
 
-  private record News(WorkerEvent event, boolean outOfMemory) {}
+  private record News(WorkerEvent event, @Nullable Error fatal) {}
 
   Runner(long id, Host host, Runnable halt) {
     this.id = id;
@@ -69,7 +70,7 @@ final class Runner {
       return;
     }
     LongConsumer tell =
-        runs -> news.add(new News(WorkerEvent.newBuilder().setTidyAfterRuns(runs).build(), false));
+        runs -> news.add(new News(WorkerEvent.newBuilder().setTidyAfterRuns(runs).build(), null));
     Thread.ofPlatform()
         .daemon()
         .name("inspector")
@@ -154,7 +155,7 @@ final class Runner {
               attempts.remove(attempt.id());
               job.attemptEnded();
               WorkerEvent event = WorkerEvent.newBuilder().setEnded(ended).build();
-              news.add(new News(event, attempt.ranOutOfMemory()));
+              news.add(new News(event, attempt.fatalError()));
               inspector.runEnded();
             });
   }
@@ -185,9 +186,8 @@ final class Runner {
         News next = news.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
         if (next != null) {
           session.send(next.event());
-          if (next.outOfMemory()) {
-            // Any other thread may have been hit as well.
-            halt.run();
+          if (next.fatal() != null) {
+            giveUp(next.fatal());
           }
         }
         if (System.nanoTime() - due >= 0) {

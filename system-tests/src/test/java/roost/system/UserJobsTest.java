@@ -90,6 +90,16 @@ class UserJobsTest {
   }
 
   @Test
+  void aClassThatFailedToInitialiseSpoilsNoLaterJob() {
+    Outcome broken =
+        cluster.roost("run", jar, "--input=/in", "--output=/no", "--", "break-library");
+    assertThat(broken.exitCode()).isEqualTo(1);
+
+    cluster.ok("run", jar, "--input=/in", "--output=/library", "--", "use-library");
+    assertThat(broken.err()).contains("ExceptionInInitializerError");
+  }
+
+  @Test
   void oneKeyMayOutgrowMemoryAndKeepsItsOrder() throws IOException {
     cluster.ok("put", Files.writeString(scratch.resolve("key"), "hot"), "/key");
 

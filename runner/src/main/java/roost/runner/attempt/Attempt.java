@@ -59,7 +59,7 @@ public final class Attempt {
   private List<InputSplit> splits = List.of();
   private List<InputSelection.Skipped> skipped = List.of();
   private String place = "";
-  private boolean ranOutOfMemory;
+  private @Nullable Error fatalError;
   private @Nullable Thread thread;
   private volatile boolean killed;
 
@@ -164,7 +164,7 @@ public final class Attempt {
   }
 
   private AttemptFailure judge(Throwable error, DiskWatch disk) {
-    ranOutOfMemory = Verdict.find(error, OutOfMemoryError.class) != null;
+    fatalError = Verdict.fatalToTheJvm(error);
     if (killed) {
       return Verdict.failure(Blame.CLUSTER, "The attempt was stopped");
     }
@@ -314,7 +314,8 @@ public final class Attempt {
     return usage;
   }
 
-  public boolean ranOutOfMemory() {
-    return ranOutOfMemory;
+  /** What it met that makes this JVM unfit for other attempts. */
+  public @Nullable Error fatalError() {
+    return fatalError;
   }
 }

@@ -105,7 +105,16 @@ final class Verdict {
         .build();
   }
 
-  static <T extends Throwable> @Nullable T find(Throwable error, Class<T> type) {
+  /**
+   * A lack of memory may have hit any other thread as well. A class that failed to initialise, if
+   * only because its attempt was stopped, is never tried again.
+   */
+  static @Nullable Error fatalToTheJvm(Throwable error) {
+    Error outOfMemory = find(error, OutOfMemoryError.class);
+    return outOfMemory != null ? outOfMemory : find(error, ExceptionInInitializerError.class);
+  }
+
+  private static <T extends Throwable> @Nullable T find(Throwable error, Class<T> type) {
     return causes(error).filter(type::isInstance).map(type::cast).findFirst().orElse(null);
   }
 
