@@ -158,9 +158,35 @@ class SkippedFilesTest extends ScanFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"chr_1.zip", "site/all.tar", "all.tar.gz", "all.7z", "all.tar.gz.enc", "all.gpg"})
+      strings = {
+        "chr_1.zip",
+        "site/all.tar",
+        "all.tar.gz",
+        "all.7z",
+        "all.tar.gz.enc",
+        "all.gpg",
+        "all.tar.gz.asc",
+        "all.tgz.b64",
+        "all.zip.001",
+        "all.encrypted"
+      })
   void anArchiveInAnArchiveMayHoldAnything(String member) throws IOException {
     assertRefusedUnlessExcluded("batch2.zip", zip(member));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "all.tar.gz.md5",
+        "all.zip.sha256",
+        "a.tar.gz.sig",
+        "by.age.txt",
+        "a.target",
+        "a.zip.d/notes"
+      })
+  void butNotAMemberThatOnlyNamesOne(String member) throws IOException {
+    files.put("notes.zip", zip(member, "notes".getBytes(UTF_8)));
+    assertThat(counted("Files skipped")).isEqualTo(1);
   }
 
   @Test

@@ -29,9 +29,10 @@ public final class HiddenGenotypes {
   private static final Pattern MEMBER =
       Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen)(?!.*\\.(log|md5)$)");
 
+  /** Any suffix may follow an archive's, as after encryption or splitting. */
   private static final Pattern ARCHIVE =
       Pattern.compile(
-          "(?i)\\.(zip|7z|rar|tgz|tbz2?|txz|tar(\\.(gz|bz2|xz|zst|lz4?))?|"
+          "(?i)\\.(zip|7z|rar|tgz|tbz2?|txz|tar)(?!.*\\.(log|md5|sha\\d+|sig|sign)$)(\\.[^/]*)?$|\\.("
               + VcfFiles.ENCRYPTED
               + ")$");
 

@@ -16,7 +16,7 @@ public final class VcfFiles implements InputFormat<Split> {
   public static final String SHARDS_ARE_LOST =
       "its folder is named like a VCF file and holds shards, which are not read, and would be lost; join them into one .vcf.gz";
 
-  static final String ENCRYPTED = "gpg|pgp|c4gh|cip|age|aes|enc|p7m";
+  static final String ENCRYPTED = "gpg|pgp|c4gh|cip|age|aes|enc|encrypted|crypt|p7m";
 
   private static final List<String> READ = List.of(".vcf", ".vcf.gz", ".vcf.bgz");
   private static final String GENOTYPES =
