@@ -24,6 +24,10 @@ public final class MetaClient {
   public static final Duration MEMBER_TIMEOUT = Rpc.SILENCE;
 
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
+
+  /** Far longer than a silent member takes to fail: such a one showed life, and got nowhere. */
+  private static final Duration STALL = DEFAULT_PATIENCE.dividedBy(2);
+
   private static final long HEAD_START_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 200;
 
@@ -98,7 +102,9 @@ public final class MetaClient {
     long start = System.nanoTime();
     ErrorCode verdict = ErrorCode.UNAVAILABLE;
     String address = choose();
+    int stalls = 0;
     for (int tries = 0; ; tries++) {
+      long tried = System.nanoTime();
       try {
         return attempt.against(address);
       } catch (RoostException e) {
@@ -108,10 +114,15 @@ public final class MetaClient {
           // A refusal now says nothing of an earlier try that may still be in a log.
           default -> throw verdict == ErrorCode.OUTCOME_UNKNOWN ? gaveUp(verdict, e) : e;
         }
-        if (System.nanoTime() - start > patience.toNanos()) {
+        moveOn(address, e.failure().getLeader(), tries);
+        long now = System.nanoTime();
+        // A sick minority must not use up the patience before a sound member is asked.
+        if (now - tried >= STALL.toNanos() && stalls++ < members().size() / 2) {
+          start += now - tried;
+        }
+        if (now - start > patience.toNanos()) {
           throw gaveUp(verdict, e);
         }
-        moveOn(address, e.failure().getLeader(), tries);
         try {
           pause(tries);
           address = choose();

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -122,6 +123,20 @@ class MetaClientTest {
           .mutate(Command.newBuilder());
     }
     assertThat(ids).hasSize(1);
+  }
+
+  @Test
+  void norDoesOneThatShowsLifeAndNeverReplies() throws IOException {
+    CompletableFuture<Reply> late = new CompletableFuture<>();
+    String stalled = member(_ -> late.join());
+    String leader = member(_ -> Reply.getDefaultInstance());
+    String follower = failing(ErrorCode.NOT_LEADER, leader);
+    try {
+      new MetaClient(rpc, List.of(stalled, follower, leader)).mutate(Command.newBuilder());
+    } finally {
+      late.complete(Reply.getDefaultInstance());
+    }
+    assertThat(ids).hasSize(3).containsOnly(ids.getFirst());
   }
 
   @Test
