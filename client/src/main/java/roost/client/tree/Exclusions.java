@@ -32,8 +32,8 @@ final class Exclusions {
   private final Set<Path> linked = new HashSet<>();
 
   /**
-   * Of excluded folders, which may be mounted twice, and of files and links with several hard
-   * links.
+   * Of excluded folders and single files, which may be mounted twice, and of files and links with
+   * several hard links.
    */
   private final Set<Object> fileKeys = new HashSet<>();
 
@@ -127,7 +127,7 @@ final class Exclusions {
       if (found.isSymbolicLink()) {
         follow(file);
       }
-      if (hasHardLinks(file)) {
+      if (named.contains(file) || linked.contains(file) || hasHardLinks(file)) {
         fileKeys.add(found.fileKey());
       }
       return FileVisitResult.CONTINUE;
