@@ -1,5 +1,7 @@
 package roost.runner.attempt;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -299,7 +301,11 @@ public final class Attempt {
   }
 
   Path workFolder() throws IOException {
-    return faults.call(() -> Files.createDirectories(folder.resolve("work")));
+    Path work = folder.resolve("work");
+    // A task may have put something else there, which is no fault of the cluster.
+    return Files.exists(work, NOFOLLOW_LINKS)
+        ? work
+        : faults.call(() -> Files.createDirectories(work));
   }
 
   public OutputFiles outputFiles() {

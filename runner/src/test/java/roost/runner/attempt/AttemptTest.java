@@ -70,6 +70,18 @@ class AttemptTest {
   }
 
   @Test
+  void aWorkFolderThatTheTaskReplacedIsNoFaultOfTheCluster() {
+    Attempt.Work replace =
+        (attempt, _) -> {
+          Path work = attempt.context().workFolder();
+          Files.delete(work);
+          Files.createFile(work);
+          Files.createFile(attempt.context().workFolder().resolve("file"));
+        };
+    assertThat(attempt().run(replace).getFailure().getBlame()).isEqualTo(Blame.TASK);
+  }
+
+  @Test
   void whatTheClusterWillAlwaysRefuseUsesUpATry() {
     RoostException refusal = new RoostException(ErrorCode.INVALID, "too large");
     AttemptEnded ended = attempt().run((attempt, _) -> attempt.faults().record(refusal));
