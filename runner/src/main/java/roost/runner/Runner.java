@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ final class Runner {
   private final JobClasses classes;
   private final Map<Long, Guest> jobs = new HashMap<>();
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
-  private final Map<Long, Attempt> preparing = new ConcurrentHashMap<>();
+  private final Set<Preparation> preparing = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<News> news = new LinkedBlockingQueue<>();
   private final Inspector inspector = new Inspector();
   private long jobsWelcomed;
@@ -113,7 +115,9 @@ final class Runner {
       case FORGET_JOB -> {
         Optional.ofNullable(jobs.remove(order.getForgetJob()))
             .ifPresent(job -> Thread.ofPlatform().daemon().name("clear-up").start(job::leave));
-        Optional.ofNullable(preparing.get(order.getForgetJob())).ifPresent(Attempt::kill);
+        preparing.stream()
+            .filter(each -> each.job() == order.getForgetJob())
+            .forEach(Preparation::kill);
         attempts.values().stream()
             .filter(attempt -> attempt.id().getJob() == order.getForgetJob())
             .forEach(Attempt::kill);
@@ -165,7 +169,8 @@ final class Runner {
     AttemptId.Builder check = AttemptId.newBuilder().setJob(id).setPhase(Phase.SAMPLE);
     Guest job = job(id);
     Attempt attempt = job.newAttempt(Launch.newBuilder().setAttempt(check).build());
-    preparing.put(id, attempt);
+    Preparation preparation = new Preparation(attempt);
+    preparing.add(preparation);
     inspector.runBegins();
     Thread.ofPlatform()
         .daemon()
@@ -173,7 +178,7 @@ final class Runner {
         .start(
             () -> {
               attempt.run(Tasks::check);
-              preparing.remove(id, attempt);
+              preparing.remove(preparation);
               job.attemptEnded();
               inspector.runEnded();
             });
@@ -192,6 +197,7 @@ final class Runner {
         }
         if (System.nanoTime() - due >= 0) {
           reportProgress(session);
+          watchPreparations();
           due = System.nanoTime() + REPORT_NANOS;
         }
       }
@@ -207,6 +213,15 @@ final class Runner {
       if (progress != null) {
         session.send(
             WorkerEvent.newBuilder().setProgress(progress.setAttempt(attempt.id())).build());
+      }
+    }
+  }
+
+  private void watchPreparations() {
+    for (Preparation each : preparing) {
+      each.watch(Duration.ofNanos(REPORT_NANOS));
+      if (each.ignoresItsKill()) {
+        giveUp(new TimeoutException("A job's check makes no progress, and does not stop"));
       }
     }
   }

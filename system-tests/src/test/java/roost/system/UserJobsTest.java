@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,7 @@ class UserJobsTest {
         classes,
         sources + "Troubled.java",
         sources + "OneKey.java",
+        sources + "StalledCheck.java",
         sources + "Message.java");
     tool("jar", "-c", "-f", jar.toString(), "-e", "Troubled", "-C", classes, ".");
     cluster = TestCluster.start(scratch);
@@ -97,6 +99,20 @@ class UserJobsTest {
 
     cluster.ok("run", jar, "--input=/in", "--output=/library", "--", "use-library");
     assertThat(broken.err()).contains("ExceptionInInitializerError");
+  }
+
+  @Test
+  void aCheckThatStallsWhereNoTaskRunsItHoldsUpNoReducer() throws IOException {
+    List<String> lines = IntStream.range(0, 400).mapToObj(Integer::toString).toList();
+    cluster.ok("put", Files.write(scratch.resolve("numbers"), lines), "/numbers");
+    cluster.ok(
+        "run",
+        jar,
+        "StalledCheck",
+        "--input=/numbers",
+        "--output=/stalled",
+        "--reduces=12",
+        "--task-timeout=5");
   }
 
   @Test

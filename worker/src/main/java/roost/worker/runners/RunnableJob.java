@@ -1,5 +1,6 @@
 package roost.worker.runners;
 
+import roost.wire.TaskTimeout;
 import roost.wire.proto.RunnerJob;
 
 /**
@@ -9,14 +10,12 @@ import roost.wire.proto.RunnerJob;
  */
 public record RunnableJob(RunnerJob description, String code) {
   public static final String BUILT_IN = "";
-  private static final int DEFAULT_TIMEOUT_SECONDS = 600;
 
   long id() {
     return description.getJob().getId();
   }
 
   int timeoutSeconds() {
-    int seconds = description.getJob().getSpec().getTaskTimeoutSeconds();
-    return seconds > 0 ? seconds : DEFAULT_TIMEOUT_SECONDS;
+    return TaskTimeout.secondsOf(description.getJob().getSpec());
   }
 }
