@@ -103,10 +103,16 @@ public final class IdGuard {
         .build();
   }
 
-  /** A deposed leader's state moves on, and such an index would look like a loss to the next. */
+  /**
+   * A deposed leader's state moves on, perhaps before this guard is made, and such an index would
+   * look like a loss to the next.
+   */
   private long ownIndex() {
     long index = state.lastIndex();
-    return state.endsIn(term) ? index : inheritedIndex;
+    if (state.endsIn(term)) {
+      return index;
+    }
+    return state.endsAfter(term) ? 0 : inheritedIndex;
   }
 
   /** For this leader's commands. It is only as good as the reports that have come so far. */

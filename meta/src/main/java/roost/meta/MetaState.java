@@ -76,6 +76,11 @@ public final class MetaState implements StateMachine {
     return lastTerm == term;
   }
 
+  /** Whether it is known to have been logged in a later one. */
+  boolean endsAfter(long term) {
+    return lastTerm > term;
+  }
+
   /** Time as the log has seen it pass. */
   public long logMillis() {
     return cluster.getLogMillis();

@@ -299,6 +299,21 @@ class IdsTest {
   }
 
   @Test
+  void norDoesOneThatIsDeposedBeforeItHasTakenOffice() throws RoostException {
+    TestLog log = TestLog.withBlock();
+    long elected = ++log.term;
+    log.term++;
+    Leader next = new Leader(log);
+    log.put("/later");
+    IdGuard late = new IdGuard(log.state, elected, random);
+
+    long told = late.hear(Heartbeat.newBuilder().setWorker("a").build()).getAppliedIndex();
+    next.hear("a", Heartbeat.newBuilder().setAppliedIndex(told));
+
+    assertThat(next.ids.hasLossToLog()).isFalse();
+  }
+
+  @Test
   void aLostEraIsOnRecordUntilAnAdminResumesAndThenNoMore() throws RoostException {
     Leader lost = new Leader(TestLog.withBlock());
     lost.open("a");
