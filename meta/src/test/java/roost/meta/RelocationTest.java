@@ -211,6 +211,43 @@ class RelocationTest {
     assertThat(isScarce(cluster, block + 1)).isFalse();
   }
 
+  @Test
+  void aLateWorkerIsNotLetGoUntilThreeOthersServeWhatItKeeps() throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    cluster.start("r1w4");
+    cluster.stop("r1w2", "r1w3");
+    cluster.setDraining(true, "r1w4");
+    cluster.run(6);
+    resumeAfterLostChanges(
+        cluster,
+        Relocate.newBuilder().setResume(true).addInventories(hasBlock("r1w1", group, 1, 10)));
+    assertThat(isDrained(cluster, "r1w4")).as("it keeps nothing").isTrue();
+
+    cluster.start("r1w4");
+    assertThat(isDrained(cluster, "r1w4")).as("it has yet to look at its disks").isFalse();
+    cluster.workers.get("r1w4").strays.add(Frames.blockId(group.getId(), 1));
+    cluster.run(6);
+    assertThat(isDrained(cluster, "r1w4")).as("it has the second copy").isFalse();
+    assertThat(cluster.leader.objectionsToStopping(List.of("r1w4")).getReasonsList()).isNotEmpty();
+    cluster.failOver();
+    assertThat(isDrained(cluster, "r1w4")).as("this leader has yet to hear it").isFalse();
+    cluster.run(1);
+    cluster.stop("r1w4");
+    cluster.start("r1w2");
+    cluster.run(6);
+    assertThat(isDrained(cluster, "r1w4")).as("it is silent, with the third").isFalse();
+
+    cluster.start("r1w3");
+    assertThat(isDrained(cluster, "r1w4")).isTrue();
+  }
+
+  private static boolean isDrained(TestCluster cluster, String name) {
+    long resumedIndex = Restoration.resumedIndex(cluster.log.store);
+    return cluster.leader.workers(resumedIndex).getWorkersList().stream()
+        .anyMatch(state -> state.getWorker().getName().equals(name) && state.getDrain().getDone());
+  }
+
   private static boolean isScarce(TestCluster cluster, long block) {
     long resumedIndex = Restoration.resumedIndex(cluster.log.store);
     return cluster.leader.scarce(Frames.group(block), resumedIndex).test(block);

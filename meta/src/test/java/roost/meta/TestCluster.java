@@ -41,6 +41,7 @@ final class TestCluster {
     final Map<Integer, Long> copies = new TreeMap<>();
 
     final Set<Long> damaged = new TreeSet<>();
+    final Set<Long> strays = new TreeSet<>();
     final Set<Long> open = new TreeSet<>();
     final Set<String> lost = new TreeSet<>();
     boolean up = true;
@@ -182,6 +183,7 @@ final class TestCluster {
             .setCapacityBytes(worker.capacityBytes)
             .addAllOpenBlocks(worker.open)
             .addAllOutOfReach(worker.lost)
+            .addAllStrayBlocks(worker.strays)
             .addAllDamagedBlocks(worker.damaged);
     worker.copies.forEach(
         (id, epoch) ->

@@ -33,6 +33,7 @@ import roost.scheduler.core.Room;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
+import roost.wire.proto.Drain;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
@@ -294,6 +295,11 @@ public final class Controller {
   }
 
   public WorkerList workers() {
+    return workers(0);
+  }
+
+  /** {@code resumedIndex} is as for {@link Copies#scarce}. */
+  public WorkerList workers(long resumedIndex) {
     readClock();
     WorkerList.Builder list = moves.summary().setBlockSize(settings.blockSize);
     if (!roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
@@ -310,10 +316,19 @@ public final class Controller {
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
               .setFreeBytes(roster.freeBytes(name));
-      list.addWorkers(
-          worker.getDraining() ? state.setDrain(writes.holdUp(name, moves.drainOf(name))) : state);
+      list.addWorkers(worker.getDraining() ? state.setDrain(drainOf(name, resumedIndex)) : state);
     }
     return list.build();
+  }
+
+  private Drain drainOf(String worker, long resumedIndex) {
+    Drain drain = writes.holdUp(worker, moves.drainOf(worker));
+    return drain.getDone() && copies.mayKeepScarceBlock(worker, resumedIndex)
+        ? drain.toBuilder()
+            .setDone(false)
+            .setBlocker("it may have blocks with too few other copies")
+            .build()
+        : drain;
   }
 
   /** Why these workers should not stop now. As for {@link #health}, reports must be fresh. */

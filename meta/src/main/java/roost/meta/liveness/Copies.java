@@ -2,10 +2,12 @@ package roost.meta.liveness;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
@@ -77,10 +79,30 @@ public final class Copies {
     return blocks::contains;
   }
 
+  /** Whether a worker keeps a block that is still {@link #scarce}, or may be about to say so. */
+  public boolean mayKeepScarceBlock(String worker, long resumedIndex) {
+    if (roster.isNew(worker)
+        && topology.groups().stream()
+            .filter(group -> group.getFormed() < resumedIndex && group.getLiveBlocks() > 0)
+            .anyMatch(group -> !areWhole(group.getHoldersList(), group))) {
+      return true;
+    }
+    Map<Integer, List<Long>> byGroup =
+        roster.strayBlocks(worker).stream().collect(Collectors.groupingBy(Frames::group));
+    return byGroup.entrySet().stream()
+        .anyMatch(
+            kept -> {
+              GroupRecord group = topology.findGroup(kept.getKey());
+              return group != null
+                  && kept.getValue().stream().anyMatch(scarce(group, resumedIndex)::test);
+            });
+  }
+
   /** Whether a worker has a missing block of a group that it is not in. */
   public boolean hasStrayOfMissingBlock() {
     return topology.workers().stream()
         .map(WorkerInfo::getName)
+        .filter(roster::isWorking)
         .anyMatch(
             name ->
                 roster.strayBlocks(name).stream().anyMatch(block -> isOnlyOutside(block, name)));

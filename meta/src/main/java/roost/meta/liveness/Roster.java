@@ -67,6 +67,7 @@ public final class Roster {
     boolean restarted;
 
     long awaitedUntilMillis;
+    long firstMillis;
     long lastMillis;
     long lastAnswerMillis;
     long backSinceMillis = -SETTLING_MILLIS;
@@ -136,6 +137,9 @@ public final class Roster {
     }
     if (!beat.getHung()) {
       contact.absence.serve(nowMillis);
+    }
+    if (!contact.reported) {
+      contact.firstMillis = nowMillis;
     }
     contact.reported = true;
     contact.lastMillis = nowMillis;
@@ -350,9 +354,17 @@ public final class Roster {
     return isLive(worker) ? contact(worker).lostDisks : List.of();
   }
 
-  /** What a worker keeps of groups that it was not in. Empty unless it is working. */
+  /** What a worker kept, at its last report, of groups that it was no holder of. */
   public List<Long> strayBlocks(String worker) {
-    return isWorking(worker) ? contact(worker).strayBlocks : List.of();
+    return contact(worker).strayBlocks;
+  }
+
+  /** Whether it is too early to tell those. A worker reports before it has looked at its groups. */
+  public boolean isNew(String worker) {
+    Contact contact = contact(worker);
+    return contact.reported
+        ? nowMillis - contact.firstMillis < FIRST_CONTACT_MILLIS
+        : status(contact) == Status.AWAITED;
   }
 
   /** If so, its free bytes say nothing of its space. */

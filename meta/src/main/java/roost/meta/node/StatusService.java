@@ -7,7 +7,6 @@ import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Drains;
 import roost.meta.jobs.JobRecords;
-import roost.meta.leader.Controller;
 import roost.meta.namespace.TrashListing;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -28,8 +27,10 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
   }
 
   private WorkerList workers() throws RoostException {
-    WorkerList.Builder workers = leadership.term().call(Controller::workers).toBuilder();
+    Term current = leadership.term();
     try (View.Snapshot snapshot = log.readLocal()) {
+      long resumedIndex = Restoration.resumedIndex(snapshot);
+      WorkerList.Builder workers = current.call(leader -> leader.workers(resumedIndex)).toBuilder();
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
       if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
         workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);

@@ -114,7 +114,8 @@ public final class GroupPlanner {
     Map<Long, BlockState> listed = new HashMap<>();
     manifest.getBlocksList().forEach(state -> listed.put(state.getBlock(), state));
 
-    keptForOthers = member ? List.of() : scarceAmong(copies, manifest);
+    // A joiner's too: its move may be cancelled at any moment, as by a drain.
+    keptForOthers = isSource(manifest) ? List.of() : scarceAmong(copies, manifest);
     Set<Long> kept = Set.copyOf(keptForOthers);
 
     long delay = Duration.ofMillis(manifest.getDeleteDelayMillis()).toNanos();
@@ -134,7 +135,7 @@ public final class GroupPlanner {
           }
         });
     boolean held =
-        !kept.isEmpty() || (!member && !sightings.isEmpty() && delay > QUIET_PERIOD.toNanos());
+        !member && (!kept.isEmpty() || (!sightings.isEmpty() && delay > QUIET_PERIOD.toNanos()));
     long lookAgainAt = now + (held ? WHILE_HELD : QUIET_PERIOD).toNanos();
     for (Sighting sighting : sightings.values()) {
       lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
@@ -169,9 +170,12 @@ public final class GroupPlanner {
   }
 
   private boolean isMember(Manifest manifest) {
-    return manifest.getJoining().equals(self)
-        || manifest.getLocation().getHoldersList().stream()
-            .anyMatch(holder -> holder.getName().equals(self));
+    return manifest.getJoining().equals(self) || isSource(manifest);
+  }
+
+  private boolean isSource(Manifest manifest) {
+    return manifest.getLocation().getHoldersList().stream()
+        .anyMatch(holder -> holder.getName().equals(self));
   }
 
   /** A location lists the standbys after the holders. Only a holder's word lets them go. */

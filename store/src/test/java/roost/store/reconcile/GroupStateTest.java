@@ -144,6 +144,17 @@ class GroupStateTest {
     assertThat(report().getStrayBlocksList()).isEmpty();
   }
 
+  /** A drain cancels the move, and must not be done before the next report. */
+  @Test
+  void aJoinerReportsWhatItWouldKeepOutsideTheGroup() throws RoostException {
+    Manifest.Builder joining = smallFiles(1).toBuilder().clearLocation().setJoining("me");
+    joining.getBlocksBuilder(0).setScarce(true);
+
+    reconcile(joining.build(), ONE_BLOCK, 0);
+
+    assertThat(report().getStrayBlocksList()).containsExactly(7L);
+  }
+
   private Heartbeat report() {
     Heartbeat.Builder beat = Heartbeat.newBuilder();
     state.report(beat);

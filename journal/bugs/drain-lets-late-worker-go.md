@@ -1,0 +1,17 @@
+# A drain let go of a worker that kept a block's second copy
+
+**Found by** the project's own review of [an earlier fix](late-worker-frees-second-copy.md). A unit test showed it.
+
+**How it showed.** A worker that had missed a resume kept blocks that had only one other copy. It was in no group, so `drain` said at once that it may be switched off.
+`can-stop` was right: too few copies mean a holder that is silent or catching up, and it objects to that.
+
+**Cause.** A drain counted only the groups that the log gives the worker.
+
+**Fix.** It also waits while a block that the worker last reported as kept is still scarce. A joiner reports those too, since the drain cancels its move before its next report.
+A worker reports before it has looked at its groups, so for five seconds after its first report any resumed group that lacks a copy holds its drain.
+
+**Rejected.** Holding every drain while any resumed group lacks a copy: one missing block would hold all of them for good.
+
+**Tests.** `RelocationTest.aLateWorkerIsNotLetGoUntilThreeOthersServeWhatItKeeps`, `GroupStateTest.aJoinerReportsWhatItWouldKeepOutsideTheGroup`.
+
+**Left.** Nothing is known of a worker that has not reported to this leader. One whose disks take over five seconds to list can pass for drained until they have been.
