@@ -10,5 +10,10 @@ waited showed life, so no writer went elsewhere. Reads had the same fault: 48 re
 **Fix.** Whoever has waited a second for a buffer gets a spare of one frame, and while that lasts nobody waits. A pool has 512 spares.
 Shorter time-outs were rejected, since full links look the same for seconds, and each queued dead session would take its own turn.
 
-**Test.** `LostPeersTest`, for writes and reads. **Cost.** Up to 32 MiB of heap for each pool, while its buffers are stuck. Over 544 lost sessions in one pool still hold it up: see `BufferPoolTest`.
-Each needs room for the frame that it is in, so spares without a limit could use up the heap.
+**Test.** `LostPeersTest`, for writes and reads. **Cost.** Up to 32 MiB of heap for each pool, while its buffers are stuck.
+
+**Over 544 lost sessions** still held a pool for five minutes. That time-out is a later member's, whose sender is a worker and so can be pinged. While the pool is stuck, a session in mid-payload now ends once its sender has
+shown no life for 15 s, whether it has a buffer or waits for one. Test: `LostPeersTest.theSessionsOfALostMemberHoldUpNoOtherWriteForLong`.
+
+**Left.** A head and a read can't ping their callers, so each 544 lost ones hold a pool for their time-out of 30 s: see `BufferPoolTest`. Each needs room for the frame that it is in, so spares without a limit could use up the heap.
+Taking buffers from the slowest would break live streams on a full link.

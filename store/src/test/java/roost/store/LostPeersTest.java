@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,17 +21,21 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import roost.wire.Frames;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
+import roost.wire.proto.ReplicateRequest;
 import roost.wire.proto.Traffic;
+import roost.wire.proto.WriteStep;
 import roost.wire.rpc.Addresses;
 import roost.wire.rpc.Exchange;
 
 /** More peers than a worker has buffers stop in the middle of a payload, and close nothing. */
 class LostPeersTest {
   private static final int PEERS = 50;
+  private static final int MORE_THAN_ALL_SPARES = 600;
   private static final int REPAIRS_ACROSS_RACKS = 4;
   private static final Duration BEFORE_THEY_TIME_OUT = Duration.ofSeconds(20);
 
@@ -55,12 +60,43 @@ class LostPeersTest {
   @Test
   void lostWritersHoldUpNoOtherWrite() throws IOException {
     for (int i = 0; i < PEERS; i++) {
-      Session lost = new Session(cluster.rpc, linkThatIsCutAfter(10_000));
+      Session lost = new Session(cluster.rpc, linkThatIsCutAfter("a1", 10_000));
       peers.add(lost);
       lost.send(100_000);
     }
 
     Extent written = assertTimeout(BEFORE_THEY_TIME_OUT, () -> cluster.write(1_000_000));
+
+    assertThat(read(written)).isEqualTo(TestCluster.frames(written));
+  }
+
+  /** More than there are spares. Their time-out is five minutes. */
+  @Test
+  void theSessionsOfALostMemberHoldUpNoOtherWriteForLong() throws Exception {
+    ReplicateRequest.Builder place =
+        ReplicateRequest.newBuilder()
+            .setCapacity(FakeMeta.CAPACITY)
+            .addAllPipeline(cluster.meta.location().getHoldersList())
+            .setHop(2);
+    ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    peers.add(silent);
+    place.getPipelineBuilder(1).setName("lost").setAddress("127.0.0.1:" + silent.getLocalPort());
+    for (int i = 0; i < MORE_THAN_ALL_SPARES; i++) {
+      place.setBlock(Frames.blockId(FakeMeta.GROUP, 1000 + i));
+      Exchange lost =
+          cluster.rpc.open(
+              linkThatIsCutAfter("b1", 10_000),
+              StoreMethods.REPLICATE,
+              place.build(),
+              TestCluster.TIMEOUT);
+      peers.add(lost);
+      lost.send(WriteStep.getDefaultInstance(), ByteBuffer.allocate(20_000));
+    }
+    // Each waits a second before it takes a spare.
+    Thread.sleep(Duration.ofSeconds(3));
+
+    Extent written =
+        assertTimeoutPreemptively(Duration.ofMinutes(2), () -> cluster.write(1_000_000));
 
     assertThat(read(written)).isEqualTo(TestCluster.frames(written));
   }
@@ -112,20 +148,20 @@ class LostPeersTest {
     return cluster.read("a1", StoreMethods.READ, cluster.request("a2", extent)).frames();
   }
 
-  /** The address of a way to the head, for one connection. */
-  private String linkThatIsCutAfter(int bytes) throws IOException {
+  /** The address of a way to a worker, for one connection. */
+  private String linkThatIsCutAfter(String worker, int bytes) throws IOException {
     ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    Socket head = new Socket();
-    peers.addAll(List.of(port, head));
-    head.connect(Addresses.resolve(cluster.address("a1")));
+    Socket target = new Socket();
+    peers.addAll(List.of(port, target));
+    target.connect(Addresses.resolve(cluster.address(worker)));
     var _ =
         threads.submit(
             () -> {
               try (Socket writer = port.accept()) {
                 var _ =
                     threads.submit(
-                        () -> head.getInputStream().transferTo(writer.getOutputStream()));
-                IOUtils.copyLarge(writer.getInputStream(), head.getOutputStream(), 0, bytes);
+                        () -> target.getInputStream().transferTo(writer.getOutputStream()));
+                IOUtils.copyLarge(writer.getInputStream(), target.getOutputStream(), 0, bytes);
                 return writer.getInputStream().transferTo(OutputStream.nullOutputStream());
               }
             });

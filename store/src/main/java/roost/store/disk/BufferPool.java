@@ -45,6 +45,11 @@ public final class BufferPool {
     return buffer == null ? ByteBuffer.allocateDirect(BUFFER_BYTES) : buffer.clear();
   }
 
+  /** Whether the buffers have stopped coming back, so that callers live on spares. */
+  public boolean isStuck() {
+    return stuck;
+  }
+
   public void giveBack(ByteBuffer buffer) {
     if (buffer.isDirect()) {
       free.addFirst(buffer);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import roost.store.disk.BufferPool;
 import roost.store.disk.Disk;
@@ -27,6 +28,7 @@ import roost.wire.rpc.Rpc;
  */
 final class Hop {
   private static final Duration STUCK_DISK = Duration.ofSeconds(20);
+  private static final Duration LOST_MEMBER = Duration.ofSeconds(15);
   private static final ByteBuffer NO_FRAMES = ByteBuffer.allocate(0);
 
   private final LocalWorker localWorker;
@@ -36,6 +38,8 @@ final class Hop {
   private final Acknowledger acknowledger;
   private final AwakeClock clock =
       new AwakeClock(Duration.ofNanos(2 * Acknowledger.TICK_NANOS), System.nanoTime());
+  private final AtomicInteger looksSinceBytes = new AtomicInteger();
+  private volatile boolean inPayload;
   private volatile @Nullable Replica replica;
   private volatile @Nullable Downstream downstream;
   private long uplinkBusyUntil = System.nanoTime();
@@ -72,6 +76,23 @@ final class Hop {
       }
       replicas.rest(place.getBlock(), copy.end(), System.nanoTime());
       return copy.end();
+    }
+  }
+
+  /**
+   * Breaks the session off if others need its buffer, and the member before has vanished in the
+   * middle of a payload. All its sessions end together, also those that still wait for a buffer.
+   *
+   * @param period the time since the last call
+   */
+  void endIfSenderIsLost(Rpc rpc, Duration period) {
+    if (place.getHop() == 0 || !inPayload) {
+      return;
+    }
+    String sender = place.getPipeline(place.getHop() - 1).getAddress();
+    Duration silence = rpc.silence(sender, period.multipliedBy(looksSinceBytes.getAndIncrement()));
+    if (silence.compareTo(LOST_MEMBER) >= 0 && buffers.isStuck()) {
+      upstream.exchange().close();
     }
   }
 
@@ -116,11 +137,14 @@ final class Hop {
   /** Passes a payload on a buffer at a time. Only its last piece carries the step's flags. */
   private void relayPayload(WriteStep step, Replica copy) throws IOException, InterruptedException {
     Exchange exchange = upstream.exchange();
+    looksSinceBytes.set(0);
+    inPayload = true;
     ByteBuffer buffer = buffers.take();
     try {
       boolean lastPiece;
       do {
         exchange.readPayload(buffer);
+        looksSinceBytes.set(0);
         lastPiece = exchange.payloadBytes() == 0;
         int good = FrameSource.goodBytes(buffer.flip(), place.getBlock(), copy.end());
         if (good == 0 || (lastPiece && good < buffer.limit())) {
@@ -140,6 +164,7 @@ final class Hop {
         buffer.position(good).compact();
       } while (!lastPiece);
     } finally {
+      inPayload = false;
       buffers.giveBack(buffer);
     }
   }

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -48,6 +50,7 @@ public final class WriteService {
   private final OpenBlocks openBlocks = new OpenBlocks();
   private final Semaphore opening = new Semaphore(1, true);
   private final Replicas replicas;
+  private final Set<Hop> hops = ConcurrentHashMap.newKeySet();
 
   /** A hop holds a buffer while it waits for the next. With one pool, that could form a cycle. */
   private final List<BufferPool> buffersByHop =
@@ -85,6 +88,11 @@ public final class WriteService {
   /** Tasks don't commit their own output, so no writer need ever tell the head of a seal. */
   public void retireSealed(List<Long> blocks) {
     openBlocks.retireSealed(blocks);
+  }
+
+  /** Call it once in each period. */
+  public void endSessionsOfLostMembers(Duration period) {
+    hops.forEach(hop -> hop.endIfSenderIsLost(meta.rpc(), period));
   }
 
   private void head(WriteRequest request, Exchange exchange)
@@ -177,9 +185,10 @@ public final class WriteService {
 
   /** Returns the block's synced end, or nothing if the session failed and upstream was told. */
   private OptionalLong relay(ReplicateRequest place, Upstream upstream) {
+    Hop hop = new Hop(localWorker, place, upstream, buffersByHop.get(place.getHop()));
+    hops.add(hop);
     try {
       eras.note(place.getEra());
-      Hop hop = new Hop(localWorker, place, upstream, buffersByHop.get(place.getHop()));
       return OptionalLong.of(hop.run(meta.rpc(), replicas));
     } catch (IOException | InterruptedException | RuntimeException e) {
       String reason = Objects.requireNonNullElse(e.getMessage(), e.toString());
@@ -191,6 +200,7 @@ public final class WriteService {
           upstream.cause());
       return OptionalLong.empty();
     } finally {
+      hops.remove(hop);
       onWritten.accept(place.getBlock());
     }
   }

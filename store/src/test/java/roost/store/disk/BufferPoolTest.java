@@ -8,7 +8,7 @@ import roost.testing.KnownBug;
 
 class BufferPoolTest {
   @Test
-  @KnownBug("Sessions of lost peers can hold every spare too, until they time out")
+  @KnownBug("Sessions of lost clients can hold every spare too, until they time out")
   void aThousandLostSessionsHoldUpNoOther() {
     BufferPool pool = new BufferPool(32);
 
