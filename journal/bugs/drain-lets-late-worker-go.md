@@ -1,6 +1,6 @@
 # A drain let go of a worker that kept a block's second copy
 
-**Found by** the project's own review of [an earlier fix](late-worker-frees-second-copy.md). A unit test showed it.
+**Found by** the project's own review of [an earlier fix](late-worker-frees-second-copy.md). An independent model tester (`operator13`) lost a file by it: the drained workers had all three copies.
 
 **How it showed.** A worker that had missed a resume kept blocks that had only one other copy. It was in no group, so `drain` said at once that it may be switched off.
 `can-stop` was right: too few copies mean a holder that is silent or catching up, and it objects to that.

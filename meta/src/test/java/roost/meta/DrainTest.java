@@ -72,6 +72,18 @@ class DrainTest {
   }
 
   @Test
+  void theResumeIsNamedBeforeAnyOtherWaitOfAnEmptyWorker() {
+    WorkerList.Builder workers = WorkerList.newBuilder();
+    workers.addWorkersBuilder().getDrainBuilder().setBlocker("too few other copies");
+    workers.addWorkersBuilder();
+
+    WorkerList held = Drains.heldUpBy(Long.MAX_VALUE, true, workers.build());
+
+    assertThat(held.getWorkers(0).getDrain().getBlocker()).contains("meta resume");
+    assertThat(held.getWorkers(1).hasDrain()).isFalse();
+  }
+
+  @Test
   void aBlockThatWasPlacedBeforeTheDrainIsNotOpenedAfterIt() throws IOException {
     TestCluster cluster = loaded(4, 3);
     OpenBlock placed = cluster.leader.place(cluster.request("r1w1").build()).orElseThrow();

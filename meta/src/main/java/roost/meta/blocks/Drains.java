@@ -47,12 +47,14 @@ public final class Drains {
     WorkerList.Builder list = workers.toBuilder();
     for (WorkerState.Builder state : list.getWorkersBuilderList()) {
       Drain drain = state.getDrain();
-      if (!drain.getDone()) {
+      if (!state.hasDrain() || drain.getGroupsLeft() > 0) {
         continue;
       }
       if (frozen || !workers.getDeletionObstacle().isEmpty()) {
         holdUp(state, "it may have the only copies of moved data. Run `roost meta resume`");
-      } else if (oldestJob < drain.getSince() && !state.getWorker().getSilent()) {
+      } else if (drain.getDone()
+          && oldestJob < drain.getSince()
+          && !state.getWorker().getSilent()) {
         holdUp(state, "job " + oldestJob + " began before the drain, and may have work here");
       }
     }
