@@ -29,7 +29,7 @@ final class Shell {
   private final Path folder;
   private final Path marker;
   private final Set<String> olderProcesses = ProcessFamily.processIds();
-  private final Map<String, String> watched = new HashMap<>();
+  private final Map<String, WatchedCommand> watched = new HashMap<>();
 
   /** The role is "mapper", "combiner" or "reducer". */
   Shell(StreamSpec spec, TaskContext context, String role) throws IOException {
@@ -57,8 +57,11 @@ final class Shell {
   ProcessBuilder prepare(String command, List<String> args, @Nullable String inputPath) {
     List<String> line =
         new ArrayList<>(List.of("setsid", "setpriv", "--pdeathsig", "TERM", "bash", "-c"));
-    String text = importsCode() ? command : watched.computeIfAbsent(command, WatchedCommand::of);
-    line.addAll(List.of(SUPERVISOR, role, text, marker.toString(), WATCH));
+    WatchedCommand run =
+        watched.computeIfAbsent(
+            command, importsCode() ? WatchedCommand::asWritten : WatchedCommand::of);
+    String watch = "roost_shuns_children=" + (run.shunsChildTrap() ? "1" : "") + "\n" + WATCH;
+    line.addAll(List.of(SUPERVISOR, role, run.text(), marker.toString(), watch));
     line.addAll(args);
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());
     boolean isMap = !role.equals("reducer");

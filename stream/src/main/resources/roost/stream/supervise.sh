@@ -5,6 +5,9 @@ roost_watch=$3
 # Every process of the command inherits these, so one that leaves the session can still be found.
 exec 200<"$2"
 export ROOST_COMMAND_MARKER=$2
+# For the notes of watch.sh. It has no name, since the command may read all the files in its folder.
+exec 201<>"$2.notes"
+rm -f -- "$2.notes"
 shift 3
 
 # The kernel sends TERM when the runner dies.
@@ -12,7 +15,7 @@ trap 'kill -KILL -- "-${roost_group:-$!}"; exit 143' TERM
 
 set -m # The command gets a process group of its own.
 # Shipped programs come first, but only for the command.
-PATH=$PWD:$PATH "$BASH" -c "eval \"\$1\"; shift; $roost_command" "$0" "$roost_watch" "$@" &
+PATH=$PWD:$PATH "$BASH" -c "eval \"\$1\"; shift; $roost_command" "$0" "$roost_watch" "$@" 201>&- &
 roost_group=$!
 set +m
 roost_input=$(readlink "/proc/$$/fd/0") roost_output=$(readlink "/proc/$$/fd/1")
@@ -64,5 +67,11 @@ if kill -KILL -- "-$roost_group" 2>/dev/null && ((status == 0)); then
 fi
 if read -r failed_stage <"$ROOST_COMMAND_MARKER"; then
   echo "roost: a stage of a pipeline exited with status $failed_stage" >&2
+fi
+crashes=0
+while read -r step; do ((crashes += step)); done <&201
+if ((crashes > 0 && status == 0)); then
+  echo "roost: bash crashed, and may have skipped a part of the command" >&2
+  status=139
 fi
 exit "${failed_stage:-$status}"

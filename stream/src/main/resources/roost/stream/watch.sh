@@ -1,5 +1,6 @@
 # Runs in the command's own shell, before it. pipefail would change the command's course after
 # `... | head`, so these traps only watch, until a stage of a pipeline has failed.
+# Shell sets roost_shuns_children above this text.
 roost_fail() {
   # Not by exiting, since a subshell's status may be ignored.
   echo "$1" >>"$ROOST_COMMAND_MARKER"
@@ -26,12 +27,12 @@ roost_check_early_stages() {
   # bash 5.2 misreads a $(...) while it is due.
   [[ $BASH_COMMAND != *[\$\<\>]\(* ]] || roost_substitutes=1
   if [[ $roost_substitutes || " $BASH_COMMAND " == *\ wait\ * ]]; then
-    [[ $roost_hears_children != "$BASHPID" ]] || trap - CHLD
+    [[ $roost_hears_children != "$BASHPID" ]] || roost_stop_hearing_children
     roost_hears_children=
   elif [[ $roost_shuns_children || $BASH_COMMAND == *0\<\&0* || $BASH_COMMAND == *roost_await* ]]; then
-    : # Bash crashes if a child ends just as the trap is removed. The two patterns show a stage's parent.
+    : # The trap isn't needed. The two patterns show a stage's parent.
   elif [[ ($BASHPID != "$$" && ${roost_shell#unsure} != "$BASHPID") || " $BASH_COMMAND" == *\ eval\ * ]]; then
-    trap "$roost_check" CHLD
+    trap "$roost_at_child" CHLD
     roost_hears_children=$BASHPID
   fi
   roost_earlier=$roost_statuses roost_statuses=${*:1:$#-1}
@@ -45,8 +46,39 @@ roost_check_early_stages() {
     fi
   fi
   roost_shell=$BASHPID
-  [[ $BASH_COMMAND != trap\ * ]] || roost_shell=unsure$BASHPID
+  [[ $BASH_COMMAND != trap\ * ]] || roost_shell=unsure$BASHPID roost_has_traps=1
   (($# < 3)) || roost_check_all_but_one "${@:1:$#-1}"
+}
+
+# The same check, which leaves the traps alone: removed from within, a CHLD trap stays due.
+roost_check_statuses() {
+  (($# < 3)) || roost_check_all_but_one "${@:1:$#-1}"
+}
+
+# Bash crashes if the CHLD trap is removed while it is due.
+roost_stop_hearing_children() {
+  trap '#' CHLD # It must not become due again as it runs.
+  roost_run_due_traps
+  # A job can still end just here, and a subshell's crash may be ignored, so supervise.sh counts.
+  roost_note 1
+  trap - CHLD
+  roost_run_due_traps
+  roost_note -1
+}
+
+# A trap can stay due until a signal that the command traps, so one that means nothing comes first.
+roost_run_due_traps() {
+  [[ $roost_has_traps || $BASH_EXECUTION_STRING == *trap* ]] || return 0
+  # While bash blocks CHLD it is starting a pipeline, which a trap in a trap would break up.
+  builtin read -r -d '' roost_state </proc/self/status || :
+  [[ $roost_state == *SigBlk:????????????[02468ace]* ]] || return 0
+  trap '#' URG
+  builtin kill -URG "$BASHPID"
+  trap - URG
+}
+
+roost_note() {
+  builtin echo "$1" 2>/dev/null >>"/proc/$PPID/fd/201" || :
 }
 
 # Bash calls it only for a status that the command doesn't test itself.
@@ -80,20 +112,11 @@ roost_await() {
 }
 
 roost_check='roost_check_early_stages "${PIPESTATUS[@]}" "$_"'
+# Without functrace, no other trap sees a $(...) in a function.
+roost_at_child='case $- in *T*) roost_check_statuses "${PIPESTATUS[@]}" "$_" ;; *) '"$roost_check"' ;; esac'
 roost_judge=roost_judge roost_await=roost_await
-roost_shell='' roost_substitutes='' roost_shuns_children='' roost_hears_children='' roost_statuses='' roost_earlier=''
+roost_shell='' roost_substitutes='' roost_has_traps='' roost_hears_children='' roost_statuses='' roost_earlier=''
 [[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
-# A command that may wait for jobs gets the CHLD trap only if it runs text to which no checks were added.
-case " ${BASH_EXECUTION_STRING#*;}" in
-  *eval* | *source* | *alias* | *[[:space:]\;\&\|\(].\ *) ;;
-  *wait*)
-    # Jobs come from a lone &, a coproc or a function that was imported.
-    if [[ "$BASH_EXECUTION_STRING " == *[!\&\<\>\|]\&[!\&\>]* || $BASH_EXECUTION_STRING == *coproc* ]] ||
-      compgen -A function -X 'roost_*' >/dev/null 2>&1; then
-      roost_shuns_children=1
-    fi
-    ;;
-esac
 set -o errtrace -o functrace
 trap 'roost_check_last_stage "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR
 # A function's status replaces those of its last pipeline.

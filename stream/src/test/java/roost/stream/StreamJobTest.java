@@ -226,6 +226,10 @@ class StreamJobTest {
         "mkfifo p; (flock 200; : 200>&- | cat p 200>&- &) 200>l; flock -w 20 l echo free; : >p",
         "seq 3 | \\grep x & seq 3 | \"grep\" x & seq 3 | env A=b timeout 60 grep x & wait",
         "for i in 1; do seq 2 | tac; for p in a; do echo $? ${PIPESTATUS[@]}; done; done | cat",
+        "(eval :; trap 'echo signal' USR1; : & wait; kill -USR1 $BASHPID; echo on); :",
+        "(set -o posix; trap 'echo signal' USR1; wait; kill -USR1 $BASHPID; echo on); :",
+        "eval :; : & wait; find . -name '.roost*' -exec cat {} +",
+        "trap : USR1; eval 'sleep 0 | sleep 0 | cat $''(:); echo ${PIPESTATUS[@]}'",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
@@ -292,6 +296,9 @@ class StreamJobTest {
         "trap ': ; return 1' USR1; eval 'f() { false | cat; :; }'; f",
         "trap : return; f() { false | cat; :; }; f",
         "g() { :; }; f() { trap : EXIT; : | { g; exit 1; } | cat & wait; }; f",
+        "for i in 1; do false | cat; done\\\n| cat; : & wait",
+        "coproc :; for i in 1; do false | cat; done | cat; wait",
+        "(trap 'false | cat' EXIT; :); : & wait",
         "set -eo pipefail; seq 999999 | head -1; echo next"
       })
   void aFailedStageFailsTheAttemptWhereverItStands(String mapper) {
@@ -351,7 +358,6 @@ class StreamJobTest {
   }
 
   @Test
-  @KnownBug("a check would replace PIPESTATUS, and a CHLD trap can crash a shell that waits")
   void aFailedStageBeforePipestatusInACommandThatWaitsFailsTheAttempt() {
     String mapper = "for i in 1; do false | cat; done | cat; : ${PIPESTATUS[0]}; : & wait";
     assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");
@@ -366,6 +372,14 @@ class StreamJobTest {
   @Test
   void aSubshellThatWaitsHasNoTrapWhoseRemovalCanCrashBash() throws IOException {
     assertThat(task.map(mapOnly("(: & trap -p CHLD; wait; echo done)"))).isEqualTo("done\n");
+  }
+
+  @Test
+  void aSubshellThatCrashesAsItsTrapIsRemovedFailsTheAttempt() {
+    // The real crash shows only by chance.
+    String crash = "trap() { [[ $* != '- CHLD' ]] || kill -KILL $BASHPID; builtin trap \"$@\"; }";
+    String mapper = crash + "; (:; wait; echo skipped); :";
+    assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("bash crashed");
   }
 
   @Test

@@ -28,6 +28,8 @@ final class StatusFlow {
   private static final Pattern LOOP_OVER_WORDS = Pattern.compile("(for|select)\\b(?!\\s*\\()");
   private static final Pattern GROUP = Pattern.compile("\\{|\\((?!\\()");
   private static final Pattern RETURN = Pattern.compile("(?i)['\"]?return['\"]?");
+  private static final Pattern UNREAD_TEXT =
+      Pattern.compile("(?s)eval|source|alias|\\s\\.\\s|^trap\\s.*\\|");
   private static final Pattern FILTER = Pattern.compile("[zef]?grep|rg|cut|sort");
 
   /** What may hold of a place in the text, on some run. */
@@ -136,13 +138,29 @@ final class StatusFlow {
     return calls("source") || calls(".");
   }
 
-  /** Bash takes the signal's name in any case. */
-  boolean trapsReturn() {
+  /** Bash takes the signal's name in any case. In capitals, it may also come from a variable. */
+  boolean mayTrapReturn(String text) {
     return calls.stream()
         .map(Call::command)
         .filter(command -> command.name().equals("trap"))
-        .flatMap(command -> command.words().stream().skip(2))
-        .anyMatch(RETURN.asMatchPredicate());
+        .anyMatch(
+            trap ->
+                text.contains("RETURN")
+                    || trap.words().stream().skip(2).anyMatch(RETURN.asMatchPredicate()));
+  }
+
+  /** Whether pipelines may run that the parser has not seen. */
+  boolean mayRunUnreadText() {
+    return calls.stream()
+        .map(Call::command)
+        .anyMatch(
+            command ->
+                RUN_OTHER_TEXT.contains(command.name())
+                    || UNREAD_TEXT.matcher(command.text()).find());
+  }
+
+  boolean hasJobs() {
+    return anyStartsJobs(script);
   }
 
   /** Whether it is found in the command, or in a function that this may call. */
@@ -173,8 +191,11 @@ final class StatusFlow {
   }
 
   private static boolean startsJobs(Command command) {
-    return command.parts().stream()
-        .flatMap(part -> part.statements().stream())
+    return command.parts().stream().anyMatch(part -> anyStartsJobs(part.statements()));
+  }
+
+  private static boolean anyStartsJobs(List<Statement> list) {
+    return list.stream()
         .anyMatch(
             statement ->
                 statement.background()

@@ -15,7 +15,7 @@ class WatchedCommandTest {
         "{ a | b; } | while read n; do echo $n; done"
       })
   void whatTheTrapsSeeIsLeftAsItIs(String command) {
-    assertThat(WatchedCommand.of(command)).isEqualTo(command);
+    assertThat(WatchedCommand.of(command).text()).isEqualTo(command);
   }
 
   @ParameterizedTest
@@ -34,6 +34,6 @@ class WatchedCommandTest {
         "a | b & cat <<END\n"
       })
   void soIsWhatCouldNoticeACheck(String command) {
-    assertThat(WatchedCommand.of(command)).isEqualTo(command);
+    assertThat(WatchedCommand.of(command).text()).isEqualTo(command);
   }
 }
