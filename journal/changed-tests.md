@@ -253,3 +253,4 @@ A model that did not write the changes read those from `e35eb148` to `63b80d99`,
 | `GroupPlannerTest`, `RepairSlotsTest` | Stricter: they also demand a mend's trusted end, and a refusal when no slot is free |
 | `TrashKeeperTest`, in `e235f28f` | One case was added |
 | `SpaceTest`, `MetaNodeTest`, `SkippedFilesTest`, `RunnerPoolTest`, `FileCommandsTest`, `ChangingAClusterTest`, `LostChangesTest` and the fakes | Shared helpers, new names and added cases. As strict: no limit or seed changed, and the shared `await` keeps its three minutes |
+| `StreamJobTest`, a `$(...)` in a tested `[ ]` | `[ -z "$(seq 3 \| false)" ]` was expected to succeed, which was the known issue. It must now fail, and the sound case has `grep x` |

@@ -75,7 +75,27 @@ Look-alikes such as `skill`, `find -type f` or `--jobs` also turned checks off. 
 - A check fired a trap set for `return` in lower case, and a parent ran an exit trap that a group's function had set.
 - A parent hid its stage from `pgrep -P`, and kept a lock on descriptor 200. `\grep` and `env grep` couldn't answer 1.
 
-A command that does have jobs and `wait` still misses an unchecked pipeline at the end of a piped loop, which the traps alone saw. The trap would bring back the crash in sound commands.
+**The crash, and the trap that it had cost.** Withholding the `CHLD` trap from commands with jobs missed an unchecked pipeline at the end of a piped loop, which the traps alone saw.
+The parser now says whether the trap is needed, where `watch.sh` guessed. Bash crashes whenever the trap is removed while it is due, and that had two causes:
 
-**Still open:** the places without a check that `docs/jobs.md` lists, a last stage whose status is tested only on some calls, and the crash beside `eval`.
-The crash has no expected failure, since it shows only by chance. Without the trap, `eval "$c" & wait` would miss every failed early stage.
+- A child that ends while the trap runs leaves it due until the next trapped signal. The trap's own check started one, so `(eval :; trap 'echo s' USR1; : & wait; kill -USR1 $BASHPID; echo on); :`
+  lost `on` nearly every time, and succeeded. The trap now only looks at statuses, and in a command with traps of its own an `URG` runs what is due before the removal.
+- A job ends during the removal. Bash can't block a signal, so that stays: 1 of 200 subshells whose job ended at once. The removal now stands between two notes to the supervisor, and a missing second note fails the attempt.
+  A crash that a much later signal sets off is not noticed, if the trap was removed in the midst of a pipeline or before a sourced file set its first trap.
+
+Attempts that failed:
+
+- Removing the trap in the last stage under `lastpipe`, in the hope that bash blocks `CHLD` there. It doesn't, and crashes rose.
+- Leaving a trap that does nothing. No crash, but `wait` then printed a warning 28 times in 1,200, which `2>&1` makes output.
+- A child process in place of `URG`. Bash 4.4 lost stages' statuses to it, and `wait -n` lost quick jobs. `URG` in the midst of a pipeline broke that up, so it is not sent there.
+
+The tests are `aSubshellThatCrashesAsItsTrapIsRemovedFailsTheAttempt`, `aFailedStageBeforePipestatusInACommandThatWaitsFailsTheAttempt` and cases with `USR1` in `StreamJobTest`. Each command costs one more process.
+
+**A `$(...)` in a comparison** counted as tested, though only its output is. It now gets the check of any other substitution.
+
+**Still open:**
+
+- The places without a check that `docs/jobs.md` lists. Two ways were thought through but not built. Text added to an `eval` would join an open here-document or a last backslash.
+  A watcher outside the shell needs `ptrace`, and can't tell a stage from a command whose status is tested.
+- A last stage in a function whose status is tested only on some calls. A check after each untested call would do for a function that ends with the pipeline; it was not built, for lack of time.
+- `wait -n` and `wait %1` miss a job that has ended, as they did with the traps alone: a trap's run makes bash forget such jobs. No fix was tried, since all watching rests on the `DEBUG` trap.

@@ -208,7 +208,9 @@ class StreamJobTest {
         "retry() { \"$@\" || echo again; }; f() { seq 3 | (exit $1); }; retry f 3; f 0",
         "show() { echo $?; }; f() { seq 3 | (exit 3); show; }; f || exit 1",
         "echo 'show() { echo ${PIPESTATUS[@]}; }' >lib; . ./lib; f() { : | :; show; }; f || exit 1",
-        "[ -z \"$(seq 3 | false)\" ] && echo empty; x=$(seq 3 | false) || echo $?",
+        "[ -z \"$(seq 3 | grep x)\" ] && echo empty; x=$(seq 3 | false) || echo $?",
+        "sleep 1000 & if [ $(jobs -r | wc -l) = 1 ] && (($(jobs -p | wc -l))); then echo one; fi; kill $!",
+        "[[ $(seq 2 | tac) =~ ^$(echo 2 | cat) && -z `: | grep x` ]] && echo $BASH_REMATCH",
         "seq 3 | (exit 3) & wait $! || echo $?",
         "IFS=$'\\n\\t'; for i in 1; do if seq 3 | grep -q x; then :; else echo no; fi; done | cat",
         "f() { local IFS=; seq 3 | grep x; echo on; }; f || exit 1",
@@ -299,6 +301,9 @@ class StreamJobTest {
         "for i in 1; do false | cat; done\\\n| cat; : & wait",
         "coproc :; for i in 1; do false | cat; done | cat; wait",
         "(trap 'false | cat' EXIT; :); : & wait",
+        "[ -z \"$(seq 3 | false)\" ] && echo empty",
+        "if [[ $(seq 3 | false) ]]; then echo some; fi",
+        "until (($(seq 3 | false) + 1)); do :; done",
         "set -eo pipefail; seq 999999 | head -1; echo next"
       })
   void aFailedStageFailsTheAttemptWhereverItStands(String mapper) {
@@ -355,6 +360,13 @@ class StreamJobTest {
   void aFailedLastStageOfAFunctionThatIsTestedElsewhereFailsTheAttempt() {
     String mapper = "f() { seq 3 | false; }; main() { f || echo; f; :; }; main || exit 1";
     assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");
+  }
+
+  @Test
+  @KnownBug("a trap's run makes bash forget the jobs that have ended")
+  void waitFindsAJobThatHasEnded() throws IOException {
+    String mapper = "(exit 3) & while kill -0 $! 2>/dev/null; do :; done; wait -n; echo $?";
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("3\n");
   }
 
   @Test

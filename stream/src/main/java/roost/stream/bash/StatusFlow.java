@@ -20,7 +20,6 @@ import roost.stream.bash.Syntax.Statement;
  */
 final class StatusFlow {
   private static final Pattern PLAIN_NAME = Pattern.compile("[^$`'\"\\\\]*");
-  private static final Pattern COMPARISON = Pattern.compile("(?s)(\\[|test\\s|\\(\\().*");
   private static final Pattern FAILING_EXIT = Pattern.compile("exit( +([1-9]\\d?|\\$\\?))?");
   private static final Set<String> RUN_OTHER_TEXT = Set.of("eval", "source", ".");
   private static final Set<String> CALL_NO_ARGUMENT = Set.of("echo", "printf", "export");
@@ -288,10 +287,8 @@ final class StatusFlow {
       calls.add(new Call(command, place.traits()));
     }
     Traits traits = place.traits();
-    // A substitution's status is thrown away, but for an assignment. A comparison tests its output.
-    boolean usesSubstitution =
-        (command.kind() == Kind.SIMPLE && command.words().isEmpty())
-            || COMPARISON.matcher(command.text()).matches();
+    // A substitution's status is thrown away, but for an assignment.
+    boolean usesSubstitution = command.kind() == Kind.SIMPLE && command.words().isEmpty();
     Place thrownAway = place.with(traits.testedAs(NONE)).in(Ending.TRAPPED_LATE);
     Traits nextRound =
         (trait, followed) -> traits.has(trait, followed) || readsStatus(command, new HashSet<>());
