@@ -1,6 +1,6 @@
 # A shuffle still piled on a worker that came late
 
-**Found by** an independent model tester (`jobs11`), in [an earlier fix](restart-fails-large-shuffle.md). **Partly open.**
+**Found by** an independent model tester (`jobs11`), in [an earlier fix](restart-fails-large-shuffle.md). **Open** for uneven shuffles that nearly fill the disks.
 
 **How it showed.** A shuffle needed 330 MB on each of four 400 MB workers. It failed for space, with disks half empty, if one was away when the job was submitted, during a change of leader, or while most maps ran.
 
@@ -9,11 +9,21 @@
 **A first attempt** mended those two, and the tester's script still failed. One home had taken all partitions before the worker returned, and so got none in the only deal. The disks' reserves also counted as room.
 The second attempt failed as the worker returned, probably because one more refusal of a map was added to those from before.
 
-**Fix.** Any worker that joins the job allows three deals, by the room beside logs and reserves. The second and third happen only if that room would hold what has been shuffled. The job's time starts again at a join. A job that no worker joins is treated as before.
+A third allowed three deals of all partitions after a join. Uneven partitions still failed, and so did jobs that no worker joined, since a full home otherwise handed on all that it had.
 
-**Open.** A deal takes all partitions for equal, and knows nothing of the logs of maps yet to run. After the last, a full home again hands on all its partitions.
-The cure would be to move only the excess, but a home frees a run only once all its partitions are elsewhere. The tester's case with a cut of 30 s (`--cut`) was not traced or rerun.
+**Fix.** `Overflow` replaces the deals. A full home shares its unfinished partitions with workers that have room, by their free space and what they have yet to pull. A home frees a run only once all its partitions are elsewhere, so those that it keeps leave for a moment too.
+A refused map was also taken to have outgrown its whole worker, and so stayed away from an equal one with room. The job's shuffle there no longer counts as room that it had.
 
-**Tests.** `JoiningWorkerTest`. Its `thePartitionsAreUneven` is a known bug.
+In `JoiningWorkerTest`'s model, with 30 random sets of sizes each, this many jobs fitted before and after:
 
-**Cost.** After a join, a job that fills a home may pull its shuffle three more times, so one that can't fit may fail later.
+| Share of the disks | A fifth of the partitions eight times as large | The same, and the fourth worker came late |
+|---|---|---|
+| 75% | 15, 30 | 26, 30 |
+| 87% | 2, 28 | 15, 29 |
+| 93% | 0, 18 | 2, 18 |
+
+**Open.** All partitions are taken for equal. Homes would have to report their sizes, and even those are not final while maps run.
+
+**Tests.** `JoiningWorkerTest`, whose `unevenPartitionsLeaveAlmostNoRoom` is a known bug; `RoomierWorkerTest.aMapLeavesHoldersThatTheJobsShuffleHasFilledForAnEqualWorkerWithRoom`.
+
+**Cost.** A full home may pull its partitions four more times, so a job that just can't fit fails later: in the model after up to 150 s, where it took 40.

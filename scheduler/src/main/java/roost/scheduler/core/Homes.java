@@ -1,13 +1,10 @@
 package roost.scheduler.core;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +15,6 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.PartitionHome;
 import roost.wire.proto.PartitionsReady;
@@ -99,7 +95,7 @@ final class Homes {
     partitionsOn(worker).forEach(partition -> move(partition, null));
   }
 
-  private void move(int partition, @Nullable Worker to) {
+  void move(int partition, @Nullable Worker to) {
     byHome.computeIfPresent(
         homes[partition], (_, held) -> held.remove(partition) && held.isEmpty() ? null : held);
     readyDigests.remove(partition);
@@ -130,37 +126,6 @@ final class Homes {
     if (partitions.contains(notices)) {
       move(notices, turns.getLast());
     }
-  }
-
-  /**
-   * Spreads these homes' partitions by shares, and returns them. None stays where it is, since a
-   * home frees its runs only once all their partitions are elsewhere.
-   */
-  List<Integer> dealAgain(List<Worker> from, Map<Worker, Double> shares, IntPredicate needed) {
-    Map<Worker, Deque<Integer>> hands = new LinkedHashMap<>();
-    for (Worker home : from) {
-      List<Integer> moving =
-          partitionsOn(home).stream().filter(each -> each < notices && needed.test(each)).toList();
-      moving.forEach(partition -> move(partition, null));
-      hands.put(home, new ArrayDeque<>(moving));
-    }
-    // Among equals an old home goes first, as it can't take every partition.
-    Comparator<Worker> order =
-        Comparator.<Worker>comparingDouble(
-                each -> (count(each) + 1) / shares.getOrDefault(each, 1.0))
-            .thenComparing(each -> !hands.containsKey(each));
-    List<Integer> dealt = new ArrayList<>();
-    while (hands.values().stream().anyMatch(hand -> !hand.isEmpty())) {
-      hands.forEach(
-          (home, hand) -> {
-            if (!hand.isEmpty()) {
-              Stream<Worker> others = shares.keySet().stream().filter(each -> !each.equals(home));
-              dealt.add(hand.remove());
-              move(dealt.getLast(), others.min(order).orElse(home));
-            }
-          });
-    }
-    return dealt;
   }
 
   /** Gives a few partitions of the fullest homes to workers with far less than their share. */
@@ -195,7 +160,8 @@ final class Homes {
     return turns;
   }
 
-  private int count(Worker worker) {
+  /** Without the notices. */
+  int count(Worker worker) {
     SortedSet<Integer> held = byHome.get(worker);
     return held == null ? 0 : held.size() - (held.contains(notices) ? 1 : 0);
   }

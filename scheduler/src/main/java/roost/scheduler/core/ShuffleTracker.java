@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -35,9 +34,6 @@ final class ShuffleTracker {
   /** Every home makes new plans from each change, so small ones are gathered. */
   private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** One may not do: no partition can stay at its home, and later maps' logs take room too. */
-  private static final int DEALS_FOR_A_JOIN = 3;
-
   final MapSources sources;
   final Briefings briefings;
   final KeptSurvey kept;
@@ -51,17 +47,14 @@ final class ShuffleTracker {
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
   private final Set<Long> damaged = new HashSet<>();
 
-  /** Workers that have taken part in a deal of the partitions since they last joined the job. */
-  private final Set<Worker> dealtIn = new HashSet<>();
-
   private JobRecord record;
   private Overlaps overlaps = Overlaps.NONE;
   private Homes homes;
+  private Overflow overflow;
   private boolean collecting;
   private boolean started;
   private boolean setupChanged;
   private long outputsSentAt;
-  private int dealsLeft;
 
   ShuffleTracker(
       Context context, Roster roster, Crew crew, TaskTable tasks, JobRecord record, Plan plan) {
@@ -75,6 +68,7 @@ final class ShuffleTracker {
     kept = new KeptSurvey(context, roster, crew, record, plan);
     fullWorkers = new FullWorkers(context);
     homes = new Homes(record.getId(), crew, 0, 0);
+    overflow = new Overflow(context, roster, sources, tasks.maps, homes, false);
     setRecord(record);
   }
 
@@ -91,6 +85,7 @@ final class ShuffleTracker {
       overlaps = Overlaps.of(layout, reduces());
       if (homes.notices() == 0) {
         homes = new Homes(record.getId(), crew, layout.notices(), layout.partitions());
+        overflow = new Overflow(context, roster, sources, tasks.maps, homes, layout.isKept());
         kept.setChosen(record.getBoundaries().getKept().getId());
       }
     }
@@ -111,7 +106,6 @@ final class ShuffleTracker {
     if (!collecting) {
       collecting = true;
       boolean begunEarlier = !homes.isEmpty();
-      dealtIn.addAll(begunEarlier ? homes.workers() : crew.inService());
       kept.bestHomes().forEach(homes::keep);
       kept.sources().forEach(this::addMapper);
       Set<Integer> homeless = Set.copyOf(homes.homeless(_ -> true));
@@ -286,63 +280,59 @@ final class ShuffleTracker {
     sources.mapsOn(worker).forEach(sources::orphan);
     setupChanged |= mappers.remove(worker);
     kept.forget(worker);
-    dealtIn.remove(worker);
     evict(worker);
   }
 
-  /**
-   * Deals the partitions out again if the job has filled this home after a worker joined. Each full
-   * home would otherwise pass all that it has to that one.
-   */
-  boolean spreadAgain(Worker fullHome, Set<Worker> full) {
-    List<Worker> workers = crew.inService();
-    boolean joined = !dealtIn.containsAll(workers);
-    if ((!joined && dealsLeft == 0) || !fullWorkers.isOwnDoing(fullHome)) {
-      return false;
-    }
-    Map<Worker, Double> shares = roomForPartitions(workers, fullHome, full);
-    if (!joined && shares.values().stream().mapToDouble(each -> each).sum() < sources.logBytes()) {
-      return false;
-    }
-    dealsLeft = (joined ? DEALS_FOR_A_JOIN : dealsLeft) - 1;
-    dealtIn.addAll(workers);
-    refill(homes.dealAgain(awaitedHomes(), shares, this::isNeeded));
-    setupChanged = true;
+  /** Earlier moves say nothing of where there is room now. */
+  void workerCame() {
+    overflow.workerCame();
     fullWorkers.forgetMoves();
+  }
+
+  long bytesOn(Worker worker) {
+    return overflow.bytesOn(worker);
+  }
+
+  /**
+   * If the job itself has filled this home, moves some of its partitions to workers with room.
+   * False if that can't help, now or in a moment.
+   */
+  boolean shareOut(Worker home, Set<Worker> full) {
+    List<Integer> awaited = awaitedOn(home).stream().filter(p -> p < homes.notices()).toList();
+    Overflow.Full state = new Overflow.Full(home, fullWorkers.heldOn(home), awaited);
+    if (!collecting || !fullWorkers.isOwnDoing(home) || !overflow.mayShare(state)) {
+      return false;
+    }
+    List<Worker> others = inServiceBut(full);
+    Map<Worker, List<Integer>> taken =
+        overflow.share(state, others, each -> !awaitedOn(each).isEmpty());
+    if (taken.isEmpty()) {
+      return overflow.isSettling(others);
+    }
+    taken.forEach(this::moveNow);
+    // A home frees its runs only once all their partitions are elsewhere, so the rest leave too,
+    // for a moment.
+    List<Integer> staying = awaited.stream().filter(p -> home.equals(homes.of(p))).toList();
+    moveNow(taken.keySet().iterator().next(), staying);
+    moveNow(home, staying);
+    refill(awaited);
     return true;
   }
 
-  /** About how many bytes each worker could take once it has given up its present partitions. */
-  private Map<Worker, Double> roomForPartitions(
-      List<Worker> workers, Worker fullHome, Set<Worker> full) {
-    double bytesEach =
-        Math.max(
-            (double) sources.logBytes() / homes.notices(),
-            (double) heldBesideLogs(fullHome) / homes.partitionsOn(fullHome).size());
-    long reserve = roster.room().bytesOn(fullHome);
-    Map<Worker, Double> shares = new LinkedHashMap<>();
-    for (Worker worker : workers) {
-      double runs = homes.partitionsOn(worker).size() * bytesEach;
-      double freed = full.contains(worker) ? Math.min(runs, (double) heldBesideLogs(worker)) : runs;
-      long free = Math.max(0, roster.room().bytesOn(worker) - reserve);
-      // One that has restarted may still be deleting its old files.
-      long least =
-          dealtIn.contains(worker) ? 0 : fullWorkers.heldOn(fullHome) - sources.logBytesOn(worker);
-      shares.put(worker, Math.max(freed + free, (double) Math.max(1, least)));
-    }
-    return shares;
+  private void moveNow(Worker to, List<Integer> partitions) {
+    partitions.forEach(partition -> homes.move(partition, to));
+    setupChanged = true;
+    announceSetup();
   }
 
-  /** The logs stay where their maps ran, so only the rest is room for partitions. */
-  private long heldBesideLogs(Worker fullHome) {
-    return Math.max(0, fullWorkers.heldOn(fullHome) - sources.logBytesOn(fullHome));
+  private List<Worker> inServiceBut(Set<Worker> full) {
+    return crew.inService().stream().filter(each -> !full.contains(each)).toList();
   }
 
   /** Moves a full home's partitions to workers that may have room. False if there are none. */
   boolean moveOffFull(Worker home, Set<Worker> full) {
     List<Integer> partitions = homes.partitionsOn(home).stream().filter(this::isNeeded).toList();
-    List<Worker> others = crew.inService().stream().filter(each -> !full.contains(each)).toList();
-    List<Worker> takers = fullWorkers.leave(home, partitions, others, roster.room());
+    List<Worker> takers = fullWorkers.leave(home, partitions, inServiceBut(full), roster.room());
     if (takers.isEmpty()) {
       return false;
     }

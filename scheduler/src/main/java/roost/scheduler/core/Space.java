@@ -158,7 +158,7 @@ final class Space {
       if (written != null) {
         long had =
             hasOutgrown(task, worker)
-                ? Math.max(mostRoom.bytesOn(worker), room.bytesOn(worker))
+                ? Math.max(mostRoom.bytesOn(worker) - shuffle.bytesOn(worker), room.bytesOn(worker))
                 : 0;
         most = Math.max(most, Math.max(written, had / parts.applyAsInt(worker)));
       }
@@ -175,8 +175,8 @@ final class Space {
     if (now - since < MOMENT_NANOS || shuffle.awaitedOn(home).isEmpty()) {
       return;
     }
-    if (shuffle.spreadAgain(home, fullHomes.keySet())) {
-      fullHomes.clear();
+    if (shuffle.shareOut(home, fullHomes.keySet())) {
+      fullHomes.remove(home);
       startAgain();
     } else if (!shuffle.moveOffFull(home, fullHomes.keySet())) {
       stuck(now, home.name() + " has no room for the job's shuffle");
@@ -219,6 +219,7 @@ final class Space {
   /** Call it each second. Refusals until a worker is back say nothing of the room that it has. */
   void noteWhoIsThere() {
     if (comebacks.bringRoom()) {
+      shuffle.workerCame();
       startAgain();
     }
     workerIsAway = isStuck() && comebacks.awaitsWorker();

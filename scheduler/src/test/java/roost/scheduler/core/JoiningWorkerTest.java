@@ -17,9 +17,11 @@ import org.junit.jupiter.api.Test;
 import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
 import roost.testing.KnownBug;
+import roost.wire.Amendments;
 import roost.wire.proto.HomePartitions;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.ShuffleOutOfSpace;
 import roost.wire.proto.Usage;
 import roost.wire.proto.WorkerEvent;
@@ -118,12 +120,53 @@ class JoiningWorkerTest {
   }
 
   @Test
-  @KnownBug("a deal takes all partitions for equal, and a full home can only hand on all of them")
   void thePartitionsAreUneven() {
     IntStream.range(0, PARTITIONS).forEach(each -> weights[each] = each % 4 == 0 ? 5 : 1);
     script.submit(job);
 
     fillThreeAndAddTheFourth(LOG_BYTES);
+
+    assertAllFourReduce();
+  }
+
+  @Test
+  void itWasThereAllAlongButRanNoMap() {
+    script.attach(hello(LATE));
+    script.submit(job);
+
+    finishMaps(LOG_BYTES);
+    fillDisks(60, false);
+
+    assertAllFourReduce();
+  }
+
+  @Test
+  void aHomeThatKeepsSomePartitionsFirstLosesAllSoThatItFreesItsRuns() {
+    script.submit(job);
+
+    fillThreeAndAddTheFourth(LOG_BYTES);
+
+    List<Boolean> wasHome =
+        script.ordersTo("a1").stream()
+            .map(new Amendments()::expand)
+            .filter(SchedulerOrder::hasSetup)
+            .map(
+                order ->
+                    order.getSetup().getHomesList().stream()
+                        .filter(home -> home.getWorker().getName().equals("a1"))
+                        .anyMatch(home -> home.getPartitions(0) < PARTITIONS))
+            .toList();
+    assertThat(wasHome).containsSequence(true, false, true).endsWith(true);
+  }
+
+  @Test
+  @KnownBug("a partition's size is not known until it is whole")
+  void unevenPartitionsLeaveAlmostNoRoom() {
+    IntStream.range(0, PARTITIONS).forEach(each -> weights[each] = each >= 18 ? 5 : 1);
+    script.submit(job);
+
+    fillThreeAndAddTheFourth(DISK_BYTES * 65 / 100);
+    fillDisks(120, false);
 
     assertAllFourReduce();
   }

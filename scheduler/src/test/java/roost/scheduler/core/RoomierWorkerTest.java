@@ -6,6 +6,7 @@ import static roost.scheduler.core.Script.DISK_BYTES;
 import static roost.wire.proto.Phase.MAP;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
+import roost.wire.proto.Usage;
 
 /** Where a task goes once it has been refused for space. */
 class RoomierWorkerTest extends SpaceScenario {
@@ -56,6 +58,27 @@ class RoomierWorkerTest extends SpaceScenario {
     script.pass(Duration.ofSeconds(1));
     assertThat(trash == Trash.NOTHING ? script.proposed.size() : script.roomWantedFor.size())
         .isPositive();
+  }
+
+  @Test
+  void aMapLeavesHoldersThatTheJobsShuffleHasFilledForAnEqualWorkerWithRoom() {
+    script.attach(Script.hello("b2"));
+    script.submit(spec().setMaps(4).setReduces(4));
+    Map<String, Long> free =
+        new HashMap<>(
+            Map.of("a1", DISK_BYTES, "a2", DISK_BYTES, "b1", DISK_BYTES, "b2", DISK_BYTES));
+    script.on(new Event.Measured(Room.of(free, Duration.ZERO, Trash.NOTHING)));
+    script.pass(Duration.ofSeconds(3));
+    script.usage = Usage.newBuilder().setShuffleBytes(DISK_BYTES * 4 / 7).build();
+    script.running(MAP).forEach(script::finish);
+    free.replaceAll((worker, _) -> worker.equals("b2") ? DISK_BYTES * 4 / 7 : 0);
+    script.on(new Event.Measured(Room.of(free, Duration.ZERO, Trash.NOTHING)));
+
+    int last = script.only(MAP).id().getTask();
+    eachSecond(30, () -> failOnHolders(last, 1 << 20));
+
+    assertThat(script.proposed).isEmpty();
+    assertThat(script.only(MAP).worker()).isEqualTo("b2");
   }
 
   @Test
