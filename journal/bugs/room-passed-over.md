@@ -7,7 +7,6 @@
 | A job failed for space beside a roomy worker that had once refused another of its tasks | `Space` kept one set of outgrown workers for the job | It keeps one for each task, and forgets them when the job's time starts again | `RoomierWorkerTest.aRoomyWorkerThatOnceRefusedOneTaskStillGetsAnother` |
 | Map output went to a full disk beside one with 800 MiB to spare | Once no disk had 1 GiB above its reserve, `Disks.choose` took all in turn | Those with at least half the room of the roomiest take turns | `DisksTest` |
 
-**Left.** `Roster.overDisks` counts the workers of one host as having the same disks. If each has its own, a job's share is overstated, and a small job may fail where it would have waited.
-To tell the two apart, workers would have to name their file systems to the scheduler and in their reports of room. `SpaceTest` marks it as a known bug.
+That left [workers on one host](own-disks-counted-as-shared.md).
 
 **Cost.** Each task of a job that can't fit may try a roomier worker once.

@@ -131,9 +131,7 @@ public final class WorkerNode implements AutoCloseable {
             server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
-    identity.setDisks(folder.disks().size());
-    identity.setDiskBytes(
-        folder.disks().stream().mapToLong(disk -> disk.toFile().getTotalSpace()).sum());
+    identity.mergeFrom(DiskFacts.of(folder.disks()));
     TaskAgent agent =
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),

@@ -174,9 +174,10 @@ final class Roster {
 
   /** Sums a figure over the live workers' disks. Workers on one host may share theirs. */
   long overDisks(ToLongFunction<Worker> bytes) {
-    Map<String, Long> byHost = new HashMap<>();
-    live().forEach(worker -> byHost.merge(worker.host(), bytes.applyAsLong(worker), Math::max));
-    return byHost.values().stream().mapToLong(Long::longValue).sum();
+    Map<Worker.Volumes, Long> byVolumes = new HashMap<>();
+    live()
+        .forEach(worker -> byVolumes.merge(worker.volumes(), bytes.applyAsLong(worker), Math::max));
+    return byVolumes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   void setDraining(Set<String> names) {

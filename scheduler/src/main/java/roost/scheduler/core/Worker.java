@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Attach;
@@ -17,6 +18,9 @@ final class Worker {
   private static final long NO_SESSION = -1;
   private static final int EXPRESS_ROOM = 2;
 
+  /** Equal for workers that share their disks, as those of a local cluster do. */
+  record Volumes(String host, Set<Long> devices) {}
+
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   private final SequencedSet<Attempt> queued = new LinkedHashSet<>();
   private final Map<Lane, Integer> countByLane = new EnumMap<>(Lane.class);
@@ -24,6 +28,7 @@ final class Worker {
   private int slots;
   private long session = NO_SESSION;
   private long load;
+  private Set<Long> devices = Set.of();
 
   /** When it is given up, unless it is heard from first. */
   long deadline;
@@ -46,6 +51,7 @@ final class Worker {
     incarnation = attach.getIncarnation();
     diskBytes = attach.getDiskBytes();
     disks = Math.max(1, attach.getDisks());
+    devices = Set.copyOf(attach.getDevicesList());
     live = true;
   }
 
@@ -73,8 +79,9 @@ final class Worker {
     return info.getRack();
   }
 
-  String host() {
-    return info.getAddress().substring(0, info.getAddress().lastIndexOf(':') + 1);
+  Volumes volumes() {
+    return new Volumes(
+        info.getAddress().substring(0, info.getAddress().lastIndexOf(':') + 1), devices);
   }
 
   int slots() {

@@ -9,6 +9,8 @@ import static roost.wire.proto.Phase.MAP;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Room.Trash;
 import roost.scheduler.core.Script.Run;
@@ -59,12 +61,12 @@ class SpaceTest extends SpaceScenario {
     assertThat(proposedEnd()).isEqualTo(JobState.FAILED);
   }
 
-  @Test
-  @KnownBug("workers on one host count as having the same disks")
-  void aSmallJobWaitsOnWorkersOfOneHostThatHaveDisksOfTheirOwn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSmallJobWaitsOnWorkersOfOneHostIfTheyHaveDisksOfTheirOwn(boolean own) {
     int port = 7100;
     for (String name : List.of("a1", "a2", "b1")) {
-      var hello = Script.hello(name);
+      var hello = Script.hello(name).addDevices(own ? port : 1);
       hello.getWorkerBuilder().setAddress("host:" + port++);
       script.attach(hello);
     }
@@ -72,7 +74,7 @@ class SpaceTest extends SpaceScenario {
 
     eachSecond(120, () -> failMaps(DISK_BYTES / 400));
 
-    assertThat(script.proposed).isEmpty();
+    assertThat(script.proposed).hasSize(own ? 0 : 1);
   }
 
   @Test
