@@ -153,6 +153,10 @@ public final class JobShuffle implements AutoCloseable {
     Parts known = parts;
     if (known != null) {
       known.home.name(outputs);
+      // While a map runs again, an output that is not named may yet be.
+      if (!outputs.getSourcesList().contains(-1)) {
+        known.source.dropAllBut(Set.copyOf(outputs.getOutputsList()));
+      }
     }
   }
 

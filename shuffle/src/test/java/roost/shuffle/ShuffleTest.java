@@ -207,6 +207,23 @@ class ShuffleTest {
   }
 
   @Test
+  void theLogsOfMapsThatRanAgainElsewhereLeaveTheDisk() throws Exception {
+    start(SMALL);
+    for (int map = 0; map < MAPS; map++) {
+      job.map(map, cluster.worker(1), pairs(map));
+    }
+    for (int map = 0; map < MAPS; map++) {
+      job.map(map, cluster.worker(2), pairs(map));
+    }
+    List<Path> before = List.copyOf(cluster.worker(1).files());
+
+    job.name();
+
+    assertWhole();
+    TestCluster.await(() -> before.stream().filter(Files::notExists).count() >= MAPS);
+  }
+
+  @Test
   void aRerunWithOtherBytesReplacesTheFirstInEveryPartition() throws Exception {
     start(SMALL);
     mapAll();

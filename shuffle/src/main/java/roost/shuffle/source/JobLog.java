@@ -81,6 +81,10 @@ public final class JobLog {
     follower.patience =
         PATIENCE_NANOS + PATIENT_GAPS * Math.min(now - follower.lastPull, 4 * PATIENCE_NANOS);
     follower.pulling = true;
+    if (pull.getCursor().getLog() != id) {
+      // Lots that began with its other partitions are gone, and will never ask again.
+      pull.getPartitionsList().stream().skip(1).forEach(this::stopWaitingFor);
+    }
     follower.next = pull.getCursor().getLog() == id ? pull.getCursor().getNext() : 0;
     return follower.next;
   }
@@ -100,7 +104,11 @@ public final class JobLog {
 
   /** A home that asks for outputs by name follows the log no longer. */
   synchronized void unfollow(Pull pull) {
-    Follower follower = followers.get(pull.getPartitions(0));
+    stopWaitingFor(pull.getPartitions(0));
+  }
+
+  private void stopWaitingFor(int firstPartition) {
+    Follower follower = followers.get(firstPartition);
     if (follower != null) {
       follower.keepsUp = false;
     }

@@ -137,6 +137,17 @@ public final class JobSource implements AutoCloseable {
     }
   }
 
+  /** Frees the finished outputs that lost to others, as all do of a worker that was cut off. */
+  public synchronized void dropAllBut(Set<Long> counting) {
+    List<Output> lost =
+        own.stream().filter(each -> each.end() != null && !counting.contains(each.id())).toList();
+    for (Output output : lost) {
+      own.remove(output);
+      cellsByOutput.remove(output.id());
+    }
+    outputs.dropAll(lost);
+  }
+
   private synchronized void check(Output output) throws RoostException {
     if (closed || output.dropped()) {
       throw new RoostException(

@@ -44,6 +44,20 @@ class JobLogTest {
   }
 
   @Test
+  void aHomeWhosePartitionsHaveJoinedAnothersHoldsNoMapBack() {
+    pull(1, 0, true);
+    now += 20 * SECOND;
+    pull(1, 0, true);
+
+    Pull both = Pull.newBuilder().addPartitions(0).addPartitions(1).build();
+    log.beginPull(both);
+    log.served(both, 1, true);
+    log.endPull(both);
+
+    assertThat(log.awaited(batch)).isFalse();
+  }
+
+  @Test
   void aHomeThatIsCatchingUpFromTheDiskHoldsNoMapBack() {
     pull(0, 1, true);
     pull(1, 0, false);
