@@ -7,6 +7,9 @@ The worker's fetch still showed life, so the client went on waiting for it.
 
 **Fix.** Once every holder has answered that it has no good frame, an overdue fetch is dropped, and its worker is passed over in the next round.
 
-**Test.** `ReadTest.doesNotWaitForItOnceEveryHolderLacksTheBytes`.
+**The first fix missed** holders that had deleted the block's file, which answer differently from those that have a hole in it. An independent model tester (`core13`) showed that with a purged file.
+A live file whose whole group had moved waited in the same way, before the client asked where the group was.
+
+**Tests.** `ReadTest.doesNotWaitForItOnceEveryHolderLacksTheBytes`, `doesNotWaitForItOnceEveryHolderHasDeletedTheBlock` and `doesNotWaitForItOnceTheGroupHasMoved`.
 
 **Cost.** A read fails where only a very slow cache still had the bytes.

@@ -91,6 +91,9 @@ final class FakeWorker implements AutoCloseable {
         StoreMethods.READ,
         (request, exchange) -> {
           reads.add(request);
+          if (!Files.exists(folder.block(request.getBlock()))) {
+            throw new RoostException(ErrorCode.NOT_FOUND, "It has no copy");
+          }
           send(request, this, ReadChunk.newBuilder(), exchange);
         });
     server.stream(

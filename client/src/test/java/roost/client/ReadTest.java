@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -178,6 +179,31 @@ class ReadTest extends ClusterTestBase {
     }
     worker(5).cutOff = true;
     assertFails(ErrorCode.UNAVAILABLE, "good copy", () -> read(cluster.client("w5"), "/f"));
+  }
+
+  @Test
+  @Timeout(30)
+  void doesNotWaitForItOnceEveryHolderHasDeletedTheBlock() throws IOException {
+    write(client, "/f", bytes(1000));
+    for (FakeWorker holder : cluster.members(1)) {
+      Files.delete(holder.folder.block(BLOCK));
+    }
+    worker(5).cutOff = true;
+    assertFails(ErrorCode.UNAVAILABLE, "no copy", () -> read(cluster.client("w5"), "/f"));
+  }
+
+  @Test
+  @Timeout(30)
+  void doesNotWaitForItOnceTheGroupHasMoved() throws IOException {
+    write(client, "/f", bytes(100));
+    var stale = cluster.location(1).toBuilder().clearHolders().addHolders(worker(4).info).build();
+    worker(5).cutOff = true;
+    byte[] got = new byte[100];
+    cluster
+        .client("w5")
+        .reader(cluster.meta.data("/f"), List.of(stale), meter, false)
+        .read(0, got, 0, 100);
+    assertThat(got).isEqualTo(bytes(100));
   }
 
   @Test

@@ -175,7 +175,9 @@ final class HedgedRead {
         && (e.code() == ErrorCode.UNREACHABLE || e.code() == ErrorCode.CONNECTION_LOST)) {
       suspects.add(worker);
     }
-    allLackIt &= failed.cause() instanceof RoostException e && e.code() == ErrorCode.CORRUPT;
+    allLackIt &=
+        failed.cause() instanceof RoostException e
+            && (e.code() == ErrorCode.CORRUPT || e.code() == ErrorCode.NOT_FOUND);
     if (!askAnother() && allLackIt) {
       dropOverdueFetch();
     }
