@@ -254,3 +254,4 @@ A model that did not write the changes read those from `e35eb148` to `63b80d99`,
 | `TrashKeeperTest`, in `e235f28f` | One case was added |
 | `SpaceTest`, `MetaNodeTest`, `SkippedFilesTest`, `RunnerPoolTest`, `FileCommandsTest`, `ChangingAClusterTest`, `LostChangesTest` and the fakes | Shared helpers, new names and added cases. As strict: no limit or seed changed, and the shared `await` keeps its three minutes |
 | `StreamJobTest`, a `$(...)` in a tested `[ ]` | `[ -z "$(seq 3 \| false)" ]` was expected to succeed, which was the known issue. It must now fail, and the sound case has `grep x` |
+| `TrashKeeperTest.orIfARepairFitsNowhere`, an expected failure | Replaced by `RoomForRepairTest`. It asked for a shortage, which would purge blindly. The new cases name the removals that must go, and demand that the repair then ends |

@@ -28,6 +28,7 @@ import roost.meta.liveness.Roster.Status;
 import roost.meta.liveness.StopCheck;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Moves;
+import roost.meta.repair.RoomNeed;
 import roost.meta.stored.GroupRecord;
 import roost.scheduler.core.Room;
 import roost.wire.Frames;
@@ -217,8 +218,24 @@ public final class Controller {
 
   public Shortage shortage() {
     readClock();
-    Duration timeToFree = leases.timeToSettle().plus(settings.deleteDelay).plus(TIME_TO_RECONCILE);
-    return Shortage.of(topology, roster, placement.obstacle().isPresent(), timeToFree);
+    return Shortage.of(topology, roster, placement.obstacle().isPresent(), timeToFree());
+  }
+
+  private Duration timeToFree() {
+    return leases.timeToSettle().plus(settings.deleteDelay).plus(TIME_TO_RECONCILE);
+  }
+
+  /**
+   * What would let a repair start that has fitted nowhere, though all garbage has had time to go.
+   */
+  public List<RoomNeed> roomNeeds() {
+    readClock();
+    return moves.roomNeeds(timeToFree());
+  }
+
+  /** Something may bring room, so {@link #roomNeeds} waits afresh. */
+  public void expectRoom() {
+    moves.expectRoom();
   }
 
   /** The same while a job that holds so much is stuck for lack of space. */

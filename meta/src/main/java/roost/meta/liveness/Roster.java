@@ -376,14 +376,22 @@ public final class Roster {
     return contact(worker).capacityBytes;
   }
 
-  /** A group's live bytes, by its holders' reports. They lag behind open blocks. */
+  /**
+   * A group's live bytes, by its holders' reports. They lag behind open blocks. A holder that isn't
+   * working misses purges, so its report counts only if there is no other.
+   */
   public long bytes(GroupRecord group) {
-    long bytes = 0;
+    long current = -1;
+    long any = 0;
     for (String holder : group.getHoldersList()) {
-      GroupCopy copy = contact(holder).complete.get(group.getId());
-      bytes = Math.max(bytes, copy == null ? 0 : copy.getBytes());
+      Contact contact = contact(holder);
+      GroupCopy copy = contact.complete.get(group.getId());
+      if (copy != null) {
+        any = Math.max(any, copy.getBytes());
+        current = isWorking(contact) ? Math.max(current, copy.getBytes()) : current;
+      }
     }
-    return bytes;
+    return current < 0 ? any : current;
   }
 
   /** Whether all the group's bytes can be read from a holder now, outside its damaged blocks. */
