@@ -7,7 +7,7 @@
 
 **Cause.** A drain counted only the groups that the log gives the worker.
 
-**Fix.** It also waits while a block that the worker last reported as kept is still scarce. A joiner reports those too, since the drain cancels its move before its next report.
+**Fix.** It also waits while a block that the worker last reported as kept is still scarce, and such a worker is not forgotten if it falls silent. A joiner reports those too, since the drain cancels its move before its next report.
 A worker reports before it has looked at its groups, so for five seconds after its first report any resumed group that lacks a copy holds its drain.
 
 **Rejected.** Holding every drain while any resumed group lacks a copy: one missing block would hold all of them for good.

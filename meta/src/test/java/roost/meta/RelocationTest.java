@@ -235,11 +235,35 @@ class RelocationTest {
     cluster.run(1);
     cluster.stop("r1w4");
     cluster.start("r1w2");
-    cluster.run(6);
+    cluster.run(2 * TestCluster.REPAIR_SECONDS);
     assertThat(isDrained(cluster, "r1w4")).as("it is silent, with the third").isFalse();
+    assertThat(cluster.log.state.topology().findWorker("r1w4")).as("nor forgotten").isNotNull();
 
     cluster.start("r1w3");
     assertThat(isDrained(cluster, "r1w4")).isTrue();
+  }
+
+  @Test
+  void aRepairNeedsNoRoomForWhatItsTargetKeeps() throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    List<Long> blocks = new ArrayList<>(List.of(cluster.log.block));
+    for (int i = 0; i < 9; i++) {
+      cluster.write(cluster.request("r1w1").setPreferGroup(group.getId()));
+      blocks.add(cluster.log.block);
+    }
+    cluster.start("r1w4");
+    TestCluster.Worker former = cluster.workers.get("r1w4");
+    former.freeBytes = 4L * TestCluster.BLOCK_BYTES;
+    former.strays.addAll(blocks.subList(0, 5));
+    cluster.stop("r1w3");
+    cluster.run(2 * TestCluster.REPAIR_SECONDS);
+    assertThat(cluster.steps).as("the other five don't fit").isEmpty();
+
+    former.strays.addAll(blocks.subList(5, 8));
+    cluster.run(5);
+
+    assertThat(cluster.isHealthy()).isTrue();
   }
 
   private static boolean isDrained(TestCluster cluster, String name) {

@@ -30,7 +30,9 @@ public final class Forgetting {
       int delays = worker.getDraining() ? 1 : DELAYS_FOR_THE_DEAD;
       if (roster.status(name) == Roster.Status.SILENT
           && roster.quietMillis(name) >= delays * repairDelay.toMillis()
-          && topology.groupsOf(name).isEmpty()) {
+          && topology.groupsOf(name).isEmpty()
+          // As if every group had been resumed. Its drain would end with it.
+          && !new Copies(topology, roster).mayKeepScarceBlock(name, Long.MAX_VALUE)) {
         upkeep.putForgetWorkers(name, incarnation).setKeepMounts(true);
       }
     }

@@ -249,13 +249,14 @@ public final class Repair {
         holders.stream().filter(name -> !name.equals(leaving)).map(topology::info).toList();
     List<WorkerInfo> sources =
         staying.stream().filter(worker -> roster.isWorking(worker.getName())).toList();
-    long needed = roster.bytes(group) + (urgent ? 0 : roster.repairReserveBytes());
+    long reserve = urgent ? 0 : roster.repairReserveBytes();
     Candidates roomy =
         targets.require(
             worker ->
                 !holders.contains(worker.getName())
                     && !worker.getName().equals(group.getJoining())
-                    && roster.freeBytes(worker.getName()) - load.writesOf(worker) >= needed);
+                    && roster.freeBytes(worker.getName()) - load.writesOf(worker)
+                        >= round.bytesToCopy(group, worker.getName()) + reserve);
     Candidates choice = roomy.onOtherMachinesThan(staying);
     if (choice.workers().isEmpty()) {
       // The machine of a holder that is down is better than none. That holder then leaves.

@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
+import roost.wire.Frames;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.WorkerInfo;
 
@@ -36,6 +38,7 @@ final class Round {
 
   private final FailedTargets failedTargets;
   private final Map<String, Integer> movesByTarget = new HashMap<>();
+  private final Map<String, Map<Integer, Long>> straysByGroup = new HashMap<>();
   private final Set<String> busyWithRepair = new HashSet<>();
   private final Set<Integer> stepped = new HashSet<>();
   private final Set<Integer> doubtful = new HashSet<>();
@@ -124,6 +127,24 @@ final class Round {
       rebalancing++;
     }
     movesByTarget.merge(joiner, 1, Integer::sum);
+  }
+
+  /**
+   * The group's bytes, less the share of its blocks that the worker keeps: it frees those only once
+   * the repair is over. If that share is too hopeful, the joiner stops before its disk is full.
+   */
+  long bytesToCopy(GroupRecord group, String target) {
+    long kept =
+        straysByGroup
+            .computeIfAbsent(
+                target,
+                name ->
+                    roster.strayBlocks(name).stream()
+                        .collect(Collectors.groupingBy(Frames::group, Collectors.counting())))
+            .getOrDefault(group.getId(), 0L);
+    long bytes = roster.bytes(group);
+    long blocks = Math.max(1, group.getLiveBlocks());
+    return bytes - bytes / blocks * Math.min(kept, blocks);
   }
 
   int movesTo(WorkerInfo target) {

@@ -79,7 +79,7 @@ final class Standstill {
     List<RoomNeed> needs = new ArrayList<>();
     for (WorkerInfo target : targets(group).workers()) {
       String name = target.getName();
-      long lacking = roster.bytes(group) + roster.reserveBytes() - roster.freeBytes(name);
+      long lacking = last.bytesToCopy(group, name) + roster.reserveBytes() - roster.freeBytes(name);
       if (lacking <= 0) {
         // So room is not what holds it up.
         return List.of();
