@@ -16,3 +16,4 @@ At first only three openings at byte 0 counted, and another tester (`jobs11`) go
 
 **A harmless file was refused.** Another tester (`jobs11`) found that a detached `.sign` failed a scan as encrypted. It now counts as a signature, like `.sig` (`SkippedFilesTest.picturesDocumentsAndSignaturesAreOnlyCounted`).
 Its `.der` certificate is still refused, by name and with the advice to `--exclude` it: `openssl cms -encrypt -outform DER` gives an encrypted batch the same suffix.
+That let a whole signed batch pass as `.sign`, as one already did as `.sig` (`clients14`). Both suffixes now count only up to 8 KiB (`aFileTooLargeForASignatureMayHoldWhatItSigns`).

@@ -123,6 +123,14 @@ class SkippedFilesTest extends ScanFixture {
     assertThat(counted("Files skipped")).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"batch2.sig", "batch2.sign"})
+  void aFileTooLargeForASignatureMayHoldWhatItSigns(String name) throws IOException {
+    byte[] signed = new byte[20_000];
+    new Random(1).nextBytes(signed);
+    assertRefusedUnlessExcluded(name, signed);
+  }
+
   private static byte[] noiseAfter(String start) {
     byte[] bytes = new byte[4000];
     new Random(1).nextBytes(bytes);

@@ -44,11 +44,16 @@ public final class HiddenGenotypes {
   private static final Pattern ENCRYPTED_NAME =
       Pattern.compile("(?i)\\.(" + VcfFiles.ENCRYPTED + ")$");
 
-  /** Pictures, documents, signatures and other data whose bytes look random by nature. */
+  /** Pictures, documents and other data whose bytes look random by nature. */
   private static final Pattern DENSE =
       Pattern.compile(
-          "(?i)\\.(png|jpe?g|gif|webp|heic|tiff?|mp4|mov|woff2?|pdf|doc|xls|ppt|sig|sign|cram|2bit|bw|bigwig|bb|bigbed"
+          "(?i)\\.(png|jpe?g|gif|webp|heic|tiff?|mp4|mov|woff2?|pdf|doc|xls|ppt|cram|2bit|bw|bigwig|bb|bigbed"
               + "|parquet|feather|arrow|orc|h5|hdf5|mat|npy|fst|qs2?)(\\.(gz|bz2|xz|zst))?$");
+
+  private static final Pattern SIGNATURE = Pattern.compile("(?i)\\.sign?$");
+
+  /** A larger file may hold what it signs. */
+  private static final int MOST_SIGNATURE_BYTES = 8 << 10;
 
   private HiddenGenotypes() {}
 
@@ -73,7 +78,7 @@ public final class HiddenGenotypes {
     List<String> members = ArchiveMembers.of(bytes);
     boolean looksEncrypted =
         ENCRYPTED_TEXT.matcher(start).find() || (members.isEmpty() && seen.looksRandom());
-    if (ENCRYPTED_NAME.matcher(path).find() || (looksEncrypted && !DENSE.matcher(path).find())) {
+    if (ENCRYPTED_NAME.matcher(path).find() || (looksEncrypted && !isDenseByNature(path, file))) {
       return Optional.of(
           "it seems to be encrypted, or compressed in an unknown way, and any genotypes in it would be lost; decrypt or unpack it");
     }
@@ -86,6 +91,11 @@ public final class HiddenGenotypes {
           "it is an archive that holds others, and any genotypes in those would be lost; unpack it");
     }
     return Optional.empty();
+  }
+
+  private static boolean isDenseByNature(String path, Split file) {
+    return DENSE.matcher(path).find()
+        || (SIGNATURE.matcher(path).find() && file.fileSize() <= MOST_SIGNATURE_BYTES);
   }
 
   /** A VCF does, unless its start shows that it has no samples or no records. */
