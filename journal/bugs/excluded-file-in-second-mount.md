@@ -8,4 +8,6 @@ Found by an independent model tester (`clients13`).
 
 **Fix.** So is that of each file that is named, or that an excluded link leads to. Files in an excluded folder are known by the folder's inode, since noting each would take memory for a whole batch.
 
-**Test.** `ExclusionsTest`. **Cost.** None.
+Another tester (`clients14`) then got such a file in by a link that was spelt with the second mount. Behind a link, the inodes of all folders above are now compared too.
+
+**Test.** `ExclusionsTest`. **Cost.** With exclusions, a look-up for each folder above a link and its target. Not timed.

@@ -68,9 +68,11 @@ final class Exclusions {
       return true;
     }
     boolean shared = isWithin(real, linked) || fileKeys.contains(found.fileKey());
+    // A link may lead into a second mount, and `cp -al` of a folder of links makes hard links of
+    // those.
+    shared |= !links.isEmpty() && isWithinByKey(real);
     for (Path link : links) {
-      // `cp -al` of a folder of links makes hard links of those.
-      shared |= fileKeys.contains(Files.getAttribute(link, "fileKey", NOFOLLOW_LINKS));
+      shared |= isWithinByKey(link);
     }
     if (shared) {
       skips.add(path, "it is another name of something that is excluded. Exclude it too");
@@ -98,6 +100,15 @@ final class Exclusions {
   private static boolean isWithin(Path path, Set<Path> roots) {
     for (Path above = path; above != null; above = above.getParent()) {
       if (roots.contains(above)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isWithinByKey(Path path) throws IOException {
+    for (Path above = path; above != null; above = above.getParent()) {
+      if (fileKeys.contains(Files.getAttribute(above, "fileKey", NOFOLLOW_LINKS))) {
         return true;
       }
     }

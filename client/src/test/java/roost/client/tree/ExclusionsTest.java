@@ -23,4 +23,15 @@ class ExclusionsTest {
     assertThat(exclusions.covers(other, LocalWalk.attributes(other), new Skips(new Progress())))
         .isTrue();
   }
+
+  @Test
+  void soIsALinkIntoAnotherPathOfAnExcludedFolder(@TempDir Path elsewhere) throws IOException {
+    Files.createFile(Files.createDirectory(source.resolve("b2")).resolve("w.vcf"));
+    Exclusions exclusions = Exclusions.of(source, List.of(Path.of("b2")), new Progress());
+    Path other = Files.move(source.resolve("b2"), elsewhere.resolve("b2")).resolve("w.vcf");
+    Path link = Files.createSymbolicLink(source.resolve("latest"), other);
+
+    assertThat(exclusions.covers(link, LocalWalk.attributes(link), new Skips(new Progress())))
+        .isTrue();
+  }
 }
