@@ -6,6 +6,7 @@ import static roost.store.TestCluster.frames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +127,28 @@ class PipelineTest {
     assertThat(cluster.stored("b1", extent.getBlock())).isEqualTo(frames(extent));
   }
 
+  @Test
+  @Timeout(120)
+  void aMemberThatGetsNoBytesIsNamedButNotOneThatGetsFewOrIsSentNone() throws Exception {
+    try (NarrowLink crawling = new NarrowLink(cluster.address("b1"), Duration.ofSeconds(2));
+        NarrowLink blocked = new NarrowLink(cluster.address("b1"), Duration.ofDays(1));
+        Exchange idle = replicateThrough(cluster.address("b1"), 1);
+        Exchange slow = replicateThrough(crawling.address(), 2);
+        Exchange stuck = replicateThrough(blocked.address(), 3)) {
+      slow.send(Session.LAST, firstFrames(2));
+      Thread.sleep(3000);
+      stuck.send(Session.LAST, firstFrames(3));
+      WriteAck verdict = Session.nextAck(stuck);
+      assertThat(verdict.getFailedWorker()).isEqualTo("b1");
+      assertThat(verdict.getReason()).contains("no byte from a2");
+
+      crawling.widen();
+      idle.send(Session.LAST, firstFrames(1));
+      assertThat(Session.nextAck(idle).getSyncedOffset()).isEqualTo(firstFrames(1).limit());
+      assertThat(Session.nextAck(slow).getSyncedOffset()).isEqualTo(firstFrames(2).limit());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a1", "a2", "b1"})
   void aFailedSyncIsNeverAcknowledgedAndRetiresTheBlock(String member) throws IOException {
@@ -199,6 +223,28 @@ class PipelineTest {
   void aWorkerWhoseNameIsTakenIsFenced() throws Exception {
     cluster.meta.register(cluster.node("a1").localWorker().self());
     TestCluster.await("it is fenced", cluster.node("a1").store().fenced()::isDone);
+  }
+
+  /** Starts a new block at the second member, which is to find the third at this address. */
+  private Exchange replicateThrough(String address, int number) throws IOException {
+    ReplicateRequest.Builder request =
+        ReplicateRequest.newBuilder()
+            .setBlock(block(number))
+            .setCapacity(FakeMeta.CAPACITY)
+            .addAllPipeline(cluster.meta.location().getHoldersList())
+            .setHop(1);
+    request.getPipelineBuilder(2).setAddress(address);
+    return cluster.rpc.open(
+        cluster.address("a2"), StoreMethods.REPLICATE, request.build(), TestCluster.TIMEOUT);
+  }
+
+  private long block(int number) {
+    return Frames.blockId(cluster.meta.location().getGroup(), number);
+  }
+
+  private ByteBuffer firstFrames(int number) {
+    return ByteBuffer.wrap(
+        frames(Extent.newBuilder().setBlock(block(number)).setLength(200_000).build()));
   }
 
   private WriteAck replicateToLast(Extent extent) throws IOException {

@@ -17,13 +17,16 @@ import roost.wire.rpc.Rpc;
 final class Downstream implements AutoCloseable {
   private record Expected(long offset, boolean last, CompletableFuture<Boolean> acked) {}
 
+  private final String self;
   private final WorkerInfo worker;
   private final Exchange exchange;
   private final Upstream upstream;
   private final Queue<Expected> expected = new ConcurrentLinkedQueue<>();
+  private final Delivery delivery = new Delivery();
   private volatile boolean done;
 
-  private Downstream(WorkerInfo worker, Exchange exchange, Upstream upstream) {
+  private Downstream(String self, WorkerInfo worker, Exchange exchange, Upstream upstream) {
+    this.self = self;
     this.worker = worker;
     this.exchange = exchange;
     this.upstream = upstream;
@@ -31,15 +34,15 @@ final class Downstream implements AutoCloseable {
 
   static Downstream open(Rpc rpc, ReplicateRequest request, Upstream upstream)
       throws RoostException {
+    String self = request.getPipeline(request.getHop() - 1).getName();
     WorkerInfo worker = request.getPipeline(request.getHop());
     try {
       Exchange exchange =
           rpc.open(worker.getAddress(), StoreMethods.REPLICATE, request, Rpc.SILENCE);
-      Downstream downstream = new Downstream(worker, exchange, upstream);
+      Downstream downstream = new Downstream(self, worker, exchange, upstream);
       Thread.startVirtualThread(downstream::listen);
       return downstream;
     } catch (RoostException e) {
-      String self = request.getPipeline(request.getHop() - 1).getName();
       upstream.fail(
           worker.getName(), "the link to it from " + self + " is down. " + e.getMessage());
       throw e;
@@ -79,6 +82,11 @@ final class Downstream implements AutoCloseable {
           fail(ack.getFailedWorker(), ack.getReason());
         } else if (!ack.getAlive()) {
           accept(ack);
+        } else if (delivery.isStuckAfter(ack, exchange.bytesSent())) {
+          fail(
+              worker.getName(),
+              "it shows life, but no byte from %s has reached it for %d s. Check the MTU between them"
+                  .formatted(self, Delivery.LONGEST_STALL.toSeconds()));
         }
       }
     } catch (RoostException e) {

@@ -59,7 +59,12 @@ final class Upstream {
   }
 
   void showLife() {
-    send(WriteAck.newBuilder().setAlive(true).build());
+    send(
+        WriteAck.newBuilder()
+            .setAlive(true)
+            .setWaitedMillis(exchange.waitForBytes().toMillis())
+            .setReceivedBytes(exchange.bytesReceived())
+            .build());
   }
 
   /** Ends the session and names the culprit. Only the first failure counts: the rest follow it. */

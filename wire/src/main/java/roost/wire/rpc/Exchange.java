@@ -137,6 +137,21 @@ public final class Exchange implements AutoCloseable {
     return payload;
   }
 
+  /** All that the connection has sent or is sending, in earlier exchanges too. */
+  public long bytesSent() {
+    return link.bytesSent();
+  }
+
+  /** Equals the peer's {@link #bytesSent} when nothing is on its way. */
+  public long bytesReceived() {
+    return link.bytesReceived();
+  }
+
+  /** How long a receive has been waiting for its next byte. Zero if none is waiting. */
+  public Duration waitForBytes() {
+    return link.waitForBytes();
+  }
+
   /** A client's word that both sides have said everything, so the connection can serve again. */
   public void finish() {
     if (over.compareAndSet(false, true)) {

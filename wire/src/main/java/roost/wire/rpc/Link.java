@@ -7,6 +7,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import jdk.net.ExtendedSocketOptions;
@@ -47,6 +48,8 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   private volatile long readingSince = NEVER;
   private volatile long writingSince = NEVER;
   private volatile long readAt;
+  private final AtomicLong bytesSent = new AtomicLong();
+  private final AtomicLong bytesReceived = new AtomicLong();
   private volatile long restingSince = NEVER;
   private volatile boolean dialing;
   private volatile boolean expired;
@@ -224,6 +227,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
       throw new EOFException("closed by the peer");
     }
     readAt = Watchdog.now();
+    bytesReceived.addAndGet(length);
     if (node != null) {
       node.reached();
     }
@@ -242,11 +246,26 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   }
 
   private void writeSocket(ByteBuffer... buffers) throws IOException {
-    for (long left = remaining(buffers); left > 0; ) {
+    long left = remaining(buffers);
+    bytesSent.addAndGet(left);
+    while (left > 0) {
       writingSince = Watchdog.now();
       left -= socket.write(buffers);
     }
     writingSince = NEVER;
+  }
+
+  long bytesSent() {
+    return bytesSent.get();
+  }
+
+  long bytesReceived() {
+    return bytesReceived.get();
+  }
+
+  Duration waitForBytes() {
+    long since = readingSince;
+    return since == NEVER ? Duration.ZERO : Duration.ofNanos(Watchdog.now() - since);
   }
 
   static long remaining(ByteBuffer[] buffers) {
