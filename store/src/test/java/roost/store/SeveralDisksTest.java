@@ -1,5 +1,6 @@
 package roost.store;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
@@ -114,6 +116,54 @@ class SeveralDisksTest {
     assertThat(blocksOn(full)).isEqualTo(1);
   }
 
+  @Test
+  void whileNothingMayBeDeletedACopyKeepsWhatOnlyANewerBackupNames() throws Exception {
+    cluster.start("a1");
+    Extent older = cluster.write(100_000);
+    Extent newer = cluster.write(100_000);
+    long block = newer.getBlock();
+    for (String worker : List.of("a1", "a2", "b1")) {
+      cluster.stop(worker);
+    }
+    Path file = cluster.folder("a2").block(block);
+    Path spare = WorkerFolder.block(file.startsWith(first) ? second : first, block);
+    Files.copy(file, spare);
+    Files.write(file, new byte[1], APPEND); // The longer copy is the one in use.
+    cluster.flipBit("a2", block, newer.getOffset() + 100);
+
+    holdDeletions();
+    cluster.meta.keepOnly(block, older);
+    extents.add(older);
+    cluster.start("a2");
+    awaitAllReadable();
+    cluster.stop("a2");
+    assertThat(spare).exists();
+
+    cluster.meta.keepOnly(block, older, newer);
+    cluster.meta.edit(group -> group.setDeleteDelayMillis(0));
+    extents.add(newer);
+    cluster.start("a2");
+    awaitAllReadable();
+    assertThat(spare).doesNotExist();
+  }
+
+  @Test
+  void whileNothingMayBeDeletedALongerCopyOnAFullDiskIsMendedInPlace() throws Exception {
+    holdDeletions();
+    long block = extents.getFirst().getBlock();
+    Path full = cluster.folder("a2").diskOf(block);
+    Path file = WorkerFolder.block(full, block);
+    cluster.node("a2").disk().free.put(full, 0L);
+    Files.write(file, new byte[1], APPEND);
+    cluster.flipBit("a2", block, 100);
+    Files.createFile(Path.of(file + ".unfinished"));
+
+    cluster.meta.edit(group -> group.setEpoch(group.getEpoch() + 1));
+
+    awaitAllReadable();
+    assertThat(file).exists();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noBlockIsStartedWhereADiskHasGone(boolean identityIsLeft) throws Exception {
@@ -129,6 +179,10 @@ class SeveralDisksTest {
     assertThatThrownBy(() -> cluster.write(100)).hasMessageContaining("has gone");
     assertThat(List.of(first, second)).allMatch(disk -> !Files.exists(WorkerFolder.blocks(disk)));
     assertThat(cluster.node("a2").claim().loss()).succeedsWithin(TestCluster.TIMEOUT);
+  }
+
+  private void holdDeletions() {
+    cluster.meta.edit(group -> group.setDeleteDelayMillis(Duration.ofDays(36_500).toMillis()));
   }
 
   private void awaitAllReadable() throws Exception {

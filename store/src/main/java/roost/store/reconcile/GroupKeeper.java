@@ -185,12 +185,7 @@ final class GroupKeeper {
       Traffic traffic = state.isUrgent() ? Traffic.URGENT_REPAIR : Traffic.REPAIR;
       context
           .mender()
-          .mend(
-              mend,
-              manifest.getLocation(),
-              traffic,
-              () -> markDamaged(mend.block()),
-              state::gained);
+          .mend(mend, manifest, traffic, () -> markDamaged(mend.block()), state::gained);
       state.mended(mend.block());
     } catch (IOException e) {
       LOG.warn("Cannot repair block {} yet: {}", Frames.blockName(mend.block()), e.getMessage());

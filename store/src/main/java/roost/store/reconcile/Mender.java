@@ -30,6 +30,7 @@ import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Locality;
+import roost.wire.proto.Manifest;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.Traffic;
 
@@ -37,7 +38,8 @@ import roost.wire.proto.Traffic;
  * Repairs a block in place. It writes only verified frames, each at its own offset, so it can't
  * spoil a good one, needs no spare space, and resumes after a crash where it stopped. A marker
  * beside the file, synced before the first write, keeps a half-copied block from passing as whole.
- * A copy on another of the worker's disks is the first source, and goes once this one is whole.
+ * A copy on another of the worker's disks is the first source, and goes once this one is whole,
+ * unless deletion is on hold: it may have bytes that only newer metadata names.
  */
 final class Mender {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
@@ -45,6 +47,9 @@ final class Mender {
 
   /** Repair is in no hurry to cross racks because a rack mate is slow. */
   private static final Duration HEDGE_AFTER = Duration.ofSeconds(5);
+
+  /** The delete delay of a manifest after a restore or lost changes, until an operator resumes. */
+  private static final Duration ON_HOLD = Duration.ofDays(36_500);
 
   private final LocalWorker localWorker;
   private final HolderReader holders;
@@ -71,14 +76,15 @@ final class Mender {
    * @param onDamage runs when a frame turns out to be bad or missing
    * @param onGain takes the number of bytes that became good and durable, even if the mend fails
    */
-  void mend(
-      Mend mend, GroupLocation location, Traffic traffic, Runnable onDamage, LongConsumer onGain)
+  void mend(Mend mend, Manifest manifest, Traffic traffic, Runnable onDamage, LongConsumer onGain)
       throws IOException, InterruptedException {
     GroupFolder folder = new GroupFolder(localWorker, Frames.group(mend.block()));
-    GroupLocation others = localWorker.withoutSelf(location);
-    try (RepairRoom.Place place = room.find(mend, folder, traffic == Traffic.URGENT_REPAIR);
+    GroupLocation others = localWorker.withoutSelf(manifest.getLocation());
+    boolean urgent = traffic == Traffic.URGENT_REPAIR;
+    boolean keepsAll = manifest.getDeleteDelayMillis() >= ON_HOLD.toMillis();
+    try (RepairRoom.Place place = room.find(mend, folder, urgent, keepsAll);
         Repair repair = new Repair(mend, folder, place.file, others, traffic, onDamage)) {
-      repair.run(onGain);
+      repair.run(onGain, keepsAll);
     }
   }
 
@@ -126,7 +132,7 @@ final class Mender {
       trustsOwnFrames = !folder.hasFailedSync(path);
     }
 
-    void run(LongConsumer onGain) throws IOException, InterruptedException {
+    void run(LongConsumer onGain, boolean keepsAll) throws IOException, InterruptedException {
       for (Range range : mend.ranges()) {
         mendRange(range);
       }
@@ -149,7 +155,7 @@ final class Mender {
         folder.setFailedSync(path, false);
       }
       // An open block may yet get a commit in a gap that was not copied.
-      if (mend.sealed()) {
+      if (mend.sealed() && (spares.isEmpty() || !keepsAll)) {
         folder.markFinished(block, path);
       }
       if (fetchedBytes > 0) {

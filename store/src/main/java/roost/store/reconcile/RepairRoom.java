@@ -50,8 +50,11 @@ final class RepairRoom {
   /**
    * The disk that has the block, or whose turn it is. If the rest doesn't fit there, the emptiest.
    * Fails if it fits nowhere, unless it is {@code urgent}.
+   *
+   * @param keepsAll whether the old file stays after a move. The longest is read, so the block then
+   *     moves only to grow.
    */
-  Place find(Mend mend, GroupFolder folder, boolean urgent) throws IOException {
+  Place find(Mend mend, GroupFolder folder, boolean urgent, boolean keepsAll) throws IOException {
     long block = mend.block();
     Path own = localWorker.disk().call(() -> localWorker.space().diskFor(block));
     Path file = WorkerFolder.block(own, block);
@@ -62,7 +65,8 @@ final class RepairRoom {
     long whole = Range.bytes(mend.ranges());
     // The old file will go, so the mend must cover every live range. That of an unfinished one
     // does.
-    boolean mayMove = length < 0 || (mend.sealed() && folder.isUnfinished(file));
+    boolean mayMove =
+        length < 0 || (mend.sealed() && folder.isUnfinished(file) && (growth > 0 || !keepsAll));
     Map<Path, Long> free = localWorker.disk().call(this::measure);
     synchronized (this) {
       setAside.forEach((disk, bytes) -> free.merge(disk, -bytes, Long::sum));
