@@ -43,12 +43,14 @@ public final class Admission {
   /** The candidate stands, and needs the vote of each of these incarnations, by name. */
   public record Restart(String candidate, Map<String, Long> electorate) implements Step {}
 
-  /** The best log's history and that of the rivals each have entries that the other lacks. */
+  /** The best log's history and that of the rivals may each have entries that the other lacks. */
   public record AwaitChoice(String best, List<String> rivals) implements Step {
     public String reason() {
       return ("an operator to choose a history. The folders of %s and of %s went on separately, and"
-              + " each may hold saved files that the other lacks. Stop the nodes of the one that"
-              + " you give up, move their folders aside, and start them on empty ones")
+              + " the nodes can't rule out that each history has saved files that the other lacks."
+              + " If any node is down, start it first, which may settle this. Otherwise stop the"
+              + " nodes of the history that you give up, move their folders aside, and start them"
+              + " on empty ones")
           .formatted(best, String.join(", ", rivals));
     }
   }

@@ -126,6 +126,12 @@ class AdmissionTest {
   }
 
   @Test
+  void aChoiceOfHistoriesNamesTheWayThatGivesNothingUpFirst() {
+    assertThat(new Admission.AwaitChoice("d", List.of("a")).reason())
+        .containsSubsequence("If any node is down, start it first", "give up");
+  }
+
+  @Test
   void aMemberOfAnotherGroupIsAbsentEvenIfItLeads() {
     assertThat(
             decide(
