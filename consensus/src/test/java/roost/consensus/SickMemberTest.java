@@ -41,6 +41,19 @@ class SickMemberTest {
   }
 
   @Test
+  void soIsOneThatReceivesNothingLargeAndHasNothingToLog() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3).startAll()) {
+      TestNode sick = group.leader();
+      for (String follower : group.followers()) {
+        group.relay(sick.name, follower).loseLargePackets();
+      }
+
+      group.awaitTrue("another leader", () -> !group.leader().name.equals(sick.name));
+      group.write(10);
+    }
+  }
+
+  @Test
   void aFollowerThatGetsOnlyHeartbeatsDoesNotCount() throws IOException {
     try (TestGroup group = new TestGroup(root, 3).startAll()) {
       TestNode leader = group.leader();

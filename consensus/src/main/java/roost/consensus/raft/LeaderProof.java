@@ -22,6 +22,7 @@ final class LeaderProof {
   private final Map<String, Wakeup> senders = new ConcurrentHashMap<>();
   private final AtomicLong round = new AtomicLong();
   private boolean over;
+  private volatile boolean deaf;
 
   private record Answer(long round, long atNanos) {}
 
@@ -65,6 +66,15 @@ final class LeaderProof {
   boolean heardFromQuorum(Duration lately) {
     long since = System.nanoTime() - lately.toNanos();
     return startNanos - since > 0 || quorum(answer -> answer.atNanos() - since > 0);
+  }
+
+  /** {@link Hearing} found the leader unfit for the rest of this term. */
+  void markDeaf() {
+    deaf = true;
+  }
+
+  boolean isDeaf() {
+    return deaf;
   }
 
   private synchronized boolean quorum(Predicate<Answer> test) {

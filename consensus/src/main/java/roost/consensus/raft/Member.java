@@ -46,6 +46,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   private final AdmissionDriver driver;
   private final Proposer proposer;
   private final ReadIndex readIndex;
+  private final Hearing hearing;
   private final Leadership leadership;
   private final Consumer<Throwable> onFailure;
   private final Wakeup tending = new Wakeup();
@@ -89,6 +90,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     proposer = new Proposer(peers, engine);
     driver = new AdmissionDriver(peers, standing, replica, engine, gate, proposer);
     readIndex = new ReadIndex(peers, engine);
+    hearing = new Hearing(peers, engine, rpc);
   }
 
   /** Loads the state and begins to take part. Closes the member if it can't. */
@@ -108,11 +110,13 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.VOTE, gate::vote);
     server.handle(MemberMethods.APPEND, gate::append);
     server.handle(MemberMethods.READ_INDEX, readIndex::serve);
+    server.handle(MemberMethods.PADDING, _ -> Hearing.PADDING);
     server.stream(
         MemberMethods.SNAPSHOT,
         new SnapshotReceiver(peers, gate, folder.scratch(), this::fail)::receive);
     server.stream(MemberMethods.BACKUP, (_, exchange) -> StatePages.send(this, exchange));
     disk.start(() -> closed);
+    hearing.start();
     repeat("admission", this::tend);
     repeat("leadership", this::announce);
     repeat("proposer", () -> proposer.logQueued(TICK));
@@ -236,6 +240,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   public synchronized void close() throws IOException {
     closed = true;
     proposer.stop();
+    hearing.close();
     tending.signal();
     announcing.signal();
     try (folder;

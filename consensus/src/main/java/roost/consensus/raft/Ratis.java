@@ -307,16 +307,23 @@ final class Ratis implements AutoCloseable {
             info.getLastAppliedIndex(),
             log().getNextIndex() - 1,
             System.nanoTime());
-    if (!info.isLeader() || (!stuck && transport.proof(term).heardFromQuorum(silence))) {
+    if (!info.isLeader()) {
       return false;
     }
+    LeaderProof proof = transport.proof(term);
+    String reason;
     if (stuck) {
       candidacy.wasStuck();
+      reason = "it can't commit. Its disk or its links may be failing";
+    } else if (proof.isDeaf()) {
+      candidacy.wasStuck();
+      reason = "it receives no large packets. Check the MTU of its link";
+    } else if (proof.heardFromQuorum(silence)) {
+      return false;
+    } else {
+      reason = "no quorum answers";
     }
-    LOG.warn(
-        "{} steps down: {}",
-        peers.self(),
-        stuck ? "it can't commit. Its disk or its links may be failing" : "no quorum answers");
+    LOG.warn("{} steps down: {}", peers.self(), reason);
     return server
         .transferLeadership(
             new TransferLeadershipRequest(

@@ -1,5 +1,6 @@
 package roost.wire.methods;
 
+import com.google.protobuf.BytesValue;
 import roost.wire.access.Role;
 import roost.wire.proto.Empty;
 import roost.wire.proto.JoinRequest;
@@ -52,6 +53,10 @@ public final class MemberMethods {
   /** Any member that has caught up serves it. */
   public static final Method<Empty, MovedMembers> MOVED =
       new Method<>(29, Role.TASK, Empty::parser, MovedMembers::parser);
+
+  /** A reply that fills a packet, by which a leader learns that it can receive those. */
+  public static final Method<Empty, BytesValue> PADDING =
+      new Method<>(30, Role.NODE, Empty::parser, BytesValue::parser);
 
   private MemberMethods() {}
 }

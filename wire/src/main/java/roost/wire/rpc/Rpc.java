@@ -52,6 +52,11 @@ public final class Rpc implements AutoCloseable {
     idle = new IdleLinks(credential.role());
   }
 
+  /** Another caller of the same credential, whose stalls and losses don't touch this one. */
+  public Rpc withOwnConnections() {
+    return new Rpc(credential, tls);
+  }
+
   public Credential credential() {
     return credential;
   }
