@@ -93,9 +93,24 @@ The tests are `aSubshellThatCrashesAsItsTrapIsRemovedFailsTheAttempt`, `aFailedS
 
 **A `$(...)` in a comparison** counted as tested, though only its output is. It now gets the check of any other substitution.
 
+An independent model tester (`stream14`) showed that this failed sound commands whose `grep` stood behind a function, a variable or `xargs`. Such a last stage counts as tested again.
+
+**A function that only some calls test** now gets a check after each untested call, where the call's status can only be that of the function's last pipeline.
+Of 330 pairs of function and call, 104 got some check, and none that was sound differed from plain bash.
+
+**The end of an `eval`.** The first attempt joined a check to every text, and failed. It became a part of an open here-document, took a last backslash for its own,
+completed `a |` and `a &&`, changed the status of a comment, and showed in `$_`. Now a substitution looks at the text as the `eval` runs, and adds the check only if `bash -n` has nothing to say.
+That repeats the `eval`'s word, so it must be one quoted word with only plain variables. No sound command differed, of 384 pairs of text and place.
+Each such `eval` costs a process, and four if its text has a `|`. The end of a sourced file needed nothing, since the `RETURN` trap sees it.
+
+**`wait -n` and `wait %1`.** Bash forgets the jobs that have ended whenever it reads a line, and so at any trap: one that was only a comment did it too.
+A command that waits so now gets no traps if they have nothing to see. With a `DEBUG` trap, a loop of builtins also left its job unreaped in 6 of 3,000 runs, and without in none.
+
+**Tests that could fail by chance.** The crash showed in 5 of 3,600 runs of `(eval :; : & wait)` under load. Two cases of `StreamJobTest` had that shape, and now start no job.
+
 **Still open:**
 
-- The places without a check that `docs/jobs.md` lists. Two ways were thought through but not built. Text added to an `eval` would join an open here-document or a last backslash.
-  A watcher outside the shell needs `ptrace`, and can't tell a stage from a command whose status is tested.
-- A last stage in a function whose status is tested only on some calls. A check after each untested call would do for a function that ends with the pipeline; it was not built, for lack of time.
-- `wait -n` and `wait %1` miss a job that has ended, as they did with the traps alone: a trap's run makes bash forget such jobs. No fix was tried, since all watching rests on the `DEBUG` trap.
+- The places without a check that `docs/jobs.md` lists. A watcher outside the shell was thought through but not built: it needs `ptrace`, and can't tell a stage from a command whose status is tested.
+- A last stage in a function that other calls test, if the call has a redirection or the function a `return`. Their statuses can't be told from the stage's.
+- `wait -n` and `wait %1` in a command that needs the traps. Checks in the traps' place were not built, since they would miss a last stage wherever it is in doubt whether its status is tested.
+- `grep`'s 1 in a `$(...)` in a tested `(( ))` fails the attempt, as it does where nothing is tested.

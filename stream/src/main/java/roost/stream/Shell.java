@@ -60,7 +60,7 @@ final class Shell {
     WatchedCommand run =
         watched.computeIfAbsent(
             command, importsCode() ? WatchedCommand::asWritten : WatchedCommand::of);
-    String watch = "roost_shuns_children=" + (run.shunsChildTrap() ? "1" : "") + "\n" + WATCH;
+    String watch = "roost_traps=" + run.traps() + "\n" + WATCH;
     line.addAll(List.of(SUPERVISOR, role, run.text(), marker.toString(), watch));
     line.addAll(args);
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());

@@ -1,6 +1,6 @@
 # Runs in the command's own shell, before it. pipefail would change the command's course after
 # `... | head`, so these traps only watch, until a stage of a pipeline has failed.
-# Shell sets roost_shuns_children above this text.
+# Shell sets roost_traps above this text.
 roost_fail() {
   # Not by exiting, since a subshell's status may be ignored.
   echo "$1" >>"$ROOST_COMMAND_MARKER"
@@ -29,7 +29,7 @@ roost_check_early_stages() {
   if [[ $roost_substitutes || " $BASH_COMMAND " == *\ wait\ * ]]; then
     [[ $roost_hears_children != "$BASHPID" ]] || roost_stop_hearing_children
     roost_hears_children=
-  elif [[ $roost_shuns_children || $BASH_COMMAND == *0\<\&0* || $BASH_COMMAND == *roost_await* ]]; then
+  elif [[ $roost_traps != ALL || $BASH_COMMAND == *0\<\&0* || $BASH_COMMAND == *roost_await* ]]; then
     : # The trap isn't needed. The two patterns show a stage's parent.
   elif [[ ($BASHPID != "$$" && ${roost_shell#unsure} != "$BASHPID") || " $BASH_COMMAND" == *\ eval\ * ]]; then
     trap "$roost_at_child" CHLD
@@ -89,12 +89,26 @@ roost_check_last_stage() {
   roost_check_all_but_one "${@:2}"
 }
 
-# The next two are called by the text that Reporters adds, in a shell that they end.
+# The next three are called by the text that Reporters adds, in a shell that they end.
 # This takes the status to end with, the highest that the last stage may have, and all the stages'.
 roost_judge() {
   builtin trap - RETURN # It may be the command's own.
   roost_check_all_but_one "${@:3}"
   ((${@: -1} <= $2)) || roost_check_all_but_one "${@: -1}" ''
+  builtin exit "$1"
+}
+
+# Takes the status to end with, then an eval's words. Prints a check that may follow them, unless it
+# would become a part of their text or hide that they hold no command.
+roost_follow() {
+  builtin trap - ERR DEBUG RETURN EXIT
+  builtin set +exu
+  builtin printf -v roost_text '%s ' "${@:2}"
+  roost_text=${roost_text% }
+  if [[ $roost_text == *\|* && $roost_text =~ ^[[:space:]]*[^[:space:]\#\\] && $roost_text != *\\ &&
+    -z `exec 2>&1; "$BASH" -n -c -- "$roost_text" || builtin echo failed` ]]; then
+    builtin printf '\n%s' '(roost_judge "$?" 255 "${PIPESTATUS[@]}") && :'
+  fi
   builtin exit "$1"
 }
 
@@ -114,13 +128,15 @@ roost_await() {
 roost_check='roost_check_early_stages "${PIPESTATUS[@]}" "$_"'
 # Without functrace, no other trap sees a $(...) in a function.
 roost_at_child='case $- in *T*) roost_check_statuses "${PIPESTATUS[@]}" "$_" ;; *) '"$roost_check"' ;; esac'
-roost_judge=roost_judge roost_await=roost_await
+roost_judge=roost_judge roost_await=roost_await roost_follow=roost_follow
 roost_shell='' roost_substitutes='' roost_has_traps='' roost_hears_children='' roost_statuses='' roost_earlier=''
 [[ $BASH_EXECUTION_STRING != *[\$\<\>]\(* ]] || roost_substitutes=1
-set -o errtrace -o functrace
-trap 'roost_check_last_stage "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR
-# A function's status replaces those of its last pipeline.
-trap "$roost_check" RETURN
-# The check is skipped where it has nothing to do, since a loop may run millions of commands.
-trap 'case ${PIPESTATUS[1]-}$BASHPID:$BASH_COMMAND in *\(* | *eval* | *wait* | *trap*) '"$roost_check"' ;;
-  "$roost_shell":*) ;; *) '"$roost_check"' ;; esac' DEBUG
+if [[ $roost_traps != NONE ]]; then
+  set -o errtrace -o functrace
+  trap 'roost_check_last_stage "$roost_earlier" "${PIPESTATUS[@]}" "$_"' ERR
+  # A function's status replaces those of its last pipeline.
+  trap "$roost_check" RETURN
+  # The check is skipped where it has nothing to do, since a loop may run millions of commands.
+  trap 'case ${PIPESTATUS[1]-}$BASHPID:$BASH_COMMAND in *\(* | *eval* | *wait* | *trap*) '"$roost_check"' ;;
+    "$roost_shell":*) ;; *) '"$roost_check"' ;; esac' DEBUG
+fi

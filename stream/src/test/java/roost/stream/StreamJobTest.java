@@ -33,6 +33,10 @@ import roost.testing.KnownBug;
 class StreamJobTest {
   private static final String MANY_LINES = "a line of input\n".repeat(500_000);
 
+  /** No program runs meanwhile, since plain bash would then forget the job too. */
+  private static final String ENDED_JOB =
+      "mkfifo p; exec 3<>p; (exit 3) & until read -t 0.5 -u 3; ! kill -0 $! || ((++n > 20)); do :; done; ";
+
   @TempDir Path scratch;
   private FakeTask task;
 
@@ -228,10 +232,21 @@ class StreamJobTest {
         "mkfifo p; (flock 200; : 200>&- | cat p 200>&- &) 200>l; flock -w 20 l echo free; : >p",
         "seq 3 | \\grep x & seq 3 | \"grep\" x & seq 3 | env A=b timeout 60 grep x & wait",
         "for i in 1; do seq 2 | tac; for p in a; do echo $? ${PIPESTATUS[@]}; done; done | cat",
-        "(eval :; trap 'echo signal' USR1; : & wait; kill -USR1 $BASHPID; echo on); :",
+        "(eval :; trap 'echo signal' USR1; (:); wait; kill -USR1 $BASHPID; echo on); :",
         "(set -o posix; trap 'echo signal' USR1; wait; kill -USR1 $BASHPID; echo on); :",
-        "eval :; : & wait; find . -name '.roost*' -exec cat {} +",
+        "eval :; wait; find . -name '.roost*' -exec cat {} +",
         "trap : USR1; eval 'sleep 0 | sleep 0 | cat $''(:); echo ${PIPESTATUS[@]}'",
+        "f() { seq 3 | grep x; }; main() { f || echo; f; echo on; }; main || exit 1",
+        "f() { [ $1 ] || return 2; : | :; }; main() { f 1 || :; f; echo on; }; main || exit 1",
+        "f() { : | :; }; main() { f || :; f <missing; echo on; }; main || exit 1",
+        "f() { : | false; }; main() { f || :; f; echo $?; }; main || exit 1",
+        "main() { false || :; false; echo on; }; main || exit 1; false() { : | :; }",
+        "f() { eval \"$@\"; echo $?; }; for c in $(:) ': | echo a\\' '# a | b' ': |' ': | : &&'; do f \"$c\"; done",
+        "c=$(printf 'cat <<E | cat\\nopen'); eval \"$c\"; c='echo $?; yes | head -1'; false; eval \"$c\"",
+        "c=$(echo ': | :'); eval \"$c\"; echo \"$_\"",
+        "count() { grep -c $1; }; if [ $(seq 3 | count x) = 0 ]; then echo none; fi",
+        "g=grep; [[ $(seq 3 | $g -c x) = 0 && -z $(echo /dev/null | xargs grep x) ]] && echo none",
+        "f() { [ $1 ] || [ -z \"$(f 1 | env -u X grep x)\" ]; }; f && echo none",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
@@ -263,6 +278,10 @@ class StreamJobTest {
         "if [[ a ]]; then { :; } | { false; }; fi; true",
         "LC_ALL=C eval 'false | cat'",
         "eval 'false | cat'",
+        "c=$(echo 'false | cat'); eval \"$c\"",
+        "run() { eval \"$@\"; }; run \"$(echo false)\" '| cat'",
+        "false | cat & wait -n",
+        ": & wait -n; false | cat",
         "f() { false | cat; }; f $(echo x)",
         "echo 'false | cat' >script; . ./script",
         "trap '' EXIT; false | cat",
@@ -335,7 +354,8 @@ class StreamJobTest {
   }
 
   @Test
-  @KnownBug("only traps watch an eval's text, and none can follow it in a command with a $(...)")
+  @KnownBug(
+      "no trap follows an eval beside a $(...), and a check would run the one in its word again")
   void aFailedStageAtTheEndOfAnEvalFailsTheAttempt() {
     assertThatThrownBy(() -> task.map(mapOnly("eval \"$(echo 'false | cat')\"")))
         .hasMessageContaining("status");
@@ -356,17 +376,28 @@ class StreamJobTest {
   }
 
   @Test
-  @KnownBug("whether a function's status is tested is decided for all of its calls at once")
   void aFailedLastStageOfAFunctionThatIsTestedElsewhereFailsTheAttempt() {
     String mapper = "f() { seq 3 | false; }; main() { f || echo; f; :; }; main || exit 1";
     assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");
   }
 
   @Test
-  @KnownBug("a trap's run makes bash forget the jobs that have ended")
-  void waitFindsAJobThatHasEnded() throws IOException {
-    String mapper = "(exit 3) & while kill -0 $! 2>/dev/null; do :; done; wait -n; echo $?";
-    assertThat(task.map(mapOnly(mapper))).isEqualTo("3\n");
+  @KnownBug("the status of a call with a redirection may be that of the redirection")
+  void soDoesOneInARedirectedCall() {
+    String mapper = "f() { seq 3 | false; }; main() { f || echo; f >out; :; }; main || exit 1";
+    assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wait -n", "wait %1"})
+  void waitFindsAJobThatHasEnded(String wait) throws IOException {
+    assertThat(task.map(mapOnly(ENDED_JOB + wait + "; echo $?"))).isEqualTo("3\n");
+  }
+
+  @Test
+  @KnownBug("a pipeline needs the traps, whose runs make bash forget the jobs that have ended")
+  void waitFindsAJobThatHasEndedBesideAPipeline() throws IOException {
+    assertThat(task.map(mapOnly(": | :; " + ENDED_JOB + "wait -n; echo $?"))).isEqualTo("3\n");
   }
 
   @Test

@@ -2,6 +2,7 @@ package roost.stream.bash;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import roost.stream.bash.StatusFlow.Trait;
 import roost.stream.bash.StatusFlow.Traits;
 import roost.stream.bash.StatusFlow.Use;
@@ -9,6 +10,8 @@ import roost.stream.bash.Syntax.Command;
 import roost.stream.bash.Syntax.Kind;
 import roost.stream.bash.Syntax.Role;
 import roost.stream.bash.Syntax.Stage;
+import roost.stream.bash.Syntax.Statement;
+import roost.stream.bash.WatchedCommand.Traps;
 
 /**
  * Adds checks to the pipelines that the traps of {@code watch.sh} can't see, and to no others.
@@ -31,12 +34,24 @@ final class Checks {
   private static final Pattern LISTS_CHILDREN =
       Pattern.compile(
           "\\bpgrep\\b[^;&|\n]*\\s(-\\w*P|--parent)|--ppid\\b|\\bpstree\\b|/task/\\S*/children");
+  private static final Pattern NEEDS_ENDED_JOBS =
+      Pattern.compile("(?<![\\w./-])wait\\b[^;&|\n]*[ \t](-\\w*n|[\"']?%)");
+  private static final Pattern RUNS_A_STRING =
+      Pattern.compile(
+          "\\b(trap|command|builtin)\\b|\\b(mapfile|readarray|compgen)\\b.*-\\w*C|@P\\}");
+  private static final Pattern SUBSTITUTES = Pattern.compile("[$<>]\\(");
+  private static final Pattern LAST_ARGUMENT = Pattern.compile("\\$\\{?#?_(?!\\w)");
+  private static final Pattern PLAIN_EVAL =
+      Pattern.compile("eval \"(?=.*[$|])(?:[^\"$`\\\\\n]|\\$(?:[\\w@*]|\\{\\w+\\}))*+\"");
+  private static final Pattern INSTALLED_PROGRAM = Pattern.compile("[\\w+-]+");
+  private static final Pattern RUNS_PROGRAMS = Pattern.compile("xargs|parallel|(ba|da)?sh|eval");
   private static final Pattern JOBS = StatusFlow.wholeWord("jobs");
   private static final Pattern TRAP = StatusFlow.wholeWord("trap");
   private static final Pattern NAMES_LAST_STAGE = Pattern.compile("(?<!wait \"?)\\$!|\\$\\{!\\}");
 
   private final String command;
   private final StatusFlow flow;
+  private final FunctionEndings endings;
   private final Reporters reporters;
   private final boolean sharesFunctions;
   private final boolean mayControlJobs;
@@ -44,7 +59,9 @@ final class Checks {
 
   Checks(String command) {
     this.command = command;
-    flow = new StatusFlow(new Parser(new Source(command)).all());
+    List<Statement> script = new Parser(new Source(command)).all();
+    flow = new StatusFlow(script);
+    endings = new FunctionEndings(command, script, flow);
     reporters = new Reporters(command);
     sharesFunctions = mayRun(SHARES_FUNCTIONS);
     mayControlJobs = mayRun(CONTROLS_JOBS) || mayRun(LISTS_CHILDREN) || flow.sourcesAFile();
@@ -67,12 +84,60 @@ final class Checks {
       } else if (escapesTheTraps(use) && couldNoticeACheck(use)) {
         needsChildTrap = true;
       } else if (escapesTheTraps(use)) {
-        boolean chained = use.statement().chain().size() > 1;
-        reporters.checkAfterwards(use.pipeline(), allowedStatus(use), chained);
+        checkAfterwards(use, allowedStatus(use));
       }
     }
-    boolean waitsForJobs = flow.hasJobs() && command.contains("wait");
-    return new WatchedCommand(reporters.text(flow.barePatterns()), waitsForJobs && !needsChildTrap);
+    flow.loneCommands().forEach(this::watchAsACall);
+    // The CHLD trap does this in a command without substitutions. The check would show in $_.
+    if (SUBSTITUTES.matcher(command).find()
+        && !LAST_ARGUMENT.matcher(command).find()
+        && !flow.isFunction("eval")) {
+      Stream.concat(flow.pipelines().stream(), flow.loneCommands().stream())
+          .filter(use -> !couldNoticeACheck(use))
+          .flatMap(use -> use.pipeline().stages().stream())
+          .forEach(this::watchAsAnEval);
+    }
+    return new WatchedCommand(reporters.text(flow.barePatterns()), traps(needsChildTrap));
+  }
+
+  private Traps traps(boolean needsChildTrap) {
+    if (needsChildTrap || !flow.hasJobs() || !command.contains("wait")) {
+      return Traps.ALL;
+    }
+    boolean trapsHaveWork =
+        !flow.pipelines().stream().allMatch(Use::isAJob)
+            || flow.mayCallAnything(command)
+            || RUNS_A_STRING.matcher(command).find();
+    // Any trap's run makes bash forget the jobs that have ended, but for their process ids.
+    return NEEDS_ENDED_JOBS.matcher(command).find() && !trapsHaveWork
+        ? Traps.NONE
+        : Traps.ALL_BUT_CHLD;
+  }
+
+  private void checkAfterwards(Use use, int allowed) {
+    reporters.checkAfterwards(use.pipeline(), allowed, use.statement().chain().size() > 1);
+  }
+
+  /** The last stage of a function that other calls test can only be judged by the caller. */
+  private void watchAsACall(Use call) {
+    Traits traits = call.place().traits();
+    endings
+        .behind(call)
+        .filter(ending -> allowedStatus(ending) == ANY_STATUS && traits.has(Trait.UNTRAPPED))
+        .filter(_ -> !call.statement().background() && !couldNoticeACheck(call))
+        .map(ending -> allowedStatus(ending.pipeline().lastCommand(), traits))
+        .filter(allowed -> allowed < ANY_STATUS)
+        .ifPresent(allowed -> checkAfterwards(call, allowed));
+  }
+
+  private void watchAsAnEval(Stage stage) {
+    List<String> words = stage.command().words();
+    String asWritten = String.join(" ", words);
+    if (words.size() == 2
+        && PLAIN_EVAL.matcher(asWritten).matches()
+        && command.startsWith(asWritten, stage.start())) {
+      reporters.checkAfterEvaluated(stage.start() + asWritten.length(), words.getLast());
+    }
   }
 
   private boolean escapesTheTraps(Use use) {
@@ -121,12 +186,26 @@ final class Checks {
   }
 
   /** The highest status that is no failure of the last stage. */
-  private static int allowedStatus(Use use) {
-    Traits traits = use.place().traits();
-    if (traits.has(Trait.TESTED) || traits.has(Trait.EXCUSED)) {
+  private int allowedStatus(Use use) {
+    return allowedStatus(use.pipeline().lastCommand(), use.place().traits());
+  }
+
+  private int allowedStatus(Command lastStage, Traits traits) {
+    if (traits.has(Trait.TESTED)
+        || traits.has(Trait.EXCUSED)
+        || (traits.has(Trait.COMPARED) && mayHideAQuestion(lastStage))) {
       return ANY_STATUS;
     }
-    return endsWithAQuestion(use.pipeline().lastCommand()) ? 1 : 0;
+    return endsWithAQuestion(lastStage) ? 1 : 0;
+  }
+
+  /** Whether it runs other programs, one of which may be the like of grep. */
+  private boolean mayHideAQuestion(Command command) {
+    String name = command.name();
+    return !INSTALLED_PROGRAM.matcher(name).matches()
+        || flow.isFunction(name)
+        || RUNS_PROGRAMS.matcher(name).matches()
+        || BEFORE_PROGRAM.matcher(name).matches();
   }
 
   /** What a simple command runs, without quotes and past the likes of {@code env}. */

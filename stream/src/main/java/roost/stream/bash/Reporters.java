@@ -53,6 +53,12 @@ final class Reporters {
     surround(stage.start(), stage.end(), timed ? " { \"\"" : " { ", close);
   }
 
+  /** Joins a check to an eval's only word, which is repeated and so must be free of effects. */
+  void checkAfterEvaluated(int wordEnd, String word) {
+    String check = "\"$(\"${roost_follow-exit}\" \"$?\" ${roost_follow+%s})\"".formatted(word);
+    surround(wordEnd, wordEnd, "", check);
+  }
+
   /** The command with all that was added, given the offsets of its case patterns without a "(". */
   String text(List<Integer> barePatterns) {
     // Before 5.2, bash finds the end of a $(...) by a guess that a brace before a case misleads.

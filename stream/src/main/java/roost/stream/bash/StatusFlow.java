@@ -20,6 +20,7 @@ import roost.stream.bash.Syntax.Statement;
  */
 final class StatusFlow {
   private static final Pattern PLAIN_NAME = Pattern.compile("[^$`'\"\\\\]*");
+  private static final Pattern COMPARISON = Pattern.compile("(?s)(\\[|test\\s|\\(\\().*");
   private static final Pattern FAILING_EXIT = Pattern.compile("exit( +([1-9]\\d?|\\$\\?))?");
   private static final Set<String> RUN_OTHER_TEXT = Set.of("eval", "source", ".");
   private static final Set<String> CALL_NO_ARGUMENT = Set.of("echo", "printf", "export");
@@ -35,6 +36,8 @@ final class StatusFlow {
   enum Trait {
     /** The command looks at the status. */
     TESTED,
+    /** The status is that of a substitution in a comparison which is tested. */
+    COMPARED,
     /** Bash calls no ERR trap, as anywhere in a function whose own status is tested. */
     UNTRAPPED,
     /** It is somewhere in what stands before {@code || true}. */
@@ -65,7 +68,16 @@ final class StatusFlow {
     }
 
     default Traits testedAs(Traits other) {
-      return (trait, followed) -> (trait == Trait.TESTED ? other : this).has(trait, followed);
+      return (trait, followed) ->
+          (trait == Trait.TESTED || trait == Trait.COMPARED ? other : this).has(trait, followed);
+    }
+
+    /** Those of a substitution in a comparison that has these. */
+    default Traits compared() {
+      return testedAs(
+          (trait, followed) ->
+              trait == Trait.COMPARED
+                  && (has(Trait.TESTED, new HashSet<>()) || has(Trait.COMPARED, followed)));
     }
   }
 
@@ -92,6 +104,7 @@ final class StatusFlow {
 
   private final List<Statement> script;
   private final List<Use> pipelines = new ArrayList<>();
+  private final List<Use> loneCommands = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
   private final List<Command> functions = new ArrayList<>();
   private final List<Integer> barePatterns = new ArrayList<>();
@@ -104,6 +117,15 @@ final class StatusFlow {
   /** Those of several stages, each before those inside it. */
   List<Use> pipelines() {
     return pipelines;
+  }
+
+  /** Those of one stage. */
+  List<Use> loneCommands() {
+    return loneCommands;
+  }
+
+  boolean definesOnce(String name) {
+    return functions.stream().filter(function -> function.name().equals(name)).count() == 1;
   }
 
   List<Integer> barePatterns() {
@@ -129,7 +151,7 @@ final class StatusFlow {
     return Pattern.compile("(?<![\\w./-])" + Pattern.quote(name) + "(?![\\w./-])");
   }
 
-  private boolean isFunction(String name) {
+  boolean isFunction(String name) {
     return functions.stream().anyMatch(function -> function.name().equals(name));
   }
 
@@ -168,17 +190,20 @@ final class StatusFlow {
   }
 
   private boolean mayReach(Pattern code, String text, Set<String> followed) {
-    boolean mayCallAny =
-        calls.stream()
-            .map(Call::command)
-            .filter(
-                call -> call.name().equals("eval") || !PLAIN_NAME.matcher(call.name()).matches())
-            .anyMatch(call -> text.contains(call.text()));
+    boolean mayCallAny = mayCallAnything(text);
     return code.matcher(text).find()
         || functions.stream()
             .filter(function -> mayCallAny || wholeWord(function.name()).matcher(text).find())
             .map(Command::text)
             .anyMatch(body -> followed.add(body) && mayReach(code, body, followed));
+  }
+
+  /** Whether this part of the text has a command whose name is only known when it runs. */
+  boolean mayCallAnything(String text) {
+    return calls.stream()
+        .map(Call::command)
+        .filter(call -> call.name().equals("eval") || !PLAIN_NAME.matcher(call.name()).matches())
+        .anyMatch(call -> text.contains(call.text()));
   }
 
   /** Whether it, or a function that it names, may start something in the background. */
@@ -263,9 +288,7 @@ final class StatusFlow {
 
   private void visit(Use use) {
     List<Stage> stages = use.pipeline().stages();
-    if (stages.size() > 1) {
-      pipelines.add(use);
-    }
+    (stages.size() > 1 ? pipelines : loneCommands).add(use);
     boolean forks = stages.size() > 1 || use.isAJob();
     boolean groupsAreTrapped = stages.size() == 1 || !use.statement().background();
     for (Stage stage : stages) {
@@ -290,6 +313,10 @@ final class StatusFlow {
     // A substitution's status is thrown away, but for an assignment.
     boolean usesSubstitution = command.kind() == Kind.SIMPLE && command.words().isEmpty();
     Place thrownAway = place.with(traits.testedAs(NONE)).in(Ending.TRAPPED_LATE);
+    Place substituted =
+        COMPARISON.matcher(command.text()).matches()
+            ? thrownAway.with(traits.compared())
+            : thrownAway;
     Traits nextRound =
         (trait, followed) -> traits.has(trait, followed) || readsStatus(command, new HashSet<>());
     for (Part part : command.parts()) {
@@ -303,7 +330,7 @@ final class StatusFlow {
         case RESULT -> visit(list, place);
         case SUBSHELL -> visit(list, place.in(Ending.TRAPPED_LATE));
         case SUBSTITUTION ->
-            visit(list, usesSubstitution ? place.in(Ending.TRAPPED_LATE) : thrownAway);
+            visit(list, usesSubstitution ? place.in(Ending.TRAPPED_LATE) : substituted);
         case PROCESS -> visit(list, thrownAway);
         case UNTOUCHABLE -> calls.add(new Call(unknownCommand(), traits));
         case STATUS -> {}

@@ -6,9 +6,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * How a command is run.
  *
  * @param text what runs in its place, which for most commands is the same
- * @param shunsChildTrap whether it waits for jobs, and has nothing that only a CHLD trap could see
  */
-public record WatchedCommand(String text, boolean shunsChildTrap) {
+public record WatchedCommand(String text, Traps traps) {
+  /** Which of those in {@code watch.sh} it gets. */
+  public enum Traps {
+    ALL,
+    /** It waits for jobs, and has nothing that only a CHLD trap could see. */
+    ALL_BUT_CHLD,
+    /** It waits for jobs other than by process id, and has nothing that any trap could see. */
+    NONE
+  }
+
   /** Linux allows an argument 128 KiB. */
   private static final int LONGEST_ARGUMENT = 127 << 10;
 
@@ -26,6 +34,6 @@ public record WatchedCommand(String text, boolean shunsChildTrap) {
 
   /** Left to the traps. */
   public static WatchedCommand asWritten(String command) {
-    return new WatchedCommand(command, false);
+    return new WatchedCommand(command, Traps.ALL);
   }
 }
