@@ -95,13 +95,16 @@ The tests are `aSubshellThatCrashesAsItsTrapIsRemovedFailsTheAttempt`, `aFailedS
 
 An independent model tester (`stream14`) showed that this failed sound commands whose `grep` stood behind a function, a variable or `xargs`. Such a last stage counts as tested again.
 
+It also showed that a retry doesn't help a loop of thousands of `( a & wait )`, which had the `CHLD` trap again beside a trap's `||` or a `PIPESTATUS`.
+A command that may wait in a subshell gets that trap only for text that the parser can't read, at the price of the unchecked pipelines that the README names.
+
 **A function that only some calls test** now gets a check after each untested call, where the call's status can only be that of the function's last pipeline.
 Of 330 pairs of function and call, 104 got some check, and none that was sound differed from plain bash.
 
 **The end of an `eval`.** The first attempt joined a check to every text, and failed. It became a part of an open here-document, took a last backslash for its own,
 completed `a |` and `a &&`, changed the status of a comment, and showed in `$_`. Now a substitution looks at the text as the `eval` runs, and adds the check only if `bash -n` has nothing to say.
 That repeats the `eval`'s word, so it must be one quoted word with only plain variables. No sound command differed, of 384 pairs of text and place.
-Each such `eval` costs a process, and four if its text has a `|`. The end of a sourced file needed nothing, since the `RETURN` trap sees it.
+Each such `eval` costs a process, and more if its text has a `|`: 2,000 took 4.7 s for 0.3, in one run on a busy machine. The end of a sourced file needed nothing, since the `RETURN` trap sees it.
 
 **`wait -n` and `wait %1`.** Bash forgets the jobs that have ended whenever it reads a line, and so at any trap: one that was only a comment did it too.
 A command that waits so now gets no traps if they have nothing to see. With a `DEBUG` trap, a loop of builtins also left its job unreaped in 6 of 3,000 runs, and without in none.

@@ -412,9 +412,17 @@ class StreamJobTest {
     assertThat(task.map(mapOnly(mapper))).isEqualTo("500000\n");
   }
 
-  @Test
-  void aSubshellThatWaitsHasNoTrapWhoseRemovalCanCrashBash() throws IOException {
-    assertThat(task.map(mapOnly("(: & trap -p CHLD; wait; echo done)"))).isEqualTo("done\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s",
+        "trap ': || :' EXIT; %s",
+        "trap ': | :' EXIT; %s",
+        "for i in 1; do %s | cat; done | cat; exit ${PIPESTATUS[0]}"
+      })
+  void aSubshellThatWaitsHasNoTrapWhoseRemovalCanCrashBash(String place) throws IOException {
+    String mapper = place.formatted("(: & trap -p CHLD; wait; echo done)");
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("done\n");
   }
 
   @Test

@@ -77,7 +77,7 @@ final class Checks {
     if (flow.calls("alias")) {
       return WatchedCommand.asWritten(command); // An alias can stand for any syntax.
     }
-    boolean needsChildTrap = flow.mayRunUnreadText();
+    boolean needsChildTrap = flow.mayTrapAPipeline();
     for (Use use : flow.pipelines()) {
       if (use.isAJob()) {
         watchInBackground(use);
@@ -101,7 +101,11 @@ final class Checks {
   }
 
   private Traps traps(boolean needsChildTrap) {
-    if (needsChildTrap || !flow.hasJobs() || !command.contains("wait")) {
+    // Only subshells and evals get the CHLD trap, and a wait there may then crash bash.
+    if (flow.mayRunUnreadText()
+        || (needsChildTrap && !flow.mayWaitInASubshell())
+        || !flow.hasJobs()
+        || !command.contains("wait")) {
       return Traps.ALL;
     }
     boolean trapsHaveWork =

@@ -28,8 +28,8 @@ final class StatusFlow {
   private static final Pattern LOOP_OVER_WORDS = Pattern.compile("(for|select)\\b(?!\\s*\\()");
   private static final Pattern GROUP = Pattern.compile("\\{|\\((?!\\()");
   private static final Pattern RETURN = Pattern.compile("(?i)['\"]?return['\"]?");
-  private static final Pattern UNREAD_TEXT =
-      Pattern.compile("(?s)eval|source|alias|\\s\\.\\s|^trap\\s.*\\|");
+  private static final Pattern UNREAD_TEXT = Pattern.compile("(?s)eval|source|alias|\\s\\.\\s");
+  private static final Pattern TRAP_WITH_PIPE = Pattern.compile("(?s)trap\\s.*(?<!\\|)\\|(?!\\|)");
   private static final Pattern FILTER = Pattern.compile("[zef]?grep|rg|cut|sort");
 
   /** What may hold of a place in the text, on some run. */
@@ -178,6 +178,18 @@ final class StatusFlow {
             command ->
                 RUN_OTHER_TEXT.contains(command.name())
                     || UNREAD_TEXT.matcher(command.text()).find());
+  }
+
+  boolean mayTrapAPipeline() {
+    return calls.stream()
+        .anyMatch(call -> TRAP_WITH_PIPE.matcher(call.command().text()).lookingAt());
+  }
+
+  boolean mayWaitInASubshell() {
+    return loneCommands.stream()
+        .filter(use -> use.place().ending() != Ending.TRAPPED || use.place().inFunction())
+        .map(use -> use.pipeline().lastCommand())
+        .anyMatch(command -> command.words().contains("wait"));
   }
 
   boolean hasJobs() {

@@ -11,7 +11,7 @@ public record WatchedCommand(String text, Traps traps) {
   /** Which of those in {@code watch.sh} it gets. */
   public enum Traps {
     ALL,
-    /** It waits for jobs, and has nothing that only a CHLD trap could see. */
+    /** It waits for jobs, and a CHLD trap would see nothing more, or could crash it. */
     ALL_BUT_CHLD,
     /** It waits for jobs other than by process id, and has nothing that any trap could see. */
     NONE
