@@ -117,3 +117,4 @@ A command that waits so now gets no traps if they have nothing to see. With a `D
 - A last stage in a function that other calls test, if the call has a redirection or the function a `return`. Their statuses can't be told from the stage's.
 - `wait -n` and `wait %1` in a command that needs the traps. Checks in the traps' place were not built, since they would miss a last stage wherever it is in doubt whether its status is tested.
 - `grep`'s 1 in a `$(...)` in a tested `(( ))` fails the attempt, as it does where nothing is tested.
+- With `eval` or `source`, a loop of subshells that wait can crash on every attempt, and one that the command kills between the two notes counts as a crash. Without the notes, a crash would be silent.
