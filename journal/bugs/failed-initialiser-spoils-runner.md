@@ -9,4 +9,6 @@ Found by an independent model tester (`clients13`).
 **Fix.** A runner ends once an attempt fails with an `ExceptionInInitializerError` among its causes, as it does after a lack of memory. That also covers an initialiser that met a passing fault.
 If the job's code swallows the error, the next attempt meets it as the cause of its `NoClassDefFoundError`, and loses one try.
 
-**Test.** `UserJobsTest.aClassThatFailedToInitialiseSpoilsNoLaterJob`. **Cost.** A new JVM for each try of a job whose class can never initialise.
+That fix blamed the one attempt that was left in the runner, so four bad runs of a jar failed a sound job beside them (`clients14`). A lack of memory did the same. The runner now names the attempt that spoiled it.
+
+**Tests.** `UserJobsTest.aClassThatFailedToInitialiseSpoilsNoLaterJob`, `SupervisorTest.norOnOneThatIsLeftInARunnerWhichAnotherSpoiled`. **Cost.** A new JVM for each try of a job whose class can never initialise.

@@ -190,7 +190,7 @@ final class Runner {
       while (true) {
         News next = news.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
         if (next != null) {
-          session.send(next.event());
+          session.send(next.event().toBuilder().setFatal(next.fatal() != null).build());
           if (next.fatal() != null) {
             giveUp(next.fatal());
           }

@@ -1,5 +1,7 @@
 package roost.worker.runners;
 
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.AttemptId;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.WorkerEvent;
 
@@ -37,6 +39,11 @@ public interface Runner {
   /** Whether its tasks may have left a file there, a System V object or a process. */
   default boolean holdsLeftovers() {
     return false;
+  }
+
+  /** The attempt because of which it has said that it will exit. */
+  default @Nullable AttemptId spoiledBy() {
+    return null;
   }
 
   void send(RunnerOrder order);

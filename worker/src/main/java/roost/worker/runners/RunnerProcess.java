@@ -14,11 +14,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
+import roost.wire.proto.AttemptId;
 import roost.wire.proto.RunnerConfig;
 import roost.wire.proto.RunnerOrder;
 import roost.wire.proto.WorkerEvent;
@@ -60,6 +62,7 @@ final class RunnerProcess implements Runner {
   private volatile boolean heard;
   private volatile boolean missesADisk;
   private volatile long tidyAfterRuns;
+  private volatile @Nullable AttemptId spoiledBy;
   private volatile byte[] tail = {};
 
   RunnerProcess(RunnerConfig config, RunnerFolders folders, long runnersBytes, Listener listener) {
@@ -99,6 +102,11 @@ final class RunnerProcess implements Runner {
   @Override
   public boolean hasOwnTemporaryFolders() {
     return config.getOwnTemporaryFolders();
+  }
+
+  @Override
+  public @Nullable AttemptId spoiledBy() {
+    return spoiledBy;
   }
 
   @Override
@@ -224,6 +232,9 @@ final class RunnerProcess implements Runner {
         WorkerEvent event = session.receive(WorkerEvent.parser());
         if (event.hasTidyAfterRuns()) {
           tidyAfterRuns = event.getTidyAfterRuns();
+        }
+        if (event.getFatal()) {
+          spoiledBy = event.getEnded().getAttempt();
         }
         listener.onEvent(this, event);
         heard = true;

@@ -179,13 +179,18 @@ public final class Supervisor {
     if (!runner.attached()) {
       String message = "The runner " + cause + " before it was ready. " + output.strip();
       victims.forEach(victim -> end(victim, failure(Blame.RUNNER, message), output));
-    } else if (victims.size() == 1 && victims.getFirst().verdict == null) {
+    } else if (victims.size() == 1 && answersFor(victims.getFirst(), runner)) {
       String message = "The task's JVM " + cause + ". " + lastLine(output);
       end(victims.getFirst(), failure(Blame.TASK, message.strip()), output);
     } else {
       victims.forEach(victim -> victim.alone = true);
     }
     replace(runner);
+  }
+
+  private static boolean answersFor(Attempt last, Runner exited) {
+    AttemptId culprit = exited.spoiledBy();
+    return last.verdict == null && (culprit == null || culprit.equals(last.id()));
   }
 
   /** Call once a second. */

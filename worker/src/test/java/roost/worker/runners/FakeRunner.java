@@ -2,11 +2,14 @@ package roost.worker.runners;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.AttemptId;
 import roost.wire.proto.RunnerOrder;
 
 /** Records what it is told. */
 final class FakeRunner implements Runner {
   final List<RunnerOrder> orders = new CopyOnWriteArrayList<>();
+  @Nullable AttemptId spoiledBy;
   boolean attached = true;
   boolean killed;
   boolean missesMounts;
@@ -60,6 +63,11 @@ final class FakeRunner implements Runner {
   @Override
   public boolean missesMounts() {
     return missesMounts;
+  }
+
+  @Override
+  public @Nullable AttemptId spoiledBy() {
+    return spoiledBy;
   }
 
   @Override

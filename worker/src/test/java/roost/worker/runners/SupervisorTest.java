@@ -120,6 +120,23 @@ class SupervisorTest {
   }
 
   @Test
+  void norOnOneThatIsLeftInARunnerWhichAnotherSpoiled() {
+    admit(1, "");
+    launch(map(0), map(1));
+    runner(0).spoiledBy = map(0);
+    succeed(runner(0), map(0));
+
+    supervisor.exited(runner(0), "exited with code 0", "");
+    assertThat(ends).hasSize(1);
+    assertThat(runner(1).tasksRun()).containsExactly(1);
+
+    runner(1).spoiledBy = map(1);
+    supervisor.exited(runner(1), "exited with code 0", "");
+    assertThat(ends.getLast().getFailure().getBlame()).isEqualTo(Blame.TASK);
+    assertThat(ends.getLast().getAttempt()).isEqualTo(map(1));
+  }
+
+  @Test
   void aRunnerThatNeverCameUpIsNotTheTasksFault() {
     admit(1, "");
     launch(map(0));
