@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.methods.StoreMethods;
 import roost.wire.proto.Extent;
@@ -14,7 +13,6 @@ import roost.wire.rpc.RpcServer;
 
 class RepairOverBadLinkTest {
   @Test
-  @KnownBug("A repair tries every frame of a block before it reports that no bytes get through")
   void aJoinerThatGetsOnlySmallAnswersReportsAFailure(@TempDir Path root) throws Exception {
     try (TestCluster cluster = new TestCluster(root, "a1", "a2", "b1", "b2");
         RpcServer holders = new RpcServer("127.0.0.1:0", TestCluster.SECRET)) {

@@ -110,6 +110,10 @@ final class Mender {
     private boolean zeroedNeighbours;
     private long lengthAtStart;
     private long position;
+
+    /** Where the last search found a frame that somebody has, or -1. */
+    private long foundFrame = -1;
+
     private long fetchedBytes;
     private long crossRackBytes;
 
@@ -218,8 +222,13 @@ final class Mender {
       try {
         fetch(end);
       } catch (RoostException e) {
+        if (position == foundFrame && trustsOwnFrames) {
+          // A holder has it, so no bytes get through, and the leader must hear of that soon.
+          throw e;
+        }
         unavailable = e;
         position = finder.next(block, position, end, others, traffic);
+        foundFrame = position < end ? position : -1;
       }
     }
 
