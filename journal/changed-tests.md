@@ -254,6 +254,5 @@ A model that did not write the changes read those from `e35eb148` to `63b80d99`,
 | `TrashKeeperTest`, in `e235f28f` | One case was added |
 | `SpaceTest`, `MetaNodeTest`, `SkippedFilesTest`, `RunnerPoolTest`, `FileCommandsTest`, `ChangingAClusterTest`, `LostChangesTest` and the fakes | Shared helpers, new names and added cases. As strict: no limit or seed changed, and the shared `await` keeps its three minutes |
 | `StreamJobTest`, a `$(...)` in a tested `[ ]` | `[ -z "$(seq 3 \| false)" ]` was expected to succeed, which was the known issue. It must now fail, and the sound case has `grep x` |
-| `TrashKeeperTest.orIfARepairFitsNowhere`, an expected failure | Replaced by `RoomForRepairTest`. It asked for a shortage, which would purge blindly. The new cases name the removals that must go, and demand that the repair then ends |
 | `StreamJobTest`, two sound cases with `: & wait` after `eval` | Bash could crash in them by chance, which the manual allows. They now start no job. The one with `USR1` still fails 10 of 10 runs with the traps from before `6bf9b127`, and the other still has the trap removed |
 | `StreamJobTest.waitFindsAJobThatHasEnded` | No longer an expected failure. Its loop is bounded, and an expected failure beside a pipeline was added |

@@ -49,7 +49,6 @@ It is a hidden folder, so a removal is a move and its totals come free. The lead
 | When any worker is full | One stray file on one machine would empty the trash, though writes go on |
 | When a write has been refused | Space needs a minute or two to return, and a shuffle or a repair never asks |
 | **When most workers are low or writes are refused, and something wants space** | Chosen. A refused writer waits for it |
-| **When a repair stands still, and certain removals would end that** | [Added later](bugs/repair-waits-beside-trash.md) |
 
 Low is 16 GiB, which is 80 s of writing at 200 MB/s: about the delete delay. Each round aims at a tenth of the disks, so that a large write does not
 need a round for every few blocks. Neither figure was tuned. A hung disk reports no free bytes, which would have passed for a full one, so a

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import roost.consensus.View;
@@ -49,13 +48,6 @@ public final class Catalog {
 
   public boolean hasLiveBytes(long block) {
     return view.get(Table.BLOCKS.key(block)) != null;
-  }
-
-  /** As stored, in one copy. */
-  public long liveBytes(int group) {
-    LongAdder bytes = new LongAdder();
-    forEachRange(Table.RANGES, group, (_, live) -> bytes.add(live.end() - live.start()));
-    return bytes.sum();
   }
 
   /**

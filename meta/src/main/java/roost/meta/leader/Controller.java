@@ -28,7 +28,6 @@ import roost.meta.liveness.Roster.Status;
 import roost.meta.liveness.StopCheck;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Moves;
-import roost.meta.repair.RoomNeed;
 import roost.meta.stored.GroupRecord;
 import roost.scheduler.core.Room;
 import roost.wire.Frames;
@@ -218,24 +217,8 @@ public final class Controller {
 
   public Shortage shortage() {
     readClock();
-    return Shortage.of(topology, roster, placement.obstacle().isPresent(), timeToFree());
-  }
-
-  private Duration timeToFree() {
-    return leases.timeToSettle().plus(settings.deleteDelay).plus(TIME_TO_RECONCILE);
-  }
-
-  /**
-   * What would let a repair start that has fitted nowhere, though all garbage has had time to go.
-   */
-  public List<RoomNeed> roomNeeds() {
-    readClock();
-    return moves.roomNeeds(timeToFree());
-  }
-
-  /** Something may bring room, so {@link #roomNeeds} waits afresh. */
-  public void expectRoom() {
-    moves.expectRoom();
+    Duration timeToFree = leases.timeToSettle().plus(settings.deleteDelay).plus(TIME_TO_RECONCILE);
+    return Shortage.of(topology, roster, placement.obstacle().isPresent(), timeToFree);
   }
 
   /** The same while a job that holds so much is stuck for lack of space. */

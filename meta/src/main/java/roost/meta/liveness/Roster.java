@@ -376,22 +376,14 @@ public final class Roster {
     return contact(worker).capacityBytes;
   }
 
-  /**
-   * A group's live bytes, by its holders' reports. They lag behind open blocks. A holder that isn't
-   * working misses purges, so its report counts only if there is no other.
-   */
+  /** A group's live bytes, by its holders' reports. They lag behind open blocks. */
   public long bytes(GroupRecord group) {
-    long current = -1;
-    long any = 0;
+    long bytes = 0;
     for (String holder : group.getHoldersList()) {
-      Contact contact = contact(holder);
-      GroupCopy copy = contact.complete.get(group.getId());
-      if (copy != null) {
-        any = Math.max(any, copy.getBytes());
-        current = isWorking(contact) ? Math.max(current, copy.getBytes()) : current;
-      }
+      GroupCopy copy = contact(holder).complete.get(group.getId());
+      bytes = Math.max(bytes, copy == null ? 0 : copy.getBytes());
     }
-    return current < 0 ? any : current;
+    return bytes;
   }
 
   /** Whether all the group's bytes can be read from a holder now, outside its damaged blocks. */

@@ -95,7 +95,6 @@ final class Term implements AutoCloseable {
     Thread.ofPlatform().daemon().name("meta-upkeep").start(() -> repeat(this::upkeep));
     Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
     Thread.ofPlatform().daemon().name("meta-trash").start(() -> repeat(this::collectTrash));
-    Thread.ofPlatform().daemon().name("meta-repair-room").start(() -> repeat(this::roomForRepair));
     Thread.ofPlatform().daemon().name("meta-pings").start(() -> repeat(this::ping));
   }
 
@@ -331,11 +330,6 @@ final class Term implements AutoCloseable {
     Room.Trash outlook = trash.outlook(now);
     room = call(leader -> leader.room(outlook));
     return more;
-  }
-
-  private boolean roomForRepair() throws RoostException, InterruptedException {
-    new RepairCollector(this, proposer).collect();
-    return false;
   }
 
   private void repeat(Chore chore) {

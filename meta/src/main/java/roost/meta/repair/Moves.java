@@ -29,7 +29,6 @@ public final class Moves {
   private final Comeback comeback;
   private final Rebalancing rebalancing;
   private final FailedTargets failedTargets;
-  private final Standstill standstill;
   private Round last;
   private Map<String, String> drainBlockers = Map.of();
   private long rounds;
@@ -45,7 +44,6 @@ public final class Moves {
     comeback = new Comeback(topology, roster, delayMillis);
     rebalancing = new Rebalancing(blockSize);
     failedTargets = new FailedTargets(delayMillis);
-    standstill = new Standstill(topology, roster);
     last = new Round(topology, roster, delayMillis, failedTargets, random);
   }
 
@@ -64,19 +62,8 @@ public final class Moves {
       drainBlockers = Evacuation.plan(round, shares);
       rebalancing.plan(round, shares);
     }
-    standstill.look(round);
     last = round;
     return round.steps;
-  }
-
-  /** What would let a repair start that has been at a {@link Standstill} for so long. */
-  public List<RoomNeed> roomNeeds(Duration time) {
-    return standstill.needs(last, time.toMillis());
-  }
-
-  /** Room may be about to return, so no standstill so far counts. */
-  public void expectRoom() {
-    standstill.restart();
   }
 
   /**

@@ -230,9 +230,7 @@ public final class Repair {
       round.countRepair(group, target.get().getName());
       load.add(group, target.get().getName());
       round.start(group, target.get().getName(), "");
-    } else if (group.getJoining().isEmpty()) {
-      round.unplaced.add(group.getId());
-    } else if (!roster.takesData(group.getJoining())) {
+    } else if (!group.getJoining().isEmpty() && !roster.takesData(group.getJoining())) {
       // One that only stalls stays until there is a better, and may yet get through.
       round.cancel(group);
     }

@@ -29,9 +29,6 @@ final class Round {
   /** Each names the epoch that it saw, so a stale one is skipped. */
   final List<GroupStep> steps = new ArrayList<>();
 
-  /** The groups whose repair is due, and found no target. */
-  final List<Integer> unplaced = new ArrayList<>();
-
   int repairing;
   int draining;
   int rebalancing;
