@@ -237,6 +237,9 @@ class RelocationTest {
     cluster.start("r1w2");
     cluster.run(2 * TestCluster.REPAIR_SECONDS);
     assertThat(isDrained(cluster, "r1w4")).as("it is silent, with the third").isFalse();
+    cluster.failOver();
+    cluster.run(12);
+    assertThat(isDrained(cluster, "r1w4")).as("this leader has never heard it").isFalse();
     assertThat(cluster.log.state.topology().findWorker("r1w4")).as("nor forgotten").isNotNull();
 
     cluster.start("r1w3");

@@ -362,9 +362,7 @@ public final class Roster {
   /** Whether it is too early to tell those. A worker reports before it has looked at its groups. */
   public boolean isNew(String worker) {
     Contact contact = contact(worker);
-    return contact.reported
-        ? nowMillis - contact.firstMillis < FIRST_CONTACT_MILLIS
-        : status(contact) == Status.AWAITED;
+    return !contact.reported || nowMillis - contact.firstMillis < FIRST_CONTACT_MILLIS;
   }
 
   /** If so, its free bytes say nothing of its space. */
