@@ -11,6 +11,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A background process in its own session hung the task](stream-background-process.md)
 - [A bare mount point passed beside a disk that had never seen it in use](mount-point-unknown-to-the-other-disk.md)
 - [A batch whose calls were all in LGT was taken as missing](batch-without-gt.md)
+- [A change just before `put`'s commit was never noticed](changed-before-commit.md)
 - [A chromosome in shards was skipped like an index](shards-skipped.md)
 - [A client failed once its own worker was forgotten](own-worker-forgotten.md)
 - [A client with 1,500 threads failed its saves at a failover](threads-overflow-lobby.md)
@@ -22,6 +23,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A covariate without a name was dropped silently](nameless-covariate-dropped.md)
 - [A deposed leader could make the next one see a loss that never was](deposed-leader-tells-later-index.md)
 - [A disk that hung under a reference's copy stopped its whole worker](hung-disk-never-lost.md)
+- [A drain let go of a worker that kept a block's second copy](drain-lets-late-worker-go.md)
 - [A drain let the only holders go before the resume, in two more ways](held-drain-ends-early.md)
 - [A drain that waited for a resume ended when its worker rebooted](held-drain-ends-at-a-restart.md)
 - [A drained worker kept a job retrying on a broken installation](drained-worker-hid-broken-installation.md)
@@ -32,6 +34,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
 - [A flipped bit in the leader's plan file failed a running job](plan-file-fails-job.md)
 - [A former holder kept purged bytes for 30 minutes after a resume](former-holder-slept-through-resume.md)
+- [A former holder's kept copy took the room for its own repair](kept-copy-blocks-repair.md)
 - [A full disk was measured in the wrong place, and for the wrong job](others-bytes-counted-as-a-tasks.md)
 - [A full local disk was blamed on the task, or on nobody](full-local-disk-misjudged.md)
 - [A full start on folders that lacked only the last seconds freed those files' bytes](last-second-passes-unnoticed.md)
@@ -48,11 +51,13 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A job that waited for room failed when it got some](job-fails-when-room-returns.md)
 - [A job whose `Check` throws succeeded if it had nothing to sample](check-skipped.md)
 - [A job whose reference had a long name was retried for ever](long-reference-never-ends.md)
+- [A job with a hot key fills home after home before it fails](hot-key-fails-late.md)
 - [A joiner that lost power held up its sources' other repairs for five minutes](lost-joiner-keeps-permits.md)
 - [A kept job's notices ended the workers, again after each restart](notices-kill-workers.md)
 - [A large commit made the leader step down](large-commit-deposes-leader.md)
 - [A later scan chose another cohort's shuffle, or failed for the space that it held](wrong-shuffle.md)
 - [A leader that could send only heartbeats stayed in office](leader-loses-large-packets.md)
+- [A leader that received no large packets stayed in office](leader-receives-no-large-packets.md)
 - [A leader whose log file hung never stepped down](leader-with-hung-disk.md)
 - [A leader with a hung disk stayed in office while it fed a straggler](straggler-keeps-hung-leader.md)
 - [A line without ALT, written twice, blanked every variant at its position](no-alt-twice.md)
@@ -76,7 +81,9 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A read of freed bytes waited for a worker that was cut off](read-waits-for-cut-off-fetch.md)
 - [A recovery that was cut short blocked a later full start](cut-recovery-is-a-rival.md)
 - [A reference block with a real ALT was read as one site](block-beside-real-alt.md)
+- [A refused recovery sent the operator straight to giving a history up](cut-recovery-blocks-recover.md)
 - [A repair stayed for ever with a target that got nowhere](repair-without-progress.md)
+- [A repair stayed with a target that lost large packets](repair-over-bad-link.md)
 - [A repair waits beside a trash that has the room](repair-waits-beside-trash.md)
 - [A repair went round between workers on which the group couldn't fit](repair-circles.md)
 - [A repeated call passed over its earlier failure](close-retried.md)
@@ -99,6 +106,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A standby could leave though a holder had read only part of a block](partial-mend-passes-for-proof.md)
 - [A standby left on the strength of the holders' file lengths](standby-leaves-on-lengths.md)
 - [A start that a power cut ended counted as a rival history](cut-start-counts-as-history.md)
+- [A stopped attempt made later jobs fail](failed-initialiser-spoils-runner.md)
 - [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
 - [A stray full stop made a level, and full-width digits a contig](near-twin-names.md)
 - [A streamed job succeeded with lines missing](stream-pipelines.md)
@@ -106,18 +114,23 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A table's first sample became its header](table-without-header.md)
 - [A task that left its thread interrupted was tried for ever](interrupt-retried-for-ever.md)
 - [A task that ran `java` cost its runner](java-task-ends-runner.md)
+- [A task that replaced its work folder was retried for ever](work-folder-replaced.md)
 - [A task whose temporary file fitted nowhere was tried for ever](temp-file-fills-disks.md)
 - [A task's credential outlived its job, and acted for any job](task-credential-outlived-its-job.md)
 - [A task's folder whose name wasn't UTF-8 was never deleted](latin1-folder-stays.md)
 - [A vote during an append lost an acknowledged change](vote-during-append.md)
 - [A wildcard that matched only folders excluded nothing](wildcard-names-folder.md)
 - [A withdrawn analyst was served through a relay](relay-serves-withdrawn.md)
+- [A withdrawn batch came in by a link that ends with a slash](link-with-spare-slash.md)
 - [A withdrawn batch came in by a link to one of its own links](link-through-excluded-link.md)
+- [A worker deleted a block's second copy before the resume](second-copy-deleted-before-resume.md)
+- [A worker in a restart loop kept an oversized job alive](restart-loop-keeps-oversized-job.md)
 - [A worker in a restart loop was never replaced](crash-loop-stops-repair.md)
 - [A worker lived on after one of its loops had died](store-loops-die.md)
 - [A worker or a disk with room was passed over](room-passed-over.md)
 - [A worker that answered only pings was never cut off](port-shut-but-pinged.md)
 - [A worker that kept restarting made groups without end](flapping-piles-up-groups.md)
+- [A worker that lost large packets held writes for five minutes](worker-loses-large-packets.md)
 - [A worker that missed `meta resume --anyway` deleted the only copies of saved files](late-worker-frees-moved-group.md)
 - [A worker whose only disk hung counted as a good copy for ever](hung-disk-counts-as-copy.md)
 - [A write was refused for space that had come back](refused-on-old-figures.md)
@@ -134,6 +147,8 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [After the upgrade, a purge of a moved folder left the old release's removals](purge-missed-old-trash.md)
 - [An abandoned recovery wiped out a later one](abandoned-recovery-wins.md)
 - [An encrypted archive was skipped](encrypted-archive-skipped.md)
+- [An encrypted batch inside an archive was skipped](encrypted-member-skipped.md)
+- [An excluded file came in through a second mount of its folder](excluded-file-in-second-mount.md)
 - [An idle metadata node with a hung disk counted as ready](idle-metadata-disk-hung.md)
 - [An import ran for ever on a name that was listed twice](import-never-ends.md)
 - [An interrupted call hid that it may have taken effect](interrupt-hides-a-change.md)
@@ -180,6 +195,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [One failed write left a hidden hole in a node's Raft log](failed-log-write-forgotten.md)
 - [One flipped bit in a runner's copy of a jar gave wrong output](jar-copy-unchecked.md)
 - [One flipped bit on one worker ended all writes](one-bit-ends-writes.md)
+- [One follower with a wrong MTU failed every listing](follower-loses-large-packets.md)
 - [One full disk kept a worker from starting](full-disk-stops-start.md)
 - [One full disk made a later scan go round for ever](full-home-livelock.md)
 - [One hung disk of two took a whole worker out](hung-disk-paralyses-worker.md)
@@ -197,6 +213,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Purged bytes stayed for as long as a repair took](purge-waits-for-repair.md)
 - [Records without ALT gave samples genotypes that they lack](no-alt-invents-genotypes.md)
 - [Records without ALT were joined to indels the wrong way round](no-alt-joins-indel.md)
+- [Reducers waited for a stalled `Check` for ever](stalled-check-hangs-job.md)
 - [Repair stayed on a full disk beside an empty one](replaced-disk-unused.md)
 - [Replacing all five metadata nodes stranded the workers](replace-all-five.md)
 - [Replacing one worker decoded more than a sixteenth](replaced-worker.md)
@@ -225,8 +242,10 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [Unused kept output kept a job's reference out](kept-blocks-reference.md)
 - [VCF lines that end in a tab were refused](vcf-trailing-tab.md)
 - [What a failed move had written escaped a purge](failed-move-escapes-purge.md)
+- [What a moved shuffle left behind took room and time](leftovers-of-a-moved-shuffle.md)
 - [What an ended job left in `/tmp` stayed while its analyst ran another](ended-jobs-temporary-files.md)
 - [With `--pass-only`, a batch's carriers were tested as 0/0](failed-record-becomes-reference.md)
+- [Workers on one host counted as having the same disks](own-disks-counted-as-shared.md)
 - [Workers that missed a resume deleted two of a file's three copies](late-worker-frees-second-copy.md)
 - [Writes insisted on a rack that came and went, or on a head whose disk hung](writes-need-unreliable-workers.md)
 - [`--whole-file` showed a file another's index](stream-stale-index.md)
