@@ -14,6 +14,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A change just before `put`'s commit was never noticed](changed-before-commit.md)
 - [A chromosome in shards was skipped like an index](shards-skipped.md)
 - [A client failed once its own worker was forgotten](own-worker-forgotten.md)
+- [A client that gets the leader's pings and not its replies gives up](leader-replies-lost.md)
 - [A client with 1,500 threads failed its saves at a failover](threads-overflow-lobby.md)
 - [A close was acknowledged on holders that had died](close-on-dead-holders.md)
 - [A codec that reused its buffer lost its keys](codec-reuses-buffer.md)

@@ -7,3 +7,5 @@
 **Cause,** by reading. `Overflow` takes partitions for equal, so a full home shares its own out up to four times, and the large one fills the next.
 
 **Not undone.** Without the sharing, jobs that fit failed. This one fails either way, with the right reason. No fix was tried: the tester's report came too late to test one.
+
+**Test.** `JoiningWorkerTest.aPartitionThatFitsNowhereFailsTheJobWithinAMinute`, expected to fail.

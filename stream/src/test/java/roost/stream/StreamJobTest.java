@@ -401,6 +401,13 @@ class StreamJobTest {
   }
 
   @Test
+  @KnownBug("bash runs the ERR trap in a substitution of an arithmetic test")
+  void grepMayFindNothingInAnArithmeticTest() throws IOException {
+    String mapper = "if (($(seq 3 | grep -c x) > 0)); then echo some; else echo none; fi";
+    assertThat(task.map(mapOnly(mapper))).isEqualTo("none\n");
+  }
+
+  @Test
   void aFailedStageBeforePipestatusInACommandThatWaitsFailsTheAttempt() {
     String mapper = "for i in 1; do false | cat; done | cat; : ${PIPESTATUS[0]}; : & wait";
     assertThatThrownBy(() -> task.map(mapOnly(mapper))).hasMessageContaining("status");

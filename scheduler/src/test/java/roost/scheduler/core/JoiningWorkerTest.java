@@ -171,6 +171,19 @@ class JoiningWorkerTest {
     assertAllFourReduce();
   }
 
+  @Test
+  @KnownBug("each home that it fills shares its partitions out, up to four times")
+  void aPartitionThatFitsNowhereFailsTheJobWithinAMinute() {
+    weights[0] = 1000;
+    script.attach(hello(LATE));
+    script.submit(job);
+
+    finishMaps(DISK_BYTES * 2 / 5);
+    fillDisks(60, false);
+
+    assertThat(script.proposed).isNotEmpty();
+  }
+
   private void fillThreeAndAddTheFourth(long logBytes) {
     finishMaps(logBytes);
     fillDisks(30, true);
