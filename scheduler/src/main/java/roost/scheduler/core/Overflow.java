@@ -59,13 +59,12 @@ final class Overflow {
   }
 
   /**
-   * A home's only partition fits there or doesn't. Until a map is done, logs can't be told from
-   * runs, and only a newcomer's room is worth the time.
+   * A home's only unfinished partition fits there or doesn't. Until a map is done, logs can't be
+   * told from runs, and only a newcomer's room is worth the time.
    */
   boolean mayShare(Full full) {
-    return homes.count(full.home) > 1
+    return full.awaited.size() > 1
         && (maps.done() > 0 || workerCame)
-        && !full.awaited.isEmpty()
         && sharings.getOrDefault(full.home, 0) < SHARINGS_OF_A_HOME;
   }
 
