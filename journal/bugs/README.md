@@ -52,7 +52,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A job that waited for room failed when it got some](job-fails-when-room-returns.md)
 - [A job whose `Check` throws succeeded if it had nothing to sample](check-skipped.md)
 - [A job whose reference had a long name was retried for ever](long-reference-never-ends.md)
-- [A job with a hot key fills home after home before it fails](hot-key-fails-late.md)
+- [A job with a hot key filled home after home before it failed](hot-key-fails-late.md)
 - [A joiner that lost power held up its sources' other repairs for five minutes](lost-joiner-keeps-permits.md)
 - [A kept job's notices ended the workers, again after each restart](notices-kill-workers.md)
 - [A large commit made the leader step down](large-commit-deposes-leader.md)

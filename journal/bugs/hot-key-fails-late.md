@@ -1,11 +1,12 @@
-# A job with a hot key fills home after home before it fails
+# A job with a hot key filled home after home before it failed
 
-**Open. Found by** an independent model tester (`jobs14`).
+**Found by** an independent model tester (`jobs14`).
 
-**How it showed.** One key made a partition that fitted on none of six workers. Homes filled 11 times, and the job failed 171 s after the first. Before `aae7c344` that took two homes, and 50 to 85 s.
+**How it showed.** One key made a partition that fitted on none of six workers. Homes filled 11 and 13 times before the job failed. Before `aae7c344` that took two.
 
-**Cause,** by reading. `Overflow` takes partitions for equal, so a full home shares its own out up to four times, and the large one fills the next.
+**Cause.** A full home shared its partitions out if it had several, counting finished ones. So the one large partition moved again and again, and each move started the job's time afresh.
 
-**Not undone.** Without the sharing, jobs that fit failed. This one fails either way, with the right reason. No fix was tried: the tester's report came too late to test one.
+**Fix.** It shares only if several are unfinished. Homes then filled 3 and 4 times, and the job failed 27 and 34 s after the first.
+A first test failed with the fix too, since its homes never finished a partition.
 
-**Test.** `JoiningWorkerTest.aPartitionThatFitsNowhereFailsTheJobWithinAMinute`, expected to fail.
+**Test.** `JoiningWorkerTest.aPartitionThatFitsNowhereFailsTheJobWithinAMinute`. **Cost.** None.

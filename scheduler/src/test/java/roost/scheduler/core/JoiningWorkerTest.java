@@ -21,6 +21,7 @@ import roost.wire.Amendments;
 import roost.wire.proto.HomePartitions;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
+import roost.wire.proto.PartitionsReady;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.ShuffleOutOfSpace;
 import roost.wire.proto.Usage;
@@ -172,16 +173,28 @@ class JoiningWorkerTest {
   }
 
   @Test
-  @KnownBug("each home that it fills shares its partitions out, up to four times")
   void aPartitionThatFitsNowhereFailsTheJobWithinAMinute() {
     weights[0] = 1000;
     script.attach(hello(LATE));
     script.submit(job);
 
     finishMaps(DISK_BYTES * 2 / 5);
-    fillDisks(60, false);
+    for (int second = 0; second < 60; second++) {
+      finishAllPartitionsBut(0);
+      fillDisks(1, false);
+    }
 
-    assertThat(script.proposed).isNotEmpty();
+    assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  private void finishAllPartitionsBut(int hot) {
+    for (var home : script.setupOf("a1").getHomesList()) {
+      String name = home.getWorker().getName();
+      PartitionsReady.Builder ready =
+          PartitionsReady.newBuilder().setJob(JOB).setDigest(script.outputsOf(name).getDigest());
+      home.getPartitionsList().stream().filter(each -> each != hot).forEach(ready::addPartitions);
+      script.say(name, WorkerEvent.newBuilder().setReady(ready));
+    }
   }
 
   private void fillThreeAndAddTheFourth(long logBytes) {
