@@ -9,7 +9,7 @@
 
 **Fix.** It also waits while a block that the worker last reported as kept is still scarce, and such a worker is not forgotten if it falls silent. A joiner reports those too, since the drain cancels its move before its next report.
 A worker reports before it has looked at its groups, so until five seconds after its first report to this leader any resumed group that lacks a copy holds its drain.
-At first a worker that a new leader never heard passed as drained, which an independent model tester (`operator14`) showed. So beside a missing block, such a worker is not forgotten either.
+At first a worker that a new leader never heard passed as drained, which an independent model tester (`operator14`) showed. So beside a missing block, such a worker is not forgotten either, and after a resume its drain lasts until the files with that block are removed.
 
 **Rejected.** Holding every drain while any resumed group lacks a copy: one missing block would hold all of them for good.
 

@@ -14,3 +14,4 @@ So it could purge removals that the manual promises to keep, and gain nothing. T
 **Built, and undone** (`372fd17c`). After three quiet minutes the leader purged the oldest removals whose bytes would let one stuck repair start, and none if they wouldn't suffice.
 An independent model tester (`operator14`) made it purge for nothing in two ways: when a worker came back with room that was about to be freed, and when the rack's cache had only borrowed the room. It also took one removal too many.
 A purge is for good, while a block that is a copy short still has two, so the old bug is the smaller one.
+The undoing also took back a smaller change. By reading, a leader goes by a dead holder's last report of a group's size, so it misses that a purge has shrunk the group.
