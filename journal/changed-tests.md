@@ -256,3 +256,12 @@ A model that did not write the changes read those from `e35eb148` to `63b80d99`,
 | `StreamJobTest`, a `$(...)` in a tested `[ ]` | `[ -z "$(seq 3 \| false)" ]` was expected to succeed, which was the known issue. It must now fail, and the sound case has `grep x` |
 | `StreamJobTest`, two sound cases with `: & wait` after `eval` | Bash could crash in them by chance, which the manual allows. They now start no job. The one with `USR1` still fails 10 of 10 runs with the traps from before `6bf9b127`, and the other still has the trap removed |
 | `StreamJobTest.waitFindsAJobThatHasEnded` | No longer an expected failure. Its loop is bounded, and an expected failure beside a pipeline was added |
+
+A model that did not write the changes read those from `63b80d99` to `daa6a200`. Nothing that existed at `63b80d99` is looser.
+
+| Test | Verdict |
+|---|---|
+| The two cases with `: & wait` above | **Looser.** The originals are back as an expected failure, beside the new ones |
+| The `[ ]` case, `waitFindsAJobThatHasEnded`, `ImporterTest`, `SkippedFilesTest`, `ChoiceTest` | Stricter |
+| `MountTableTest` | Right: its last row fails on the old code. The old input is back, with the opposite demand |
+| `SpaceTest`, split by subject; `JoiningWorkerTest`, `GroupStateTest`, `LostPeersTest`, `BufferPoolTest`, `WatchedCommandTest` and the fakes | As strict |

@@ -258,6 +258,17 @@ class StreamJobTest {
   }
 
   @ParameterizedTest
+  @KnownBug("bash can crash if a job ends just as the CHLD trap is removed for a wait")
+  @ValueSource(
+      strings = {
+        "(eval :; trap 'echo signal' USR1; : & wait; kill -USR1 $BASHPID; echo on); :",
+        "eval :; : & wait; find . -name '.roost*' -exec cat {} +"
+      })
+  void soDoesOneWithAnEvalThatWaitsForAQuickJob(String mapper) throws Exception {
+    aCommandDoesWhatItDoesInPlainBash(mapper);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "cat <<H\n$(false | cat)\nH\n:",

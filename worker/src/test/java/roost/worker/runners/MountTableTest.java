@@ -16,6 +16,7 @@ class MountTableTest {
     "mount --bind new source, true, false",
     "mount -t tmpfs x new; mount --make-shared new, mount --bind new source, true",
     "mount --bind new source, umount source; mv new old; mkdir new; mount --bind new source, true",
+    "mount --make-rshared /, mount --bind new source, true",
     "true, mount --make-rshared /; mount --bind new source, true"
   })
   void everyChangeCounts(String before, String change, boolean counts, @TempDir Path folder)
