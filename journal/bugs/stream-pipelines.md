@@ -111,8 +111,14 @@ A command that waits so now gets no traps if they have nothing to see. With a `D
 
 **Tests that could fail by chance.** The crash showed in 5 of 3,600 runs of `(eval :; : & wait)` under load. Two cases of `StreamJobTest` had that shape, and now start no job.
 
+**A loop over `<(...)` read nothing,** with exit 0 (`stream16`). Bash closes those files when a trap's function returns. Such a command now gets checks in the traps' place, so what its `eval` runs is not watched.
+The same tester found that the check after an `eval` made `wait -n` miss a quarter of quick jobs. A command with that `wait` no longer gets it.
+The tests are cases of `aCommandDoesWhatItDoesInPlainBash` and `soIsWhatCouldNoticeACheck`.
+
 **Still open:**
 
+- A search with no match that is spelt `$GREP` or `xargs grep` fails the attempt at the end of a function, in the calls whose status is not tested (`stream16`). The manual allows that.
+- By the wrapper alone, failures were also missed at the end of an unquoted `eval $c`, and of any `eval` if `LC_ALL` names a locale that is not installed.
 - The places without a check that `docs/jobs.md` lists. A watcher outside the shell was thought through but not built: it needs `ptrace`, and can't tell a stage from a command whose status is tested.
 - A last stage in a function that other calls test, if the call has a redirection or the function a `return`. Their statuses can't be told from the stage's.
 - `wait -n` and `wait %1` in a command that needs the traps. Checks in the traps' place were not built, since they would miss a last stage wherever it is in doubt whether its status is tested.

@@ -247,6 +247,8 @@ class StreamJobTest {
         "count() { grep -c $1; }; if [ $(seq 3 | count x) = 0 ]; then echo none; fi",
         "g=grep; [[ $(seq 3 | $g -c x) = 0 && -z $(echo /dev/null | xargs grep x) ]] && echo none",
         "f() { [ $1 ] || [ -z \"$(f 1 | env -u X grep x)\" ]; }; f && echo none",
+        "for x in <(seq 2) <(seq 3 | tac); do cat $x; done; echo end",
+        "for x in <(seq 2); do cat $x | wc -l; if seq 3 | grep x; then :; fi; done",
         "f() { seq 999999 | head -1; }; f && f; (f); false; echo $?"
       })
   void aCommandDoesWhatItDoesInPlainBash(String mapper) throws Exception {
@@ -334,6 +336,9 @@ class StreamJobTest {
         "[ -z \"$(seq 3 | false)\" ] && echo empty",
         "if [[ $(seq 3 | false) ]]; then echo some; fi",
         "until (($(seq 3 | false) + 1)); do :; done",
+        "for x in <(seq 2); do cat $x; done; false | cat; echo on",
+        "for x in <(seq 2); do cat $x | false; done; echo on",
+        "for x in <(false | cat); do cat $x; done; echo on",
         "set -eo pipefail; seq 999999 | head -1; echo next"
       })
   void aFailedStageFailsTheAttemptWhereverItStands(String mapper) {

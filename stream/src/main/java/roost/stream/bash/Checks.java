@@ -40,6 +40,9 @@ final class Checks {
       Pattern.compile(
           "\\b(trap|command|builtin)\\b|\\b(mapfile|readarray|compgen)\\b.*-\\w*C|@P\\}");
   private static final Pattern SUBSTITUTES = Pattern.compile("[$<>]\\(");
+  private static final Pattern LOOPS_OVER_PIPES =
+      Pattern.compile(
+          "\\b(for|select)\\s+\\w+\\s+in\\s(?:[^;\n(]|(?<=\\$)\\([^()]*\\))*+(?<=[<>])\\(");
   private static final Pattern LAST_ARGUMENT = Pattern.compile("\\$\\{?#?_(?!\\w)");
   private static final Pattern PLAIN_EVAL =
       Pattern.compile("eval \"(?=.*[$|])(?:[^\"$`\\\\\n]|\\$(?:[\\w@*]|\\{\\w+\\}))*+\"");
@@ -57,6 +60,9 @@ final class Checks {
   private final boolean mayControlJobs;
   private final boolean mayTrapReturn;
 
+  /** Bash closes the files of {@code for x in <(...)} when a trap's function returns. */
+  private final boolean couldNoticeTraps;
+
   Checks(String command) {
     this.command = command;
     List<Statement> script = new Parser(new Source(command)).all();
@@ -66,6 +72,7 @@ final class Checks {
     sharesFunctions = mayRun(SHARES_FUNCTIONS);
     mayControlJobs = mayRun(CONTROLS_JOBS) || mayRun(LISTS_CHILDREN) || flow.sourcesAFile();
     mayTrapReturn = flow.mayTrapReturn(command);
+    couldNoticeTraps = LOOPS_OVER_PIPES.matcher(command).find();
   }
 
   /** Quoted text counts too, since a trap, a variable or another shell may run it. */
@@ -88,9 +95,11 @@ final class Checks {
       }
     }
     flow.loneCommands().forEach(this::watchAsACall);
-    // The CHLD trap does this in a command without substitutions. The check would show in $_.
+    // The CHLD trap does this in a command without substitutions. The check would show in $_, and
+    // while it runs bash forgets the jobs that have ended.
     if (SUBSTITUTES.matcher(command).find()
         && !LAST_ARGUMENT.matcher(command).find()
+        && !NEEDS_ENDED_JOBS.matcher(command).find()
         && !flow.isFunction("eval")) {
       Stream.concat(flow.pipelines().stream(), flow.loneCommands().stream())
           .filter(use -> !couldNoticeACheck(use))
@@ -101,6 +110,9 @@ final class Checks {
   }
 
   private Traps traps(boolean needsChildTrap) {
+    if (couldNoticeTraps) {
+      return Traps.NONE;
+    }
     // Only subshells and evals get the CHLD trap, and a wait there may then crash bash.
     if (flow.mayRunUnreadText()
         || (needsChildTrap && !flow.mayWaitInASubshell())
@@ -154,7 +166,8 @@ final class Checks {
         };
     return (mayEndUnseen && use.endsItsList())
         || (use.place().traits().has(Trait.UNTRAPPED) && allowedStatus(use) < ANY_STATUS)
-        || mayTrapReturn;
+        || mayTrapReturn
+        || couldNoticeTraps;
   }
 
   private boolean couldNoticeACheck(Use use) {

@@ -13,7 +13,7 @@ public record WatchedCommand(String text, Traps traps) {
     ALL,
     /** It waits for jobs, and a CHLD trap would see nothing more, or could crash it. */
     ALL_BUT_CHLD,
-    /** It waits for jobs other than by process id, and has nothing that any trap could see. */
+    /** Any trap could change it, and checks see what the traps would. */
     NONE
   }
 

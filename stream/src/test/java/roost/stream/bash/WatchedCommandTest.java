@@ -31,6 +31,7 @@ class WatchedCommandTest {
         "a | b & echo $! | sed 's,^,kill ,' | sh",
         ". lib; a | b &",
         "alias a=b\na | b &",
+        "d=$(pwd); eval \"$job\"; wait -n",
         "a | b & cat <<END\n"
       })
   void soIsWhatCouldNoticeACheck(String command) {
