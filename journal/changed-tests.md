@@ -265,3 +265,6 @@ A model that did not write the changes read those from `63b80d99` to `daa6a200`.
 | The `[ ]` case, `waitFindsAJobThatHasEnded`, `ImporterTest`, `SkippedFilesTest`, `ChoiceTest` | Stricter |
 | `MountTableTest` | Right: its last row fails on the old code. The old input is back, with the opposite demand |
 | `SpaceTest`, split by subject; `JoiningWorkerTest`, `GroupStateTest`, `LostPeersTest`, `BufferPoolTest`, `WatchedCommandTest` and the fakes | As strict |
+
+A second such model read the same changes. `ImporterTest.norByAHardLinkToAnExcludedLink` now names its second problem, as that one asked.
+It also counted `waitFindsAJobThatHasEnded` as looser for having lost its busy loop. The loop stays out, since plain bash's `wait -n` can itself miss a quick job by chance.

@@ -51,7 +51,10 @@ class ImporterTest extends ClusterTestBase {
     assertThat(deal("b2"))
         .extracting(ImportEntry::target)
         .doesNotContain("/t/copy/one", "/t/through");
-    assertThat(problems).hasSize(2).anyMatch(p -> p.contains("/copy/one: "));
+    assertThat(problems)
+        .hasSize(2)
+        .anyMatch(p -> p.contains("/copy/one: "))
+        .anyMatch(p -> p.contains("/through: "));
   }
 
   @ParameterizedTest
