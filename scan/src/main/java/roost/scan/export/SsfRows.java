@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.text.PValues;
 
@@ -71,7 +72,8 @@ final class SsfRows {
     if (!BASES.matcher(cells[ref]).matches() || !BASES.matcher(cells[alt]).matches()) {
       return leaveOut("an allele is not made of A, C, G and T");
     }
-    long log = Math.round(PValues.minusLog10(cells[p]) * Math.pow(10, LOG_DECIMALS));
+    // The Catalog refuses 0, and the least step above it is still a P that prints as 1.
+    long log = Math.max(1, Math.round(PValues.minusLog10(cells[p]) * Math.pow(10, LOG_DECIMALS)));
     return String.join(
         "\t",
         chromosome,
@@ -82,10 +84,16 @@ final class SsfRows {
         cells[error],
         cells[frequency],
         BigDecimal.valueOf(log, LOG_DECIMALS).stripTrailingZeros().toPlainString(),
-        RSID.matcher(cells[id]).matches() ? cells[id] : "#NA",
+        rsid(cells[id]),
         String.join("_", chromosome, cells[1], cells[ref], cells[alt]),
         cells[samples],
         "OA");
+  }
+
+  /** An ID may list several names. Of two rsIDs, nothing says which is this allele's. */
+  private static String rsid(String id) {
+    List<String> listed = Stream.of(id.split(";", -1)).filter(RSID.asMatchPredicate()).toList();
+    return listed.size() == 1 ? listed.getFirst() : "#NA";
   }
 
   /** Not PLINK's numbers: there 25 is XY, the pseudo-autosomal regions by their places on X. */

@@ -51,7 +51,7 @@ class TableExportTest {
         1 12 . C T T 90 NA NA NA NA 0 0 CONSTANT
         1 13 . C * * 90 0.5 0.25 2 0.01 0.125 22 .
         1 14 . N A A 90 0.5 0.25 2 0.01 0.125 22 .
-        MT 3 . A G G 90 0.5 0.25 2 0.999999 0.125 22 .
+        MT 3 MT:3:A:G;rs9 A G G 90 0.5 0.25 2 0.999999 0.125 22 .
         27 3 . A G G 90 0.5 0.25 2 0.01 0.125 22 .
         """;
     Tally tally = TableExport.asSsf(parts(HEADER + rows), out);
@@ -61,8 +61,8 @@ class TableExportTest {
             chromosome base_pair_location effect_allele other_allele beta standard_error \
             effect_allele_frequency neg_log_10_p_value rsid variant_id n ref_allele
             1 10 A AT -1.5 0.02 0.75 861.69897 rs7 1_10_AT_A 90 OA
-            1 11 T C 0 0.1 0.5 0 #NA 1_11_C_T 91 OA
-            25 3 G A 0.5 0.25 0.125 0.0000004 #NA 25_3_A_G 90 OA
+            1 11 T C 0 0.1 0.5 0.0000001 #NA 1_11_C_T 91 OA
+            25 3 G A 0.5 0.25 0.125 0.0000004 rs9 25_3_A_G 90 OA
             """);
     assertThat(tally.rows()).isEqualTo(3);
     assertThat(tally.leftOut())
