@@ -69,7 +69,7 @@ public final class InitCommand implements Callable<Integer> {
     Path nodeFolder = SecretFiles.createFolder(Files.createDirectories(dir).resolve("node"));
     try {
       write(node, nodeFolder);
-    } catch (IOException e) {
+    } catch (IOException | IllegalArgumentException e) {
       PathUtils.cleanDirectory(dir);
       throw e;
     }

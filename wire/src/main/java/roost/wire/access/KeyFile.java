@@ -2,7 +2,9 @@ package roost.wire.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.IDN;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +13,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.UUID;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -21,6 +24,11 @@ import javax.net.ssl.TrustManager;
 public final class KeyFile {
   /** No secret: the format needs one, but it is the file's mode that guards the key. */
   private static final String PASSWORD = "changeit";
+
+  private static final String SUBJECT_NAMES_OID = "2.5.29.17";
+  private static final int SEQUENCE = 0x30;
+  private static final int DNS_NAME = 0x82;
+  private static final int IP_ADDRESS = 0x87;
 
   private KeyFile() {}
 
@@ -32,26 +40,53 @@ public final class KeyFile {
    */
   public static String create(Path file, Collection<String> hosts)
       throws IOException, InterruptedException {
-    String names =
-        hosts.stream().distinct().map(KeyFile::subjectName).collect(Collectors.joining(","));
     keytool(
         file,
-        "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=Roost -startdate -1d -validity 3650",
+        "-genkeypair -keyalg EC -groupname secp256r1 -startdate -1d -validity 3650",
+        // Of trusted certificates with one subject, OpenSSL tries only the first.
+        "-dname",
+        "CN=Roost " + UUID.randomUUID(),
         "-ext",
         "EKU=serverAuth",
         "-ext",
-        "SAN=" + names);
+        SUBJECT_NAMES_OID + "=" + HexFormat.of().formatHex(subjectNames(hosts)));
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     String printed = keytool(file, "-exportcert -rfc");
     return printed.substring(printed.indexOf("-----BEGIN"));
   }
 
-  private static String subjectName(String host) {
+  /** The hosts in DER, since keytool's own syntax for them refuses a name with an underscore. */
+  private static byte[] subjectNames(Collection<String> hosts) {
+    ByteArrayOutputStream names = new ByteArrayOutputStream();
+    hosts.stream()
+        // Clients drop a final dot before they compare.
+        .map(host -> host.replaceFirst("\\.$", ""))
+        .distinct()
+        .map(KeyFile::subjectName)
+        .forEach(names::writeBytes);
+    return der(SEQUENCE, names.toByteArray());
+  }
+
+  private static byte[] subjectName(String host) {
     try {
-      return "ip:" + InetAddress.ofLiteral(host).getHostAddress();
+      return der(IP_ADDRESS, InetAddress.ofLiteral(host).getAddress());
     } catch (IllegalArgumentException notLiteral) {
-      return "dns:" + host;
+      return der(DNS_NAME, IDN.toASCII(host).getBytes(UTF_8));
     }
+  }
+
+  private static byte[] der(int tag, byte[] content) {
+    ByteArrayOutputStream value = new ByteArrayOutputStream();
+    value.write(tag);
+    if (content.length > 0xff) {
+      value.write(0x82);
+      value.write(content.length >> 8);
+    } else if (content.length > 0x7f) {
+      value.write(0x81);
+    }
+    value.write(content.length);
+    value.writeBytes(content);
+    return value.toByteArray();
   }
 
   private static String keytool(Path file, String words, String... more)
