@@ -74,8 +74,9 @@ public final class RocksStore implements AutoCloseable {
     this.onUnreadable = onUnreadable;
     suspicion = directory.resolve("suspect");
     try {
-      db = RocksDB.open(options, directory.toString());
-    } catch (RocksDBException e) {
+      // RocksDB takes a folder without CURRENT for a new one, and deletes the tables in it.
+      db = RocksDB.open(options.setCreateIfMissing(!hasTables(directory)), directory.toString());
+    } catch (RocksDBException | IOException e) {
       freeOptions();
       throw cannotOpen(directory, e);
     }
@@ -88,6 +89,11 @@ public final class RocksStore implements AutoCloseable {
         throw cannotOpen(directory, e);
       }
     }
+  }
+
+  private static boolean hasTables(Path directory) throws IOException {
+    return Files.exists(directory)
+        && Trees.list(directory).stream().anyMatch(file -> file.toString().endsWith(".sst"));
   }
 
   private static IOException cannotOpen(Path directory, Exception cause) {
@@ -116,7 +122,6 @@ public final class RocksStore implements AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     return new Options()
-        .setCreateIfMissing(true)
         .setTableFormatConfig(tables)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(64 * MIB)
