@@ -135,10 +135,11 @@ public final class RoostClient implements AutoCloseable {
 
   /**
    * As {@link #put(Path, String, Progress)}, but passes over the files that are stored already. One
-   * whose size differs, or that was modified after it was stored, is left out and fails the put.
+   * whose size or modification time is not the one that was stored is left out and fails the put.
    */
   public void resumePut(Path local, String path, Progress progress) throws IOException {
-    new TreePut(namespace, workers, writer, progress).resume(local, RoostPaths.normalize(path));
+    new TreePut(namespace, workers, writer, progress)
+        .resume(local, RoostPaths.normalize(path), this::open);
   }
 
   /** Saves files that never lie on a local disk under the path, spread as a folder's are. */
@@ -157,7 +158,8 @@ public final class RoostClient implements AutoCloseable {
 
   /** For the tasks of an import job. */
   public TreeImport importer(Path source, String path, Progress progress) throws IOException {
-    return new TreeImport(namespace, workers, writer, source, RoostPaths.normalize(path), progress);
+    return new TreeImport(
+        namespace, this::open, workers, writer, source, RoostPaths.normalize(path), progress);
   }
 
   /** Copies a file, or a folder's content, to the local path. Never overwrites. */

@@ -164,6 +164,32 @@ class TreeTest extends ClusterTestBase {
     client.resumePut(source, "/steady", new Progress());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 45_000_000})
+  void aResumeSeesAReplacementWithAnEarlierTime(int size) throws IOException {
+    Path file = file("f", size);
+    client.put(file, "/f");
+    client.put(source, "/t");
+    assertThat(file.toFile().setLastModified(1_000_000)).isTrue();
+    assertFails(
+        ErrorCode.INTERNAL, "has changed", () -> client.resumePut(file, "/f", new Progress()));
+    assertFails(
+        ErrorCode.INTERNAL, "has changed", () -> client.resumePut(source, "/t", new Progress()));
+  }
+
+  @Test
+  void aFileThatWasStoredWithoutItsTimeIsComparedByItsBytes() throws IOException {
+    Path file = file("f", 300_000);
+    byte[] content = Files.readAllBytes(file);
+    write(client, "/t/f", content);
+    client.resumePut(source, "/t", new Progress());
+
+    content[content.length - 1] ^= 1;
+    assertThat(Files.write(file, content).toFile().setLastModified(1_000_000)).isTrue();
+    assertFails(
+        ErrorCode.INTERNAL, "has changed", () -> client.resumePut(source, "/t", new Progress()));
+  }
+
   private static void touchBetweenTicks(Path file) {
     long touched = nextMillisecond();
     assertThat(file.toFile().setLastModified(touched)).isTrue();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,6 +118,31 @@ class ImportTest {
     assertThat(outcome.exitCode()).isEqualTo(1);
     assertThat(counter(outcome, "problems")).isEqualTo(1);
     assertThat(outcome.err()).contains("corrected: it has changed");
+  }
+
+  @Test
+  void anOlderReplacementIsReportedWhetherOrNotATimeWasStored() throws IOException {
+    Files.writeString(source.resolve("put"), "0/1");
+    cluster.ok("put", source, "/replaced");
+    try (RoostClient client = cluster.client()) {
+      for (String name : List.of("piped", "piped and same")) {
+        Files.writeString(source.resolve(name), "0/1");
+        try (InputStream bytes = Files.newInputStream(source.resolve(name))) {
+          client.put(bytes, "/replaced/" + name, new Progress());
+        }
+      }
+    }
+    for (String name : List.of("put", "piped")) {
+      Files.writeString(source.resolve(name), "1/1");
+      Files.setLastModifiedTime(source.resolve(name), FileTime.fromMillis(1_000_000));
+    }
+
+    TestCluster.Outcome outcome = cluster.roost("import", source, "/replaced", "--json");
+
+    assertThat(outcome.exitCode()).isEqualTo(1);
+    assertThat(counter(outcome, "problems")).isEqualTo(2);
+    assertThat(counter(outcome, "files new")).isZero();
+    assertThat(outcome.err()).contains("put: it has changed", "piped: it has changed");
   }
 
   @Test

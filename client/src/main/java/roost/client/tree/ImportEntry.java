@@ -1,7 +1,5 @@
 package roost.client.tree;
 
-import static java.time.temporal.ChronoUnit.MILLIS;
-
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Entry;
@@ -34,28 +32,19 @@ public record ImportEntry(String target, boolean folder, long size, Instant modi
     return time.getEpochSecond() * 1_000_000_000L + time.getNano();
   }
 
-  /** How it differs from what holds its path. Null if that is this entry, stored earlier. */
+  /** How it differs from what holds its path. Null if kind, size and stored time all agree. */
   @Nullable String differenceFrom(Entry stored) {
     if (!stored.getPath().equals(target) || stored.getFolder() != folder) {
       String kind = stored.getFolder() ? "folder" : "file";
       return "the " + kind + " " + stored.getPath() + " is in its way";
     }
-    return folder || (stored.getData().getSize() == size && !modifiedSince(stored))
-        ? null
-        : "it has changed since it was stored. Remove " + target + " to copy it again";
+    FileData data = stored.getData();
+    boolean otherTime =
+        data.hasSourceModifiedNanos() && data.getSourceModifiedNanos() != stampOf(modified);
+    return !folder && (data.getSize() != size || otherTime) ? changed() : null;
   }
 
-  /**
-   * An import keeps the source's time, and a put the time at which it found the source. A stream
-   * has only that of its commit, and what the earliest releases stored has none.
-   */
-  private boolean modifiedSince(Entry stored) {
-    FileData data = stored.getData();
-    if (data.hasSourceModifiedNanos()) {
-      return data.getSourceModifiedNanos() != stampOf(modified);
-    }
-    long taken =
-        data.hasSourceFoundMillis() ? data.getSourceFoundMillis() : stored.getSavedMillis();
-    return taken != 0 && modified.truncatedTo(MILLIS).isAfter(Instant.ofEpochMilli(taken));
+  String changed() {
+    return "it has changed since it was stored. Remove " + target + " to copy it again";
   }
 }

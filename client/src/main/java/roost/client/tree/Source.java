@@ -26,11 +26,7 @@ interface Source {
     return file;
   }
 
-  record OnDisk(Path path, long size, FileTime modified, long foundMillis) implements Source {
-    OnDisk(Path path, long size, FileTime modified) {
-      this(path, size, modified, System.currentTimeMillis());
-    }
-
+  record OnDisk(Path path, long size, FileTime modified) implements Source {
     OnDisk(Path path, BasicFileAttributes found) {
       this(path, found.size(), found.lastModifiedTime());
     }
@@ -62,8 +58,9 @@ interface Source {
 
     @Override
     public NamedFile stamp(NamedFile file) {
+      long nanos = ImportEntry.stampOf(modified.toInstant());
       return file.toBuilder()
-          .setData(file.getData().toBuilder().setSourceFoundMillis(foundMillis))
+          .setData(file.getData().toBuilder().setSourceModifiedNanos(nanos))
           .build();
     }
   }

@@ -6,7 +6,7 @@ import java.nio.channels.ReadableByteChannel;
 import roost.client.cluster.Pause;
 import roost.wire.proto.NamedFile;
 
-/** A file that is saved exactly as it was found, with its modification time, or not at all. */
+/** A file that is saved exactly as it was found, or not at all. */
 record SteadyFile(Source.OnDisk found) implements Source {
   /** The coarsest clock of a common file system. A write within one tick leaves no trace. */
   private static final long TICK_MILLIS = 1000;
@@ -38,11 +38,7 @@ record SteadyFile(Source.OnDisk found) implements Source {
 
   @Override
   public NamedFile stamp(NamedFile file) {
-    NamedFile.Builder stamped = file.toBuilder();
-    stamped
-        .getDataBuilder()
-        .setSourceModifiedNanos(ImportEntry.stampOf(found.modified().toInstant()));
-    return stamped.build();
+    return found.stamp(file);
   }
 
   /** Fails in place of reaching the end of a file whose size has changed. */

@@ -40,9 +40,14 @@ public final class TreeImport {
   private static final Duration COMMIT_EVERY = Duration.ofSeconds(5);
   private static final int MOST_CLASHES = 16;
 
-  /** Takes the files that are not stored yet. */
+  /** Takes the files that have to be read. */
   public interface Shares {
     void add(int share, ImportEntry entry) throws IOException;
+
+    /** A file that is not new, but that its share must compare with the stored bytes. */
+    default void addUndated(int share, ImportEntry entry) throws IOException {
+      add(share, entry);
+    }
   }
 
   private final Namespace namespace;
@@ -58,6 +63,7 @@ public final class TreeImport {
 
   public TreeImport(
       Namespace namespace,
+      StoredBytes stored,
       Workers workers,
       BlockWriter writer,
       Path source,
@@ -70,7 +76,7 @@ public final class TreeImport {
     this.path = path;
     this.progress = progress;
     skips = new Skips(progress);
-    unstored = new Unstored(namespace, source, path, skips);
+    unstored = new Unstored(namespace, stored, source, path, skips, progress);
   }
 
   /**
@@ -83,12 +89,18 @@ public final class TreeImport {
     Spread spread = Spread.ofWholeFiles(count);
     try (LocalWalk walk = new LocalWalk(source, unwanted, path, WALK_THREADS, skips, progress)) {
       for (var wave = walk.nextWave(); !wave.isEmpty(); wave = walk.nextWave()) {
-        for (Spread.Load load : spread.plan(unstored.among(wave, ImportEntry::of))) {
-          Spread.Run run = (Spread.Run) load;
-          for (LocalFile file : run.files()) {
-            shares.add(run.worker(), ImportEntry.of(file));
-          }
-        }
+        Unstored.Open<LocalFile> open = unstored.lookUp(wave, ImportEntry::of);
+        hand(open.free(), spread, shares);
+        hand(open.undated(), spread, shares::addUndated);
+      }
+    }
+  }
+
+  private static void hand(List<LocalFile> files, Spread spread, Shares shares) throws IOException {
+    for (Spread.Load load : spread.plan(files)) {
+      Spread.Run run = (Spread.Run) load;
+      for (LocalFile file : run.files()) {
+        shares.add(run.worker(), ImportEntry.of(file));
       }
     }
   }

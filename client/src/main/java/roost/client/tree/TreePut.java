@@ -68,10 +68,10 @@ public record TreePut(Namespace namespace, Workers workers, BlockWriter writer, 
     }
   }
 
-  public void resume(Path local, String path) throws IOException {
+  public void resume(Path local, String path, StoredBytes stored) throws IOException {
     BasicFileAttributes attributes = LocalWalk.attributes(local);
     Skips skips = new Skips(progress);
-    Unstored unstored = new Unstored(namespace, local, path, skips);
+    Unstored unstored = new Unstored(namespace, stored, local, path, skips, progress);
     if (!attributes.isDirectory()) {
       LocalFile file =
           new LocalFile(new Source.OnDisk(local, attributes), path, false, attributes.size());

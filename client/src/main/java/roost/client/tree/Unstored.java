@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import roost.client.Progress;
 import roost.client.cluster.Namespace;
+import roost.client.cluster.Pause;
 import roost.client.cluster.RoostPaths;
 import roost.wire.proto.Entry;
 
@@ -18,22 +20,66 @@ import roost.wire.proto.Entry;
 final class Unstored {
   static final int PATHS_PER_LOOK_UP = 4096;
   private static final int PATH_CHARS_PER_LOOK_UP = 1 << 20;
+  private static final int COMPARING_THREADS = 8;
+
+  /**
+   * What a look-up leaves to do.
+   *
+   * @param undated stored with the same size but without the source's time, so that only the bytes
+   *     can tell. Such files came from a stream, or by an earlier release's put
+   */
+  record Open<T>(List<T> free, List<T> undated) {}
 
   private final Namespace namespace;
+  private final StoredBytes storedBytes;
+  private final Progress progress;
   private final Path source;
   private final String path;
   private final Skips skips;
   private final AtomicLong lookUps = new AtomicLong();
 
-  Unstored(Namespace namespace, Path source, String path, Skips skips) {
+  Unstored(
+      Namespace namespace,
+      StoredBytes storedBytes,
+      Path source,
+      String path,
+      Skips skips,
+      Progress progress) {
     this.namespace = namespace;
+    this.storedBytes = storedBytes;
+    this.progress = progress;
     this.source = source;
     this.path = path;
     this.skips = skips;
   }
 
   <T> List<T> among(List<T> all, Function<T, ImportEntry> describe) throws IOException {
+    Open<T> open = lookUp(all, describe);
+    try (Crew crew = new Crew("compare", COMPARING_THREADS)) {
+      for (T file : open.undated()) {
+        crew.start(() -> compare(describe.apply(file)));
+      }
+      crew.finish();
+    }
+    return open.free();
+  }
+
+  private void compare(ImportEntry entry) throws IOException {
+    Path local = sourceOf(entry);
+    try {
+      if (!storedBytes.match(entry.target(), local, progress)) {
+        skips.add(local, entry.changed());
+      }
+    } catch (IOException e) {
+      Pause.failIfInterrupted();
+      skips.add(local, "it could not be compared with " + entry.target() + ": " + Skips.reason(e));
+    }
+  }
+
+  /** Reads no file. */
+  <T> Open<T> lookUp(List<T> all, Function<T, ImportEntry> describe) throws IOException {
     List<T> free = new ArrayList<>();
+    List<T> undated = new ArrayList<>();
     for (int from = 0; from < all.size(); ) {
       List<ImportEntry> entries = new ArrayList<>();
       for (int chars = 0;
@@ -55,10 +101,12 @@ final class Unstored {
           free.add(some.get(i));
         } else if (difference != null) {
           skips.add(sourceOf(entries.get(i)), difference);
+        } else if (!occupant.getFolder() && !occupant.getData().hasSourceModifiedNanos()) {
+          undated.add(some.get(i));
         }
       }
     }
-    return free;
+    return new Open<>(free, undated);
   }
 
   long lookUps() {

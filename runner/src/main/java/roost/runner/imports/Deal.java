@@ -6,6 +6,7 @@ import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.TaskContext;
 import roost.client.tree.ImportEntry;
+import roost.client.tree.TreeImport;
 import roost.runner.attempt.Attempt;
 
 /**
@@ -39,8 +40,7 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
         order,
         importer -> {
           order.checkExclusions();
-          importer.deal(
-              order.reduces(), order.excluded(), (share, entry) -> hand(share, entry, out));
+          importer.deal(order.reduces(), order.excluded(), shares(out));
           if (!dealtAny) {
             importer.makeTarget(attempt.id().getJob());
           }
@@ -50,14 +50,28 @@ final class Deal implements Mapper<Bytes, Bytes, Finding> {
     context.count(ImportJob.BYTES_NEW, newBytes);
   }
 
+  private TreeImport.Shares shares(Emitter<Bytes, Finding> out) {
+    return new TreeImport.Shares() {
+      @Override
+      public void add(int share, ImportEntry entry) throws IOException {
+        hand(share, entry, out);
+        newFiles += entry.folder() ? 0 : 1;
+        newBytes += entry.size();
+      }
+
+      @Override
+      public void addUndated(int share, ImportEntry entry) throws IOException {
+        hand(share, entry, out);
+      }
+    };
+  }
+
   /** Neighbouring reducers share a worker, and neighbouring shares must not. */
   private synchronized void hand(int share, ImportEntry entry, Emitter<Bytes, Finding> out)
       throws IOException {
     int reducer = share % order.workers() * ImportJob.SHARES_PER_WORKER + share / order.workers();
     out.emitTo(reducer, key, new Finding.Missing(entry));
     dealtAny = true;
-    newFiles += entry.folder() ? 0 : 1;
-    newBytes += entry.size();
   }
 
   private synchronized void pass(String problem, Emitter<Bytes, Finding> out) throws IOException {
