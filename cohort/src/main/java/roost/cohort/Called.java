@@ -33,6 +33,11 @@ record Called(double[][] x, double[] y, double[] g) {
     return Arrays.stream(g).sum();
   }
 
+  /** In the table, a case is 2. */
+  IntStream cases() {
+    return IntStream.range(0, size()).filter(i -> y[i] == 2);
+  }
+
   double minorCopies() {
     return Math.min(altCopies(), 2.0 * size() - altCopies());
   }

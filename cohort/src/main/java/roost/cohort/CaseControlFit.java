@@ -11,10 +11,9 @@ import java.util.stream.IntStream;
  * Firth's regression with every covariate free. Nothing is shared between variants.
  */
 final class CaseControlFit implements Reference {
-  private static final double NORMAL_BELOW = 2;
+  private static final double NORMAL_BELOW = 1.95;
   private static final int ALWAYS_EXACT = 10;
   private static final int MOST_ENUMERATED = 5_000;
-  private static final double FIRTH_BELOW_LOG10_P = -2;
 
   private final Called called;
   private final double[] cases;
@@ -65,11 +64,23 @@ final class CaseControlFit implements Reference {
     if (!(row.log10P() >= allowed.getMin() && row.log10P() <= allowed.getMax())) {
       return Optional.of("log10 P from " + allowed.getMin() + " to " + allowed.getMax());
     }
+    if (Math.abs(row.statistic()) < NORMAL_BELOW) {
+      return objectionToScoreEffect(row);
+    }
     // Firth's likelihood can have several peaks, and any will do.
     return DoubleStream.of(0, Math.clamp(row.value("BETA"), -10, 10), -4, 4)
             .anyMatch(start -> isNear(row, firth(start)))
         ? Optional.empty()
-        : Optional.of("BETA and SE near Firth's " + firth(0));
+        : Optional.of("Firth's " + firth(0) + ", with an SE that claims no more than P and U");
+  }
+
+  private Optional<String> objectionToScoreEffect(Row row) {
+    double error = 1 / Math.sqrt(variance);
+    double beta = row.statistic() * row.value("SE");
+    return Math.abs(row.value("SE") - error) <= 0.05 * error
+            && Math.abs(row.value("BETA") - beta) <= 1e-4 * Math.abs(beta)
+        ? Optional.empty()
+        : Optional.of("SE " + error + ", and BETA Z_STAT times it");
   }
 
   @Override
@@ -141,14 +152,13 @@ final class CaseControlFit implements Reference {
   }
 
   private boolean isNear(Row row, Estimate firth) {
-    boolean mustBeFirth = row.log10P() < FIRTH_BELOW_LOG10_P;
-    double otherError = mustBeFirth ? firth.error : 1 / Math.sqrt(variance);
-    double largerError = Math.max(firth.error, otherError);
-    double allowed =
-        mustBeFirth ? Math.max(firth.error / 4, 0.05 * Math.abs(firth.beta)) : largerError;
+    double size = Math.abs(row.value("BETA"));
+    double byP = row.log10P() < 0 ? size / Tails.deviate(row.log10P()) : 0;
+    double byScore = Math.sqrt(size / Math.abs(score));
+    double allowed = Math.max(firth.error / 4, 0.05 * Math.abs(firth.beta));
     return Math.abs(row.value("BETA") - firth.beta) <= allowed + 0.005 * firth.error
-        && row.value("SE") >= 0.9 * Math.min(firth.error, otherError)
-        && row.value("SE") <= 1.1 * largerError;
+        && row.value("SE") >= Math.max(0.9 * firth.error, Math.max(0.9999 * byP, 0.95 * byScore))
+        && row.value("SE") <= Math.max(1.1 * firth.error, Math.max(1.001 * byP, 1.05 * byScore));
   }
 
   private Tails tails(double[] weights, int[] samples) {

@@ -188,6 +188,13 @@ public final class ScanChecker {
     if (header.contains("MAC") && row.value("MAC") != called.minorCopies()) {
       return Optional.of("MAC " + called.minorCopies());
     }
+    if (header.contains("CASE_CT")) {
+      long cases = called.cases().count();
+      double copies = called.cases().mapToDouble(i -> called.g()[i]).sum();
+      if (row.value("CASE_CT") != cases || row.value("A1_CASE_CT") != copies) {
+        return Optional.of("CASE_CT " + cases + " and A1_CASE_CT " + copies);
+      }
+    }
     if (header.contains("NOTE")
         && row.isNa()
         && row.cells().get(header.indexOf("NOTE")).equals(".")) {

@@ -21,6 +21,12 @@ record Tails(double[] weights, double[] means) {
     return above(Math.abs(z)) + Math.log10(2);
   }
 
+  /** The inverse of {@link #normal}. */
+  static double deviate(double log10P) {
+    return new BrentSolver(1e-9, 1e-14)
+        .solve(200, z -> normal(z) - log10P, 0, 1 + Math.sqrt(-5 * log10P));
+  }
+
   private static double above(double z) {
     double chance = Erf.erfc(z / Math.sqrt(2)) / 2;
     return chance > TINY

@@ -58,11 +58,12 @@ class ScanCheckerTest {
         1 - Math.pow(0.98, 8) - 8 * 0.02 * Math.pow(0.98, 7) - 28 * 0.0004 * Math.pow(0.98, 6);
     // Firth's fit adds a half to each cell.
     double beta = Math.log(3.5 / 5.5 / (17.5 / 975.5));
-    double error = fit.firth(0).error();
+    double firthsError = fit.firth(0).error();
+    double error = Math.sqrt(beta / (3 - 8 * 0.02));
 
     assertThat(fit.z()).isCloseTo(z, within(1e-5));
     assertThat(fit.firth(0).beta()).isCloseTo(beta, within(0.005));
-    assertThat(error).isCloseTo(Math.sqrt(81 / (8 * 3.5 * 5.5) + 1 / 17.2), within(0.01));
+    assertThat(firthsError).isCloseTo(Math.sqrt(81 / (8 * 3.5 * 5.5) + 1 / 17.2), within(0.01));
     assertThat(fit.objection(row(beta, error, z, p))).isEmpty();
     assertThat(fit.objection(row(beta, error, 1.02 * z, p))).get().asString().contains("Z_STAT");
     assertThat(fit.objection(row(beta, error, z, Math.pow(10, Tails.normal(z)))))
@@ -71,6 +72,18 @@ class ScanCheckerTest {
         .contains("P from");
     assertThat(fit.objection(row(beta + 0.3, error, z, p))).get().asString().contains("Firth");
     assertThat(fit.objection(row(beta, 1.2 * error, z, p))).get().asString().contains("Firth");
+    assertThat(fit.objection(row(beta, firthsError, z, p))).get().asString().contains("no more");
+  }
+
+  @Test
+  void aNormalPComesWithTheScoreTestsEffect() {
+    CaseControlFit fit = twoByTwo(0, 8, 20, 972);
+    double error = 1 / Math.sqrt(0.02 * 0.98 * 8 * 992 / 1000);
+    double z = -8 * 0.02 * error;
+    double p = Math.pow(10, Tails.normal(z));
+
+    assertThat(fit.objection(row(z * error, error, z, p))).isEmpty();
+    assertThat(fit.objection(row(fit.firth(0).beta(), fit.firth(0).error(), z, p))).isPresent();
   }
 
   @Test

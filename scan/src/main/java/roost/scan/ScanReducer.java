@@ -158,13 +158,13 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     Bytes alt = Names.bytes(alleles.alt());
     site.put('\t').put(Names.bytes(alleles.ref())).put('\t').put(alt).put('\t').put(alt);
     if (repeated) {
-      rows.repeatedVariant(site.view());
+      rows.repeatedVariant(site.view(), alleles.end());
       return;
     }
     for (Listing listing : listings) {
       rows.add(listing.list(), locus.genotypes(listing), listing.flipped());
     }
-    rows.endVariant(site.view(), LocusKey.isHaploid(key));
+    rows.endVariant(site.view(), alleles.end(), LocusKey.isHaploid(key));
   }
 
   @Override

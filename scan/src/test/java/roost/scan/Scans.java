@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.special.Erf;
+import roost.scan.rows.CaseControlJudge;
+import roost.scan.rows.CaseControlJudge.Effect;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
@@ -130,24 +132,24 @@ final class Scans {
 
   /** The wanted BETA and SE are Firth's, and the column after P is the score test's SE. */
   private static void assertCaseControlRowMatches(List<String> row, List<String> wanted) {
-    boolean firth = number(row, P) < -2;
-    double beta = number(wanted, BETA);
-    double se = number(wanted, SE);
-    double otherSe = firth ? se : number(wanted, P + 1);
     double z = number(wanted, STATISTIC);
-    double betaSlack = firth ? Math.max(se / 4, 0.05 * Math.abs(beta)) : Math.max(se, otherSe);
-    assertThat(number(row, BETA)).as("%s", row).isCloseTo(beta, within(betaSlack));
-    assertThat(number(row, SE))
-        .as("%s", row)
-        .isBetween(0.9 * Math.min(se, otherSe), 1.1 * Math.max(se, otherSe));
-    assertThat(number(row, STATISTIC))
-        .as("%s", row)
-        .isCloseTo(z, within(0.02 + 0.01 * Math.abs(z)));
-    double ownZ = Math.abs(number(row, STATISTIC));
-    double logP = ownZ < 2 ? Math.log10(Erf.erfc(ownZ / Math.sqrt(2))) : number(wanted, P);
-    assertThat(number(row, P))
-        .as("%s", row)
-        .isCloseTo(logP, within(ownZ < 2 ? 1e-3 : 0.15 + 0.03 * Math.abs(logP)));
+    double scoreSe = number(wanted, P + 1);
+    double ownZ = number(row, STATISTIC);
+    Effect own = new Effect(number(row, BETA), number(row, SE));
+    assertThat(ownZ).as("%s", row).isCloseTo(z, within(0.02 + 0.01 * Math.abs(z)));
+    if (Math.abs(ownZ) < 1.95) {
+      double logP = Math.log10(Erf.erfc(Math.abs(ownZ) / Math.sqrt(2)));
+      assertThat(number(row, P)).as("%s", row).isCloseTo(logP, within(1e-3));
+      assertThat(own.error()).as("%s", row).isCloseTo(scoreSe, within(0.05 * scoreSe));
+      assertThat(own.beta() / own.error()).as("%s", row).isCloseTo(ownZ, within(1e-4));
+    } else {
+      double logP = number(wanted, P);
+      Effect firth = new Effect(number(wanted, BETA), number(wanted, SE));
+      assertThat(number(row, P)).as("%s", row).isCloseTo(logP, within(0.15 - 0.03 * logP));
+      assertThat(CaseControlJudge.isNear(own, number(row, P), firth, z / scoreSe))
+          .as("%s beside %s", row, firth)
+          .isTrue();
+    }
   }
 
   /** A cell's value; for P, its base-10 logarithm. */

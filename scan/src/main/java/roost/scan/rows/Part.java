@@ -83,7 +83,7 @@ final class Part {
       return;
     }
     count(Count.WRITTEN);
-    text.row(variant.site(), trait, alleles, outcome, result, redundant).writeTo(out);
+    text.row(variant, trait, alleles, outcome, result, redundant).writeTo(out);
   }
 
   private void count(Count count) {

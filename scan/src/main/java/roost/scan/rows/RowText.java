@@ -1,5 +1,7 @@
 package roost.scan.rows;
 
+import static roost.scan.vcf.Variant.NO_END;
+
 import java.util.EnumMap;
 import java.util.Map;
 import roost.api.Bytes;
@@ -27,8 +29,8 @@ class RowText {
 
   static Bytes header(Trait trait) {
     return Bytes.of(
-        "#CHROM\tPOS\tID\tREF\tALT\tA1\tOBS_CT\tBETA\tSE\t%s_STAT\tP\tA1_FREQ\tMAC\tNOTE\n"
-            .formatted(trait.linear() ? "T" : "Z"));
+        "#CHROM\tPOS\tID\tREF\tALT\tA1\tOBS_CT\tBETA\tSE\t%s_STAT\tP\tA1_FREQ\tMAC\tNOTE\tEND%s\n"
+            .formatted(trait.linear() ? "T" : "Z", trait.linear() ? "" : "\tCASE_CT\tA1_CASE_CT"));
   }
 
   /** CHROM, POS and P. Valid until the next line. */
@@ -44,8 +46,13 @@ class RowText {
 
   /** Valid until the next line. */
   Bytes row(
-      Bytes site, Trait trait, Alleles alleles, Outcome outcome, Result result, boolean redundant) {
-    text.clear().put(site).put('\t').putDecimal(alleles.samples()).put('\t');
+      Variant variant,
+      Trait trait,
+      Alleles alleles,
+      Outcome outcome,
+      Result result,
+      boolean redundant) {
+    text.clear().put(variant.site()).put('\t').putDecimal(alleles.samples()).put('\t');
     if (outcome == Outcome.TESTED) {
       double sign = alleles.countsRef() ? -1 : 1;
       double scale = alleles.halved() ? 2 * trait.unit() : trait.unit();
@@ -61,15 +68,26 @@ class RowText {
     } else {
       SixDigits.print(alleles.altFrequency(), text.put('\t'));
     }
-    double minor = alleles.minorCount();
-    if (minor == (long) minor) {
-      text.put('\t').putDecimal((long) minor);
+    putCount(alleles.minorCount());
+    text.put('\t').put(redundant ? REDUNDANT : NOTES.getOrDefault(outcome, NA)).put('\t');
+    if (variant.end() == NO_END) {
+      text.put('.');
     } else {
-      SixDigits.print(minor, text.put('\t'));
+      text.putDecimal(variant.end());
     }
-    return text.put('\t')
-        .put(redundant ? REDUNDANT : NOTES.getOrDefault(outcome, NA))
-        .put('\n')
-        .view();
+    if (!trait.linear()) {
+      putCount(result.cases());
+      putCount(variant.halved() ? result.caseCopies() / 2 : result.caseCopies());
+    }
+    return text.put('\n').view();
+  }
+
+  /** A whole number keeps all its digits. */
+  private void putCount(double count) {
+    if (count == (long) count) {
+      text.put('\t').putDecimal((long) count);
+    } else {
+      SixDigits.print(count, text.put('\t'));
+    }
   }
 }

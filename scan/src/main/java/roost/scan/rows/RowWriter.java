@@ -100,15 +100,16 @@ public final class RowWriter {
    * Ends the variant of the pieces so far.
    *
    * @param site the cells from CHROM to A1
+   * @param end where a symbolic allele ends
    * @param halved whether g counts half, as on Y and MT
    */
-  public void endVariant(Bytes site, boolean halved) throws IOException {
-    hold(new Variant(copy(site), halved, false, calls.build()));
+  public void endVariant(Bytes site, long end, boolean halved) throws IOException {
+    hold(new Variant(copy(site), end, halved, false, calls.build()));
   }
 
   /** Adds a variant that a file repeats, and so has no pieces. */
-  public void repeatedVariant(Bytes site) throws IOException {
-    hold(new Variant(copy(site), false, true, calls.build()));
+  public void repeatedVariant(Bytes site, long end) throws IOException {
+    hold(new Variant(copy(site), end, false, true, calls.build()));
   }
 
   private static Bytes copy(Bytes bytes) {

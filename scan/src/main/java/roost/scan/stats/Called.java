@@ -59,6 +59,16 @@ final class Called {
     return copies;
   }
 
+  /** The copies of ALT that some of these samples have. */
+  double altCopies(boolean[] chosen, boolean countsRef) {
+    boolean areRef = countsRef == (sign > 0);
+    long units = 0;
+    for (int i = 0; i < copies.length; i++) {
+      units += chosen[i] ? Math.round((areRef ? 2 - copies[i] : copies[i]) * UNITS_PER_COPY) : 0;
+    }
+    return (double) units / UNITS_PER_COPY;
+  }
+
   /** Takes the sum of squares that the covariates leave of the genotype, without weights. */
   boolean isMonomorphic(double left) {
     return !(left > MONOMORPHIC * altSquares);

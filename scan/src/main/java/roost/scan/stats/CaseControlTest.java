@@ -4,8 +4,8 @@ import roost.scan.stats.Result.Outcome;
 import roost.scan.sums.CarrierLister;
 
 /**
- * The score test on a variant's called samples, with a saddlepoint or exact P in the tails, and
- * Firth's effect. Not thread-safe.
+ * The score test on a variant's called samples, with a saddlepoint or exact P and Firth's effect in
+ * the tails. Not thread-safe.
  */
 public final class CaseControlTest {
   private final RawCovariates covariates;
@@ -32,6 +32,8 @@ public final class CaseControlTest {
       cases[i] = subject.residual(called.slots[i]) > 0;
       count += cases[i] ? 1 : 0;
     }
+    result.cases = count;
+    result.caseCopies = called.altCopies(cases, subject.calls().countsRef());
     if (count == 0 || count == cases.length) {
       return Outcome.NO_CASE_OR_CONTROL;
     }

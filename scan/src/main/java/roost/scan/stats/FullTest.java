@@ -6,9 +6,6 @@ import roost.scan.stats.SummedRegression.DigitsLost;
 
 /** One case/control row, from fits on all of its called samples. It approximates nothing. */
 final class FullTest {
-  /** From here on P is not the normal one. */
-  private static final double TAIL = 2;
-
   /** A model whose residuals add up to less than this predicts every sample for certain. */
   private static final double SEPARATED = 1e-3;
 
@@ -101,13 +98,16 @@ final class FullTest {
     double z = variance > LEAST_SHARE * squares ? score / Math.sqrt(variance) : 0;
     result.rank = regression.rank();
     result.statistic = called.sign * z;
+    if (Reporting.isNormal(z)) {
+      Reporting.setNormal(Math.max(variance, LEAST_SHARE * squares), result);
+      return Outcome.TESTED;
+    }
     result.log10P =
-        Math.abs(z) < TAIL
-            ? PValues.log10Normal(z)
-            : FewCarriers.log10P(called.copies, model)
-                .orElseGet(() -> new Saddlepoint(adjusted, model, variance).log10P(score));
+        FewCarriers.log10P(called.copies, model)
+            .orElseGet(() -> new Saddlepoint(adjusted, model, variance).log10P(score));
     if (result.log10P <= maxLog10P || maxLog10P == 0) {
       setEffect(regression);
+      Reporting.widenError(score, result);
     }
     return Outcome.TESTED;
   }

@@ -25,6 +25,17 @@ final class PValues {
     return (StrictMath.log(Erfcx.value(Math.abs(z) / Math.sqrt(2))) - z * z / 2) / LN_10;
   }
 
+  /** The z whose two tails have this P, which is below 1. Newton's steps near it from above. */
+  static double normalDeviate(double log10P) {
+    double z = Math.sqrt(-2 * LN_10 * log10P);
+    for (double step = z; step > 1e-7 * z; z -= step) {
+      double scaled = Erfcx.value(z / Math.sqrt(2));
+      step =
+          (log10P * LN_10 - StrictMath.log(scaled) + z * z / 2) * scaled * Math.sqrt(Math.PI / 2);
+    }
+    return z;
+  }
+
   /** Two-sided. */
   static double log10StudentT(double t, int degreesOfFreedom) {
     double ratio = t * t / degreesOfFreedom;

@@ -17,6 +17,8 @@ public final class Result {
   double statistic;
   double log10P;
   int rank;
+  int cases;
+  double caseCopies;
 
   public double beta() {
     return beta;
@@ -38,5 +40,15 @@ public final class Result {
   /** The model's columns without the genotype, less those that were redundant. */
   public int rank() {
     return rank;
+  }
+
+  /** The called cases. A case/control row has them even if it is NA. */
+  public int cases() {
+    return cases;
+  }
+
+  /** Their copies of ALT. */
+  public double caseCopies() {
+    return caseCopies;
   }
 }

@@ -2,11 +2,16 @@ package roost.scan.rows;
 
 import java.util.Arrays;
 import java.util.List;
-import roost.scan.rows.LogisticOracle.Effect;
+import org.apache.commons.math3.analysis.solvers.BrentSolver;
 import roost.scan.rows.Reduction.Row;
 
 /** Holds rows to the tolerances of docs/statistics.md, against fits on their called samples. */
-record CaseControlJudge(Cohort cohort, String phenotype) {
+public record CaseControlJudge(Cohort cohort, String phenotype) {
+  public record Effect(double beta, double error) {}
+
+  /** An SE beyond this stands for the infinite one of carriers who can only be controls. */
+  private static final double NO_INFORMATION = 1e3;
+
   List<String> misses(List<Row> rows) {
     return rows.parallelStream().map(this::miss).filter(miss -> !miss.isEmpty()).toList();
   }
@@ -32,17 +37,14 @@ record CaseControlJudge(Cohort cohort, String phenotype) {
     if (!(Math.abs(row.statistic() - truth.z()) <= 0.02 + 0.01 * Math.abs(truth.z()))) {
       return row + " should have Z " + truth.z();
     }
-    if (Math.abs(row.statistic()) < 2) {
-      if (!(Math.abs(row.log10P() - LogisticOracle.log10Normal(row.statistic())) < 1e-4)) {
-        return row + " should have the normal P";
-      }
-    } else {
-      double[] range = truth.log10PRange();
-      if (!(row.log10P() >= 1.03 * range[0] - 0.15 && row.log10P() <= 0.97 * range[1] + 0.15)) {
-        return row + " should have a log10 P in " + Arrays.toString(range);
-      }
+    if (Math.abs(row.statistic()) < 1.95) {
+      return missOfNormalRow(row, truth);
     }
-    return truth.firth(row.beta()).anyMatch(peak -> isNear(row, peak))
+    double[] range = truth.log10PRange();
+    if (!(row.log10P() >= 1.03 * range[0] - 0.15 && row.log10P() <= 0.97 * range[1] + 0.15)) {
+      return row + " should have a log10 P in " + Arrays.toString(range);
+    }
+    return truth.firth(row.beta()).anyMatch(peak -> isNear(row, peak, truth.score))
         ? ""
         : row + " should have one of " + truth.firth(row.beta()).toList();
   }
@@ -51,9 +53,33 @@ record CaseControlJudge(Cohort cohort, String phenotype) {
     return row.note().equals(note) ? "" : row + " should be " + note;
   }
 
-  private static boolean isNear(Row row, Effect firth) {
+  private static String missOfNormalRow(Row row, LogisticOracle truth) {
+    if (!(Math.abs(row.log10P() - LogisticOracle.log10Normal(row.statistic())) < 1e-4)) {
+      return row + " should have the normal P";
+    }
+    double error = Math.min(truth.error(), NO_INFORMATION);
+    return Math.abs(Math.min(row.error(), NO_INFORMATION) - error) <= 0.05 * error
+            && Math.abs(row.beta() - row.statistic() * row.error()) <= 1e-4 * Math.abs(row.beta())
+        ? ""
+        : row + " should have the score test's effect, with SE " + truth.error();
+  }
+
+  private static boolean isNear(Row row, Effect firth, double score) {
+    return isNear(new Effect(row.beta(), row.error()), row.log10P(), firth, score);
+  }
+
+  /** Whether a row of the tails has Firth's BETA, and an SE that claims no more than P and U. */
+  public static boolean isNear(Effect row, double log10P, Effect firth, double score) {
     double allowed = Math.max(firth.error() / 4, 0.05 * Math.abs(firth.beta()));
+    double byP = log10P < 0 ? Math.abs(row.beta()) / deviate(log10P) : 0;
+    double byScore = Math.sqrt(Math.abs(row.beta() / score));
     return Math.abs(row.beta() - firth.beta()) <= allowed
-        && Math.abs(row.error() - firth.error()) <= 0.1 * firth.error();
+        && row.error() >= Math.max(0.9 * firth.error(), Math.max(0.9999 * byP, 0.95 * byScore))
+        && row.error() <= Math.max(1.1 * firth.error(), Math.max(1.001 * byP, 1.05 * byScore));
+  }
+
+  private static double deviate(double log10P) {
+    return new BrentSolver(1e-9, 1e-14)
+        .solve(200, z -> LogisticOracle.log10Normal(z) - log10P, 0, 1 + Math.sqrt(-5 * log10P));
   }
 }

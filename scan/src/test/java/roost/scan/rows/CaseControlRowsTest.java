@@ -241,6 +241,18 @@ class CaseControlRowsTest {
         .isEqualTo("MONOMORPHIC");
   }
 
+  @Test
+  void carriersWithoutACaseNeverClaimAHarmfulEffect() throws IOException {
+    cohort = new Cohort(4000, SEED);
+    cohort.phenotype("Y", i -> i < 8 ? 1 : 0);
+    cohort.batches(4000);
+    IntStream.of(1, 3, 10, 50)
+        .forEach(carriers -> cohort.variant(i -> i >= 4000 - carriers ? 1 : 0));
+    assertThat(new Reduction(cohort, folder).run().rows("Y"))
+        .hasSize(4)
+        .allMatch(row -> row.beta() < 0 && row.beta() / row.error() > -0.4);
+  }
+
   /** Without covariates, the chance that so many carriers have so many cases is binomial. */
   @ParameterizedTest
   @CsvSource({"500, 1", "500, 2", "100, 1", "10, 1", "2, 2"})

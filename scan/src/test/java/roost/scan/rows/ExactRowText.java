@@ -9,8 +9,13 @@ import roost.scan.stats.Trait;
 final class ExactRowText extends RowText {
   @Override
   Bytes row(
-      Bytes site, Trait trait, Alleles alleles, Outcome outcome, Result result, boolean redundant) {
-    Bytes row = super.row(site, trait, alleles, outcome, result, redundant);
+      Variant variant,
+      Trait trait,
+      Alleles alleles,
+      Outcome outcome,
+      Result result,
+      boolean redundant) {
+    Bytes row = super.row(variant, trait, alleles, outcome, result, redundant);
     if (outcome != Outcome.TESTED) {
       return row;
     }

@@ -12,11 +12,10 @@ import java.util.stream.Stream;
 import org.apache.commons.math3.analysis.UnivariateFunction;
 import org.apache.commons.math3.analysis.solvers.BrentSolver;
 import org.apache.commons.math3.special.Erf;
+import roost.scan.rows.CaseControlJudge.Effect;
 
 /** The case/control results of one variant, from fits on all of its called samples. */
 final class LogisticOracle {
-  record Effect(double beta, double error) {}
-
   final double score;
   final double variance;
 
@@ -110,6 +109,10 @@ final class LogisticOracle {
 
   boolean isSeparated() {
     return Arrays.stream(each(i -> Math.abs(miss(i)))).sum() < 1e-3;
+  }
+
+  double error() {
+    return 1 / Math.sqrt(variance);
   }
 
   double z() {

@@ -1,5 +1,7 @@
 package roost.scan.rows;
 
+import static roost.scan.vcf.Variant.NO_END;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -85,7 +87,7 @@ final class Reduction {
       RowWriter writer = new RowWriter(study, filters, task.context(reducer), printer);
       for (int i = count * reducer / reducers; i < count * (reducer + 1) / reducers; i++) {
         addPieces(i, lists, random, writer);
-        writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), halved);
+        writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), NO_END, halved);
       }
       ByteWriter note = new ByteWriter();
       writer.finish().write(note);
