@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 /**
  * The samples that have both a phenotype and a call at one variant.
  *
- * @param x 1 and the covariates, for each
+ * @param x 1 and the covariates that vary among them, for each
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Called(double[][] x, double[] y, double[] g) {
@@ -16,9 +16,22 @@ record Called(double[][] x, double[] y, double[] g) {
             .filter(i -> calls[i] != Genome.MISSING && !Double.isNaN(phenotype[i]))
             .toArray();
     return new Called(
-        Arrays.stream(samples).mapToObj(i -> design[i]).toArray(double[][]::new),
+        withoutConstants(Arrays.stream(samples).mapToObj(i -> design[i]).toArray(double[][]::new)),
         Arrays.stream(samples).mapToDouble(i -> phenotype[i]).toArray(),
         Arrays.stream(samples).mapToDouble(i -> calls[i]).toArray());
+  }
+
+  private static double[][] withoutConstants(double[][] x) {
+    int width = x.length == 0 ? 0 : x[0].length;
+    int[] kept =
+        IntStream.range(0, width)
+            .filter(j -> j == 0 || Arrays.stream(x).anyMatch(row -> row[j] != x[0][j]))
+            .toArray();
+    return kept.length == width
+        ? x
+        : Arrays.stream(x)
+            .map(row -> Arrays.stream(kept).mapToDouble(j -> row[j]).toArray())
+            .toArray(double[][]::new);
   }
 
   int size() {

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -25,14 +27,17 @@ final class Phenotypes {
   // Far from -9, which a table may use for "missing".
   private static final double MEAN = 170;
 
+  /** In a phenome, this covariate has two values. */
+  private static final int SEX = 2;
+
   private final Recipe recipe;
   private final Traits traits;
   private final int covariates;
 
-  /** For each sample: the linear phenotypes' mean, and the chance of being a case. */
+  /** For each sample: the linear phenotypes' mean, and each disease's chance. */
   private final double[] means;
 
-  private final double[] risks;
+  private final double[][] risks;
 
   Phenotypes(Recipe recipe) {
     this.recipe = recipe;
@@ -52,11 +57,17 @@ final class Phenotypes {
       means[sample] = MEAN + genetic[sample] + fromCovariates;
       logOdds[sample] = oddsPerEffect * genetic[sample] + fromCovariates / 2;
     }
+    Map<Double, double[]> byRate = new HashMap<>();
+    risks = new double[traits.caseControl()][];
+    Arrays.setAll(
+        risks, i -> byRate.computeIfAbsent(traits.caseRate(i), rate -> risksAt(rate, logOdds)));
+  }
+
+  private static double[] risksAt(double rate, double[] logOdds) {
     double intercept =
         new BrentSolver()
-            .solve(
-                100, a -> risks(logOdds, a).average().orElseThrow() - traits.caseRate(), -50, 50);
-    risks = risks(logOdds, intercept).toArray();
+            .solve(100, a -> risks(logOdds, a).average().orElseThrow() - rate, -50, 50);
+    return risks(logOdds, intercept).toArray();
   }
 
   /** The rows are shuffled, as nothing says that a table follows the order of the batches. */
@@ -90,8 +101,10 @@ final class Phenotypes {
       }
       SplittableRandom cases = random(sample, -2);
       for (int i = 0; i < traits.caseControl(); i++) {
-        boolean missing = cases.nextDouble() < traits.missing();
-        text.append(missing ? "\tNA" : cases.nextDouble() < risks[sample] ? "\t2" : "\t1");
+        boolean missing =
+            cases.nextDouble() < traits.missing()
+                || (traits.isOfOneSex(i) && deviation(sample, SEX) < 0);
+        text.append(missing ? "\tNA" : cases.nextDouble() < risks[i][sample] ? "\t2" : "\t1");
       }
       for (int i = 1; i <= covariates; i++) {
         appendCell(text, 10.0 * i + deviation(sample, i));
@@ -102,7 +115,8 @@ final class Phenotypes {
   }
 
   private double deviation(int sample, int covariate) {
-    return random(sample, covariate).nextGaussian();
+    double normal = random(sample, covariate).nextGaussian();
+    return traits.phenome() && covariate == SEX ? Math.signum(normal) : normal;
   }
 
   private SplittableRandom random(int sample, int stream) {

@@ -50,7 +50,8 @@ public record Recipe(Shape shape, long seed, int night, int variants) {
             "linear=" + traits.linear(),
             "case-control=" + traits.caseControl(),
             "pheno-missing=" + traits.missing(),
-            "case-rate=" + traits.caseRate()));
+            "case-rate=" + traits.caseRate(),
+            "phenome=" + traits.phenome()));
   }
 
   static Recipe load(Path cohort) throws IOException {
@@ -63,7 +64,8 @@ public record Recipe(Shape shape, long seed, int night, int variants) {
             Integer.parseInt(saved.getProperty("linear", "1")),
             Integer.parseInt(saved.getProperty("case-control", "0")),
             Double.parseDouble(saved.getProperty("pheno-missing", "0.02")),
-            Double.parseDouble(saved.getProperty("case-rate", "0.01")));
+            Double.parseDouble(saved.getProperty("case-rate", "0.01")),
+            Boolean.parseBoolean(saved.getProperty("phenome")));
     Shape shape =
         new Shape(
             saved.getProperty("shape", ""),

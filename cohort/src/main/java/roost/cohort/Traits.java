@@ -8,11 +8,20 @@ import java.util.stream.Stream;
  * A cohort's phenotypes: PHENO1 and on are linear, CASE1 and on are case/control.
  *
  * @param missing the share of samples that each one lacks
+ * @param phenome whether the diseases have many case rates, and some are of one sex
  */
-public record Traits(int linear, int caseControl, double missing, double caseRate) {
-  public static final Traits ONE = new Traits(1, 0, 0.03, 0.01);
+public record Traits(
+    int linear, int caseControl, double missing, double caseRate, boolean phenome) {
+  public static final Traits ONE = new Traits(1, 0, 0.03, 0.01, false);
 
   private static final String CASE = "CASE";
+
+  private static final double COMMONEST = 0.3;
+  private static final double RAREST = 0.002;
+  private static final int RATES = 21;
+
+  /** Neighbours are this many rates apart, so that any few diseases cover the range. */
+  private static final int RATE_STRIDE = 13;
 
   public Traits {
     if (linear < 0 || caseControl < 0 || linear + caseControl < 1) {
@@ -26,6 +35,18 @@ public record Traits(int linear, int caseControl, double missing, double caseRat
 
   List<String> names() {
     return Stream.concat(numbered("PHENO", linear), numbered(CASE, caseControl)).toList();
+  }
+
+  /** Diseases count from 0. */
+  double caseRate(int disease) {
+    int place = (RATES / 2 + disease * RATE_STRIDE) % RATES;
+    return phenome
+        ? COMMONEST * StrictMath.pow(RAREST / COMMONEST, place / (RATES - 1.0))
+        : caseRate;
+  }
+
+  boolean isOfOneSex(int disease) {
+    return phenome && disease % 10 == 9;
   }
 
   static boolean isCaseControl(String name) {

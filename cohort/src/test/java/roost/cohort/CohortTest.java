@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,13 +107,29 @@ class CohortTest {
 
   @Test
   void phenotypesHaveTheChosenSharesMissingAndOfCases() throws IOException {
-    Traits traits = new Traits(1, 1, 0.3, 0.05);
+    Traits traits = new Traits(1, 1, 0.3, 0.05, false);
     Recipe recipe = Recipe.of(Shape.of("demo", 9_000_000L, null, 40_000, traits), 3, 1);
     CohortWriter.writeTable(recipe, dir);
     double[][] columns = Table.read(dir, recipe, traits.names()).phenotypes();
 
     assertThat(share(columns[0], 1_000)).isCloseTo(0.7, within(0.01));
     assertThat(share(columns[1], 1) / share(columns[1], 2)).isCloseTo(0.95, within(0.005));
+  }
+
+  @Test
+  void aPhenomeHasRareAndCommonDiseasesAndSomeOfOneSex() throws IOException {
+    Traits traits = new Traits(0, 21, 0, 0.01, true);
+    Recipe recipe = Recipe.of(Shape.of("demo", 9_000_000L, null, 20_000, traits), 3, 1);
+    CohortWriter.writeTable(recipe, dir);
+    Table table = Table.read(dir, recipe, traits.names());
+    List<Double> rates =
+        Stream.of(table.phenotypes()).map(y -> 1 - share(y, 1) / share(y, 2)).sorted().toList();
+    Called oneSex = Called.of(table.design(), table.phenotypes()[9], new byte[20_000]);
+
+    assertThat(rates.getFirst()).isCloseTo(0.002, within(0.001));
+    assertThat(rates.getLast()).isCloseTo(0.3, within(0.05));
+    assertThat(oneSex.size()).isBetween(9_700, 10_300);
+    assertThat(oneSex.width()).isEqualTo(table.design()[0].length - 1);
   }
 
   @Test

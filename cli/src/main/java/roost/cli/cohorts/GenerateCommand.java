@@ -77,6 +77,11 @@ public final class GenerateCommand implements Callable<Integer> {
   double caseRate = Traits.ONE.caseRate();
 
   @Option(
+      names = "--phenome",
+      description = "Give the diseases case rates from 0.002 to 0.3, and every tenth to one sex.")
+  boolean phenome;
+
+  @Option(
       names = "--night",
       paramLabel = "N",
       description =
@@ -113,7 +118,7 @@ public final class GenerateCommand implements Callable<Integer> {
     if (flat && night > 1) {
       throw new IllegalArgumentException("A later night withdraws folders, so it can't be --flat");
     }
-    Traits traits = new Traits(linear, caseControl, phenoMissing, caseRate);
+    Traits traits = new Traits(linear, caseControl, phenoMissing, caseRate, phenome);
     Recipe recipe = Recipe.of(Shape.of(shape, bytes, files, samples, traits), seed, night);
     Part share = Part.parse(part == null ? "1/1" : part);
     boolean withTable = part == null || share.number() == 0;
