@@ -17,6 +17,11 @@ import roost.scan.text.ByteWriter;
 final class Conflicts {
   private final FileFindings countedTwice = new FileFindings();
   private final FileFindings gvcfs = new FileFindings();
+  private final Strands strands = new Strands();
+
+  Strands strands() {
+    return strands;
+  }
 
   /** Two files hold one usable sample and variant. */
   void addCountedTwice(FileId one, FileId other, Supplier<String> example) {
@@ -28,6 +33,7 @@ final class Conflicts {
     gvcfs.add(Stream.of(file), example);
   }
 
+  /** Whether no fault is certain yet. The strands are judged only at the end. */
   boolean isEmpty() {
     return countedTwice.isEmpty() && gvcfs.isEmpty();
   }
@@ -35,11 +41,13 @@ final class Conflicts {
   void write(ByteWriter out) {
     countedTwice.write(out);
     gvcfs.write(out);
+    strands.write(out);
   }
 
   void addWritten(ByteReader in) {
     countedTwice.addWritten(in);
     gvcfs.addWritten(in);
+    strands.addWritten(in);
   }
 
   void refuseAny(TaskContext context) throws IOException {
@@ -54,7 +62,13 @@ final class Conflicts {
           "Samples would be counted twice, in %s of files. Remove the sample or the variant from one file of each, or use --exclude, then scan again.%s"
               .formatted(countedTwice.count("pair"), countedTwice.lines(context)));
     }
-    if (!isEmpty()) {
+    FileFindings otherStrand = strands.verdict();
+    if (!otherStrand.isEmpty()) {
+      faults.add(
+          "A batch with provisional REF alleles (PR) seems to be on the other strand, or on another genome build. Its A/T and C/G SNPs would be joined the wrong way round. Put it on the reference's forward strand, or use --exclude, then scan again."
+              + otherStrand.lines(context));
+    }
+    if (faults.length() > 0) {
       throw new BadInputException(faults.toString());
     }
   }

@@ -10,11 +10,11 @@ import roost.scan.shuffle.RecordValue.Failed;
 /** What one position's records still say about its variants, though they failed their FILTER. */
 final class FailedRecords {
   private final Map<Alleles, Set<Long>> batches = new HashMap<>();
-  private final Set<Alleles> certain = new HashSet<>();
+  private final Map<Alleles, Set<Long>> certain = new HashMap<>();
 
   void add(Failed failed, long batch) {
     if (!failed.provisional()) {
-      certain.add(failed.alleles());
+      certain.computeIfAbsent(failed.alleles(), _ -> new HashSet<>()).add(batch);
     }
     if (failed.alleles().hasNoAlt()) {
       return;
@@ -42,7 +42,11 @@ final class FailedRecords {
 
   /** The alleles of the records that are not provisional. */
   Set<Alleles> certain() {
-    return certain;
+    return certain.keySet();
+  }
+
+  Set<Long> batchesCertainOf(Alleles alleles) {
+    return certain.getOrDefault(alleles, Set.of());
   }
 
   void clear() {

@@ -25,15 +25,21 @@ import roost.scan.text.Names;
  * provisional records that have REF and ALT swapped, and records without ALT.
  */
 final class Joining {
+  /** How many records were turned round, and how many left out as {@link DoubtfulIndels}. */
+  record Outcome(int turnedRound, int doubtful) {
+    static final Outcome NONE = new Outcome(0, 0);
+  }
+
   private final NavigableMap<Alleles, List<Listing>> variants;
   private final NavigableMap<Alleles, List<Listing>> noAlts = new TreeMap<>();
   private final FailedRecords failed;
-  private final SampleLists lists;
+  private final Function<Listing, String> ids;
   private final Function<List<Listing>, Listing> unite;
 
   /** Provisional records without ALT whose only allele proved to be an ALT, by the true REF. */
   private final NavigableMap<Alleles, List<Listing>> homozygous = new TreeMap<>();
 
+  private final List<Listing> doubtful = new ArrayList<>();
   private int flipped;
 
   /**
@@ -43,20 +49,21 @@ final class Joining {
   Joining(
       NavigableMap<Alleles, List<Listing>> variants,
       FailedRecords failed,
-      SampleLists lists,
-      Function<List<Listing>, Listing> unite) {
+      Function<List<Listing>, Listing> unite,
+      Function<Listing, String> ids) {
     this.variants = variants;
     this.failed = failed;
-    this.lists = lists;
+    this.ids = ids;
     this.unite = unite;
   }
 
-  /** Returns how many records were turned round. For the arguments, see {@link Locus}. */
-  int join(Map<Long, List<Listing>> echoes, Set<Long> traces) {
+  /** For the arguments, see {@link Locus}. */
+  Outcome join(Map<Long, List<Listing>> echoes, Set<Long> traces) {
     for (Alleles alleles : variants.keySet().stream().filter(Alleles::hasNoAlt).toList()) {
       noAlts.put(alleles, variants.getOrDefault(alleles, List.of()));
       variants.remove(alleles);
     }
+    dropDoubtfulIndels();
     List.copyOf(variants.keySet()).forEach(this::turnRoundIfSwapped);
     noAlts.forEach((noAlt, records) -> turnRoundIfHomozygous(noAlt, records, traces));
 
@@ -75,9 +82,49 @@ final class Joining {
         addReference(echoes.getOrDefault(origin, List.of()), variant.getKey());
       }
     }
+    List.copyOf(variants.keySet()).forEach(this::joinIfOppositeSnps);
     homozygous.forEach(this::shareOut);
     variants.putAll(alone);
-    return flipped;
+    return new Outcome(flipped, doubtful.size());
+  }
+
+  private void dropDoubtfulIndels() {
+    variants.forEach(
+        (alleles, records) -> {
+          if (alleles.isIndel() && !records.stream().allMatch(Listing::isCertain)) {
+            DoubtfulIndels judged = new DoubtfulIndels(alleles, variants, failed, ids);
+            records.stream().filter(judged::includes).forEach(doubtful::add);
+          }
+        });
+    if (!doubtful.isEmpty()) {
+      Set<Listing> dropped = Set.copyOf(doubtful);
+      variants.values().forEach(records -> records.removeAll(dropped));
+      variants.values().removeIf(List::isEmpty);
+    }
+  }
+
+  /** Where no batch knows which of a SNP's alleles is REF, it is the smaller. */
+  private void joinIfOppositeSnps(Alleles larger) {
+    Alleles smaller = larger.turnedRound();
+    List<Listing> joined = variants.get(smaller);
+    if (joined == null
+        || !larger.isSnp()
+        || larger.compareTo(smaller) < 0
+        || isCertain(smaller)
+        || isCertain(larger)) {
+      return;
+    }
+    List<Listing> own = recordsOf(larger);
+    own.forEach(record -> joined.add(record.turnedRound()));
+    List<Listing> withoutAlt =
+        variants.getOrDefault(larger, List.of()).stream().filter(Joining::hasNoAlt).toList();
+    addUnlisted(withoutAlt, smaller, true);
+    variants.remove(larger);
+    flipped += own.size() + withoutAlt.size();
+  }
+
+  private boolean isCertain(Alleles variant) {
+    return recordsOf(variant).stream().anyMatch(Listing::isCertain);
   }
 
   /**
@@ -103,9 +150,8 @@ final class Joining {
   /** Less is needed to keep records apart than to turn them round. */
   private boolean mayBeRightWayRound(Alleles alleles) {
     return !vouchingFor(alleles).isEmpty()
-        || !vouchingForRef(alleles).isEmpty()
         || failed.certain().contains(alleles)
-        || failed.certain().contains(Alleles.withNoAlt(alleles.ref()));
+        || (!alleles.isIndel() && failed.certain().contains(Alleles.withNoAlt(alleles.ref())));
   }
 
   /**
@@ -122,7 +168,7 @@ final class Joining {
     if (opposites.size() != 1
         || opposites.getFirst().isIndel()
         || failed.certain().stream().anyMatch(alleles -> hasRefOf(noAlt, alleles))
-        || !vouchingAmong(records).isEmpty()
+        || !Listing.certainBatches(records).isEmpty()
         || traces.contains(originOf(noAlt))
         || variants.keySet().stream()
             .anyMatch(alleles -> hasRefOf(noAlt, alleles) && !vouchingFor(alleles).isEmpty())) {
@@ -141,9 +187,7 @@ final class Joining {
   private List<Listing> takeVouchedFor(Alleles alleles, List<Listing> records, Set<Long> staying) {
     Set<Long> vouching = vouchingFor(alleles);
     Predicate<Listing> byAnother =
-        record ->
-            !staying.contains(batchOf(record))
-                && vouching.size() > (vouching.contains(batchOf(record)) ? 1 : 0);
+        record -> !staying.contains(record.batch()) && record.hasOtherBatchIn(vouching);
     List<Listing> taken = records.stream().filter(byAnother).toList();
     records.removeIf(byAnother);
     return taken;
@@ -151,7 +195,7 @@ final class Joining {
 
   /** A record without ALT vouches for its REF, but that fits an indel either way round. */
   private Set<Long> vouchingFor(Alleles alleles) {
-    Set<Long> batches = vouchingAmong(recordsOf(alleles));
+    Set<Long> batches = Listing.certainBatches(recordsOf(alleles));
     if (!alleles.isIndel()) {
       batches.addAll(vouchingForRef(alleles));
     }
@@ -159,17 +203,7 @@ final class Joining {
   }
 
   private Set<Long> vouchingForRef(Alleles alleles) {
-    return vouchingAmong(noAlts.getOrDefault(Alleles.withNoAlt(alleles.ref()), List.of()));
-  }
-
-  private Set<Long> vouchingAmong(List<Listing> listings) {
-    Set<Long> batches = new HashSet<>();
-    for (Listing listing : listings) {
-      if (!isProvisional(listing)) {
-        batches.add(batchOf(listing));
-      }
-    }
-    return batches;
+    return Listing.certainBatches(noAlts.getOrDefault(Alleles.withNoAlt(alleles.ref()), List.of()));
   }
 
   /**
@@ -178,7 +212,7 @@ final class Joining {
    * whether there is such a variant.
    */
   private boolean shareOut(Alleles noAlt, List<Listing> records) {
-    List<Listing> certain = records.stream().filter(not(Joining::isProvisional)).toList();
+    List<Listing> certain = records.stream().filter(Listing::isCertain).toList();
     boolean found = false;
     for (Alleles variant : variants.keySet()) {
       if (hasRefOf(noAlt, variant)) {
@@ -198,34 +232,45 @@ final class Joining {
         && !(noAlt.ref().startsWith(variant.alt()) && vouchingFor(variant).isEmpty());
   }
 
-  /** Counts records without ALT as 0/0, but not in a batch that may have the variant's ALT. */
+  /**
+   * Counts records without ALT as 0/0, but not in a batch that may have the variant's ALT, nor for
+   * an indel of which no batch knows the direction.
+   */
   private void addReference(List<Listing> records, Alleles variant) {
-    Set<Long> doubtful = batchesWithAltAsRef(variant);
+    if (variant.isIndel() && !isCertain(variant)) {
+      return;
+    }
+    Set<Long> unsure = batchesWithAltAsRef(variant);
     addUnlisted(
-        records.stream().filter(record -> !doubtful.contains(batchOf(record))).toList(),
+        records.stream().filter(record -> !unsure.contains(record.batch())).toList(),
         variant,
         false);
   }
 
   /** Those with a provisional record that may be this variant, though it was not turned round. */
   private Set<Long> batchesWithAltAsRef(Alleles variant) {
-    return Stream.concat(
-            recordsOf(variant.turnedRound()).stream(),
-            noAlts.getOrDefault(Alleles.withNoAlt(variant.alt()), List.of()).stream())
-        .filter(Joining::isProvisional)
-        .map(this::batchOf)
+    List<Alleles> directions = List.of(variant, variant.turnedRound());
+    return Stream.of(
+            recordsOf(variant.turnedRound()),
+            noAlts.getOrDefault(Alleles.withNoAlt(variant.alt()), List.of()),
+            doubtful.stream()
+                .filter(record -> directions.contains(record.layout().alleles()))
+                .toList())
+        .flatMap(List::stream)
+        .filter(not(Listing::isCertain))
+        .map(Listing::batch)
         .collect(toSet());
   }
 
   /** Without the records that only count for it. */
   private List<Listing> recordsOf(Alleles variant) {
     return variants.getOrDefault(variant, List.of()).stream()
-        .filter(record -> !record.layout().alleles().hasNoAlt())
+        .filter(not(Joining::hasNoAlt))
         .toList();
   }
 
-  private static boolean isProvisional(Listing record) {
-    return record.layout().provisional();
+  private static boolean hasNoAlt(Listing record) {
+    return record.layout().alleles().hasNoAlt();
   }
 
   /** Whether a variant has this REF, in shortest form or as one of its records was written. */
@@ -239,7 +284,7 @@ final class Joining {
     List<Listing> variant = variants.getOrDefault(alleles, List.of());
     Set<Long> listed = batchesListing(alleles);
     records.stream()
-        .filter(record -> !listed.contains(batchOf(record)))
+        .filter(record -> !listed.contains(record.batch()))
         .collect(groupingBy(Listing::file, TreeMap::new, toList()))
         .values()
         .stream()
@@ -249,7 +294,7 @@ final class Joining {
 
   private Set<Long> batchesListing(Alleles alleles) {
     Set<Long> batches = new HashSet<>(failed.batchesListing(alleles));
-    variants.getOrDefault(alleles, List.of()).forEach(listing -> batches.add(batchOf(listing)));
+    variants.getOrDefault(alleles, List.of()).forEach(listing -> batches.add(listing.batch()));
     return batches;
   }
 
@@ -264,9 +309,5 @@ final class Joining {
 
   private static long originOf(Alleles noAlt) {
     return Origin.of(Names.bytes(noAlt.ref()));
-  }
-
-  private long batchOf(Listing listing) {
-    return lists.batch(listing.list());
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.FileId;
@@ -22,6 +23,7 @@ import roost.scan.shuffle.RecordValue;
 import roost.scan.shuffle.VariantId;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
+import roost.scan.text.Counts;
 
 /** Puts the records at one position together into variants. It is reused for the next position. */
 final class Locus {
@@ -31,9 +33,25 @@ final class Locus {
    * @param start where its value is stored
    * @param flipped whether its REF is the variant's ALT
    */
-  record Listing(FileId file, int list, int start, RecordValue.Layout layout, boolean flipped) {
+  record Listing(
+      FileId file, int list, long batch, int start, RecordValue.Layout layout, boolean flipped) {
     Listing turnedRound() {
-      return new Listing(file, list, start, layout, true);
+      return new Listing(file, list, batch, start, layout, !flipped);
+    }
+
+    /** Whether its REF is the true one, and no guess of PLINK's. */
+    boolean isCertain() {
+      return !layout.provisional();
+    }
+
+    boolean hasOtherBatchIn(Set<Long> batches) {
+      return batches.size() > (batches.contains(batch) ? 1 : 0);
+    }
+
+    static Set<Long> certainBatches(List<Listing> listings) {
+      Set<Long> batches = new HashSet<>();
+      listings.stream().filter(Listing::isCertain).forEach(certain -> batches.add(certain.batch));
+      return batches;
     }
   }
 
@@ -56,13 +74,12 @@ final class Locus {
   private final FailedRecords failed = new FailedRecords();
   private final ByteWriter stored = new ByteWriter();
   private final ByteReader in = new ByteReader();
-  private ByteWriter smallestId = new ByteWriter();
-  private ByteWriter id = new ByteWriter();
 
   /** Those of the variant to which the last record was added. The next is mostly of it too. */
   private List<Listing> latest = List.of();
 
-  private int flipped;
+  private boolean hasProvisional;
+  private Joining.Outcome joined = Joining.Outcome.NONE;
 
   Locus(SampleLists lists) {
     this.lists = lists;
@@ -77,6 +94,7 @@ final class Locus {
     batchesWithTraces.clear();
     failedAnyOthers.clear();
     failed.clear();
+    hasProvisional = false;
   }
 
   void add(Bytes value, FileId file, long headerDigest) {
@@ -102,15 +120,21 @@ final class Locus {
       layout = latest.getLast().layout();
     } else {
       layout = RecordValue.decode(value, in);
+      hasProvisional |= layout.provisional();
       latest =
           layout.alleles().hasNoAlt() && layout.origin() != Origin.NONE
               ? echoes.computeIfAbsent(layout.origin(), _ -> new ArrayList<>())
               : variants.computeIfAbsent(layout.alleles(), _ -> new ArrayList<>());
     }
-    // A repeat's genotypes are never read, and all unplaced variants of a file may be at POS 0.
+    // A repeat's genotypes are never read, and all of a file's unnamed probes may be at POS 0.
+    // But of two provisional indels, one may be left out as doubtful.
     boolean repeat =
-        !latest.isEmpty() && latest.getLast().file().equals(file) && !layout.alleles().hasNoAlt();
-    latest.add(new Listing(file, lists.numberOf(headerDigest), stored.length(), layout, false));
+        !latest.isEmpty()
+            && latest.getLast().file().equals(file)
+            && !layout.alleles().hasNoAlt()
+            && !(layout.provisional() && layout.alleles().isIndel());
+    int list = lists.numberOf(headerDigest);
+    latest.add(new Listing(file, list, lists.batch(list), stored.length(), layout, false));
     stored.put(value.array(), value.offset(), repeat ? layout.turnedAt() : value.length());
   }
 
@@ -127,11 +151,21 @@ final class Locus {
             other.start() + length);
   }
 
+  /** Call it before {@link #join}. */
+  void compareStrands(Strands strands, Function<Alleles, String> shown) {
+    if (hasProvisional) {
+      strands.compare(variants, shown);
+    }
+  }
+
   /** The variants in output order, each with the records that count for it. Call it once. */
   NavigableMap<Alleles, List<Listing>> join() {
-    flipped = 0;
-    if (variants.size() > 1 || !echoes.isEmpty() || !traces.isEmpty()) {
-      flipped = new Joining(variants, failed, lists, this::united).join(echoes, traces);
+    joined = Joining.Outcome.NONE;
+    if (variants.size() > 1
+        || !echoes.isEmpty()
+        || !traces.isEmpty()
+        || (hasProvisional && variants.firstKey().isIndel())) {
+      joined = new Joining(variants, failed, this::united, this::idOf).join(echoes, traces);
     }
     return variants;
   }
@@ -165,7 +199,7 @@ final class Locus {
     int genotypesAt = first.start() + first.layout().genotypesAt();
     stored.put(Bytes.of(Arrays.copyOfRange(stored.view().array(), first.start(), genotypesAt)));
     new GenotypeEncoder().encode(calls, stored);
-    return new Listing(first.file(), first.list(), start, first.layout(), false);
+    return new Listing(first.file(), first.list(), first.batch(), start, first.layout(), false);
   }
 
   /**
@@ -193,13 +227,15 @@ final class Locus {
     return references;
   }
 
-  /** How many records {@link #join} turned round. */
-  int flipped() {
-    return flipped;
+  /** Counts what {@link #join} did and found. */
+  void count(Counts<VariantCount> counts) {
+    counts.add(VariantCount.TURNED_ROUND, joined.turnedRound());
+    counts.add(VariantCount.DOUBTFUL_INDELS, joined.doubtful());
+    counts.add(VariantCount.REF_DISAGREEMENTS, disagreesOnRef() ? 1 : 0);
   }
 
   /** Whether the joined variants differ in the base at this position. N agrees with any. */
-  boolean disagreesOnRef() {
+  private boolean disagreesOnRef() {
     return variants.size() > 1
         && variants.keySet().stream()
                 .map(alleles -> alleles.ref().charAt(0))
@@ -216,44 +252,26 @@ final class Locus {
     return in.open(stored.view().array(), at);
   }
 
-  /** Prints the bytewise smallest ID other than a dot, if there is one. */
-  void printId(List<Listing> listings, ByteWriter out) {
-    byte[] bytes = stored.view().array();
-    smallestId.clear();
+  /** The ID that a variant is printed with, as a raw string. */
+  String idOf(List<Listing> listings) {
+    String id = VariantId.NONE;
     RecordValue.Layout last = null;
     for (Listing listing : listings) {
       if (!isSame(listing.layout(), last)) {
         last = listing.layout();
-        VariantId.print(bytes, listing.start() + last.idAt(), id.clear());
-        keepIdIfSmaller();
+        id = VariantId.preferred(id, idOf(listing));
       }
     }
-    if (smallestId.length() == 0) {
-      out.put('.');
-    } else {
-      out.put(smallestId.view());
-    }
+    return id;
+  }
+
+  private String idOf(Listing listing) {
+    int at = listing.start() + listing.layout().idAt();
+    return VariantId.decode(in.open(stored.view().array(), at));
   }
 
   @SuppressWarnings("ReferenceEquality") // Records share a layout only if they share their ID.
   private static boolean isSame(RecordValue.Layout layout, RecordValue.@Nullable Layout other) {
     return layout == other;
-  }
-
-  private void keepIdIfSmaller() {
-    if (id.length() > 0
-        && (smallestId.length() == 0
-            || Arrays.compareUnsigned(
-                    id.view().array(),
-                    0,
-                    id.length(),
-                    smallestId.view().array(),
-                    0,
-                    smallestId.length())
-                < 0)) {
-      ByteWriter spare = smallestId;
-      smallestId = id;
-      id = spare;
-    }
   }
 }

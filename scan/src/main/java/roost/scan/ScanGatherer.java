@@ -10,6 +10,7 @@ import roost.api.Gatherer;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.scan.shuffle.Notice;
+import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.VcfHeader;
 
 /** Fails the job if any file is bad, and else gives the reducers each distinct list of samples. */
@@ -17,10 +18,13 @@ final class ScanGatherer implements Gatherer {
   private record Example(long digest, FileId file) {}
 
   private final TaskContext context;
+  private final DecodeOptions options;
+  private final CohortSightings sightings = new CohortSightings();
   private final BadFiles badFiles = new BadFiles();
   private final List<Example> examples = new ArrayList<>();
 
-  ScanGatherer(TaskContext context) {
+  ScanGatherer(TaskContext context, DecodeOptions options) {
+    this.options = options;
     this.context = context;
   }
 
@@ -28,6 +32,7 @@ final class ScanGatherer implements Gatherer {
   public void gather(Bytes notice, FileId file) {
     switch (Notice.decode(notice)) {
       case Notice.Header(long digest) -> examples.add(new Example(digest, file));
+      case Notice.Seen seen -> sightings.add(seen.sightings(), file);
       case Notice.Unread unread -> badFiles.add(unread);
       case Notice.Calls calls -> badFiles.add(calls);
       case Notice.Bad bad -> badFiles.add(bad);
@@ -41,6 +46,7 @@ final class ScanGatherer implements Gatherer {
       throw new BadInputException(
           "The input has no *.vcf, *.vcf.gz or *.vcf.bgz file to read. Check --input and --exclude. Names that start with '.' or '_' are skipped.");
     }
+    sightings.refuseAny(context, options);
     SampleLists.write(Lookups.each(examples, this::readHeader), context.output());
   }
 

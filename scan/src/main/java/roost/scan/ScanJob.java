@@ -20,7 +20,7 @@ import roost.scan.vcf.VcfFiles;
  */
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 12;
+  private static final int KEPT_VERSION = 13;
 
   @Override
   public Pipeline<Split, Bytes, Bytes> define(List<String> args) {
@@ -34,7 +34,7 @@ public final class ScanJob implements Job {
         .check(context -> Limits.check(options.readTable(context), Budget.of(context)))
         .partition(new Partitioner.ByRange<>())
         .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
-        .gather(ScanGatherer::new)
+        .gather(context -> new ScanGatherer(context, options.decoding()))
         .reduce(context -> new ScanReducer(context, options))
         .finish((context, results) -> ScanSummary.write(context, options, results));
   }

@@ -58,6 +58,9 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
       out.post(new Notice.Header(reader.header(split).digest()).encode());
     }
     postWhetherCalled(split, out);
+    if (!reader.sightings().isEmpty()) {
+      out.post(new Notice.Seen(reader.sightings()).encode());
+    }
     for (ReadCount count : COUNTS) {
       if (reader.count(count) > 0) {
         context.count(count.counter(), reader.count(count));
@@ -93,7 +96,7 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     if (variant.moved() > 0) {
       out.emit(keyAt(variant, -variant.moved()), value.encodeTrace(variant));
     }
-    if (variant.hasNoAlt() && variant.ref().length() > 1) {
+    if (variant.hasNoAlt() && variant.ref().length() > 1 && !variant.isUnplaced()) {
       // A variant that was written with this REF may have moved to any of its bases.
       long origin = Origin.of(variant.ref());
       long last = Math.min(variant.ref().length() - 1, LocusKey.MAX_POSITION - variant.position());

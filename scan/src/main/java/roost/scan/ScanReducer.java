@@ -1,10 +1,14 @@
 package roost.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.api.Reducer;
@@ -71,24 +75,61 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
 
   @Override
   public void reduce(Bytes key, Iterable<Bytes> values) throws IOException {
+    if (LocusKey.isUnplaced(key)) {
+      reduceUnplaced(key, values);
+      return;
+    }
     locus.clear();
     for (Bytes value : values) {
       locus.add(value, context.source(), context.label());
     }
+    locus.compareStrands(conflicts.strands(), alleles -> shown(key, alleles));
+    for (Map.Entry<Alleles, List<Listing>> variant : join(key).entrySet()) {
+      test(key, variant.getKey(), variant.getValue());
+    }
+  }
+
+  /** Each probe is joined by itself: once to learn the order of the rows, and again for each. */
+  private void reduceUnplaced(Bytes key, Iterable<Bytes> values) throws IOException {
+    try (UnplacedProbes probes = new UnplacedProbes(context.workFolder())) {
+      for (Bytes value : values) {
+        probes.add(value, context.source(), context.label());
+      }
+      Map<Alleles, List<String>> order = new TreeMap<>();
+      for (String id : probes.ids()) {
+        probes.load(id, locus);
+        for (Alleles alleles : join(key).keySet()) {
+          order.computeIfAbsent(alleles, _ -> new ArrayList<>()).add(id);
+        }
+        context.progress();
+      }
+      for (Map.Entry<Alleles, List<String>> alike : order.entrySet()) {
+        for (String id : alike.getValue()) {
+          probes.load(id, locus);
+          test(key, alike.getKey(), requireNonNull(locus.join().get(alike.getKey())));
+          context.progress();
+        }
+      }
+    }
+  }
+
+  /** Joins the locus, counts what that did, and returns the variants to test. */
+  private Map<Alleles, List<Listing>> join(Bytes key) {
     Map<Alleles, List<Listing>> variants = locus.join();
     if (!regions.contain(key)) {
       counts.add(VariantCount.OUTSIDE_REGIONS, variants.size());
-      return;
+      return Map.of();
     }
-    counts.add(VariantCount.TURNED_ROUND, locus.flipped());
-    counts.add(VariantCount.REF_DISAGREEMENTS, locus.disagreesOnRef() ? 1 : 0);
+    locus.count(counts);
     noteGvcfs(key, variants.keySet());
-    for (Map.Entry<Alleles, List<Listing>> variant : variants.entrySet()) {
-      counts.add(VariantCount.VARIANTS, 1);
-      boolean repeated = check(key, variant.getKey(), variant.getValue());
-      if (conflicts.isEmpty()) {
-        write(key, variant.getKey(), variant.getValue(), repeated);
-      }
+    return variants;
+  }
+
+  private void test(Bytes key, Alleles alleles, List<Listing> listings) throws IOException {
+    counts.add(VariantCount.VARIANTS, 1);
+    boolean repeated = check(key, alleles, listings);
+    if (conflicts.isEmpty()) {
+      write(key, alleles, listings, repeated);
     }
   }
 
@@ -154,7 +195,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
 
   private void write(Bytes key, Alleles alleles, List<Listing> listings, boolean repeated)
       throws IOException {
-    locus.printId(listings, LocusKey.print(key, '\t', site.clear()).put('\t'));
+    LocusKey.print(key, '\t', site.clear()).put('\t').put(Names.bytes(locus.idOf(listings)));
     Bytes alt = Names.bytes(alleles.alt());
     site.put('\t').put(Names.bytes(alleles.ref())).put('\t').put(alt).put('\t').put(alt);
     if (repeated) {

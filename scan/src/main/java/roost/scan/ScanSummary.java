@@ -44,6 +44,10 @@ final class ScanSummary {
       tally.add(in);
     }
     conflicts.refuseAny(context);
+    if (counter(CohortSightings.ONLY_CARRIERS) > 0
+        && counter(VariantCount.ABSENT_FROM_A_BATCH.counter()) > 0) {
+      throw new BadInputException(CohortSightings.NOT_JOINT_CALLED);
+    }
   }
 
   static String write(TaskContext context, ScanOptions options, Finisher.Results results)
@@ -60,7 +64,10 @@ final class ScanSummary {
     return summary.text.shortened();
   }
 
-  /** With --all-phenotypes, one that can't be tested is named, and fails no other. */
+  /**
+   * With --all-phenotypes or --region, a phenotype that can't be tested is named, and fails no
+   * other.
+   */
   private void checkSomethingWasTested() throws BadInputException {
     long outside = counter(VariantCount.OUTSIDE_REGIONS.counter());
     if (counter(VariantCount.VARIANTS.counter()) == 0 && outside > 0) {
@@ -72,7 +79,8 @@ final class ScanSummary {
     for (int phenotype = 0; phenotype < table.phenotypes().size(); phenotype++) {
       whyUntested(phenotype).ifPresent(reasons::add);
     }
-    if (reasons.size() > (options.table().allPhenotypes() ? table.phenotypes().size() - 1 : 0)) {
+    boolean lenient = options.table().allPhenotypes() || !options.regions().isEmpty();
+    if (reasons.size() > (lenient ? table.phenotypes().size() - 1 : 0)) {
       throw new BadInputException(
           String.join("\n", reasons.subList(0, Math.min(reasons.size(), BadFiles.MOST_NAMED))));
     }

@@ -7,6 +7,7 @@ enum VariantCount {
   ABSENT_FROM_A_BATCH("variants absent from some batch"),
   REPEATED("variants repeated within a file"),
   TURNED_ROUND("records with PR that were turned round"),
+  DOUBTFUL_INDELS("indels with PR left out for their unknown direction"),
   REF_DISAGREEMENTS("positions whose rows disagree on the REF base");
 
   private final String counter;

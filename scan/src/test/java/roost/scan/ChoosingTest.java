@@ -45,8 +45,8 @@ class ChoosingTest extends ScanFixture {
   void optionsChangeACallAndCountIt(String flag, String field, String copies, String counted)
       throws IOException {
     flags += " " + flag;
-    records(record(1, field + OTHERS));
-    assertThat(counted(counted)).isEqualTo(1);
+    records(record(1, field + OTHERS), record(2, "GT:DP 0/0:30" + OTHERS));
+    assertThat(counted(counted)).isEqualTo(counted.equals("Records read") ? 2 : 1);
     assertFirstSampleHas(copies);
   }
 

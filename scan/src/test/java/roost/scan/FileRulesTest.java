@@ -96,7 +96,7 @@ class FileRulesTest extends ScanFixture {
                 "chrM 3",
                 "26 1",
                 "MT 2",
-                "25 1",
+                "25 3",
                 "24 1",
                 "chry 2",
                 "23 1",
@@ -123,9 +123,9 @@ class FileRulesTest extends ScanFixture {
             "22 1",
             "X 1",
             "X 2",
+            "X 3",
             "Y 1",
             "Y 2",
-            "XY 1",
             "MT 1",
             "MT 2",
             "MT 3",
@@ -225,7 +225,7 @@ class FileRulesTest extends ScanFixture {
     assertFails("have no samples");
     file("a.vcf", vcf("P Q R", record(1, THREE_CALLS)));
     assertFails("None of the 3 samples", "'P'", "'A'", "/pheno.tsv");
-    file("a.vcf", vcf("A B R", record(1, "GT ./. . 0/1")));
+    file("a.vcf", vcf("A B R", record(1, "GT ./. . 0/0")));
     assertFails("no call for any of the 2 samples", "Y");
   }
 

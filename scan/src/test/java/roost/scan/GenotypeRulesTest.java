@@ -61,9 +61,9 @@ class GenotypeRulesTest extends ScanFixture {
   @Test
   void halvesOnYAndMtOnly() throws IOException {
     String rest = " 1 . A C . . . GT 0 0/1 0/1 0 1 1";
-    records("X" + rest, "Y" + rest, "XY" + rest, "MT" + rest);
+    records("X" + rest, "Y" + rest, "XY" + rest.replaceFirst("1", "2"), "MT" + rest);
     String halved = "6 4 1.36645 2.92729 0.0429297 0.5";
-    assertThat(results()).containsExactly(ALL_CALLED, halved, ALL_CALLED, halved);
+    assertThat(results()).containsExactly(ALL_CALLED, ALL_CALLED, halved, halved);
   }
 
   @Test
@@ -219,7 +219,7 @@ class GenotypeRulesTest extends ScanFixture {
     records(contig + " 1 . A C . . . DS 0 1 1 0 1 0");
     assertFails("a.vcf, line 3", "sample A", "Add GT");
     records(
-        "XY 1 . A C . . . DS 0 1 1 0 2 2", "X 1 . A C . . . DS:HDS 0:0 1:0,1 1:1,0 0:0 1:1 1:1");
+        "XY 2 . A C . . . DS 0 1 1 0 2 2", "X 1 . A C . . . DS:HDS 0:0 1:0,1 1:1,0 0:0 1:1 1:1");
     assertThat(results()).containsExactly(ALL_CALLED, ALL_CALLED);
   }
 }

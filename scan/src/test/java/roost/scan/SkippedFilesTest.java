@@ -39,6 +39,12 @@ class SkippedFilesTest extends ScanFixture {
     assertRefusedUnlessExcluded(name, gzip(BATCH));
   }
 
+  @Test
+  void plinksBedIsToldFromUcscsByItsFirstBytes() throws IOException {
+    file("targets.bed", "chr1\t100\t200\n");
+    assertRefusedUnlessExcluded("batch2.bed.gz", gzip(new byte[] {0x6C, 0x1B, 1, 0x0F}));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"batch2.vcf.tar.gz", "batch2.vcf.tgz", "batch2.vcf.gz/part-ab"})
   void aNameMayShowWhatTheContentHides(String name) throws IOException {

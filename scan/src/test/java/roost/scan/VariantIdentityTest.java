@@ -138,7 +138,7 @@ class VariantIdentityTest extends ScanFixture {
   @ParameterizedTest
   @CsvSource({
     "A C . . ., C A . . .",
-    "A C . . PR, C A . . PR",
+    "AG CT . . PR, CT AG . . PR",
     "A C . . ., C A . . PRECISE",
     "A C . . ., G T . . PR"
   })
@@ -149,22 +149,19 @@ class VariantIdentityTest extends ScanFixture {
     assertThat(counted("Positions whose rows disagree")).isEqualTo(1);
   }
 
-  @Test
-  void aProvisionalRecordStaysWithItsOwnFormIfABatchVouchesForThat() throws IOException {
-    batchA("1 1 . A AT . . ." + A_CALLS, "1 1 . AT A . . ." + A_CALLS);
-    batchB("1 1 . AT A . . PR" + B_CALLS);
-    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 6");
-  }
-
   @ParameterizedTest
   @CsvSource({
     "rs9, rs10",
     "rs1, rs007",
-    "rs1, rs",
+    "rs, rs1",
+    "1:1:A:C, rs5",
+    "1:1:A:C, x;rs5",
+    "GSA-rs5, AX-1",
     "., rs1x",
     "rs99999999999999999999, rs999999999999999999"
   })
-  void theSmallestIdIsBytewise(String larger, String smaller) throws IOException {
+  void theIdIsTheBytewiseSmallestThatListsAnRsIdOrElseOfAll(String larger, String smaller)
+      throws IOException {
     batchA("1 1 " + larger + " A C . . ." + A_CALLS);
     batchB("1 1 " + smaller + " A C . . ." + B_CALLS);
     assertThat(firstColumns(3)).containsExactly("1 1 " + smaller);
@@ -225,23 +222,8 @@ class VariantIdentityTest extends ScanFixture {
     assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT . . 3");
   }
 
-  @Test
-  void anIndelStaysIfARecordWithNoAltHasItsRef() throws IOException {
-    batchA("1 1 . A AT . . ." + A_CALLS, "1 1 . AT . . . ." + REFERENCE);
-    batchB("1 1 . AT A . . PR" + B_CALLS);
-    assertThat(firstColumns(7)).containsExactly("1 1 . A AT AT 3", "1 1 . AT A A 6");
-  }
-
   @ParameterizedTest
-  @CsvSource({
-    "AT A, A AT, A AT",
-    "A AT, AT A, AT A",
-    "A AT, AT A, AT .",
-    "A G, G T, G .",
-    "AT A, A ., A AT",
-    "A G, G ., G .",
-    "A G, G ., G A"
-  })
+  @CsvSource({"A AT, AT A, AT .", "A G, G T, G .", "A G, G ., G .", "A G, G ., G A"})
   void aFailedRecordStillKeepsItsRefFromBeingTurned(String passed, String failed, String plinks)
       throws IOException {
     flags += " --pass-only";
@@ -289,7 +271,7 @@ class VariantIdentityTest extends ScanFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"C G . . PR, G C", "C G . . PR, G .", "C CG . . ., CG ."})
+  @CsvSource({"C G . . PR, G .", "C CG . . ., CG ."})
   void noAltDoesNotCountWhereItsBatchMayHaveTheAlt(String variant, String other)
       throws IOException {
     batchA("1 1 row " + variant + A_CALLS);
@@ -307,14 +289,6 @@ class VariantIdentityTest extends ScanFixture {
     file("c.vcf", vcf("C", "1 1 . CA . . . . GT 0/0"));
     batchB("1 1 . CA . . . PR" + REFERENCE);
     assertThat(firstColumns(7)).containsExactly("1 1 . C CA CA 3");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"C CA, C . . . .", "C CA, C . . . PR", "CA C, CA . . . .", "CA C, CA . . . PR"})
-  void otherwiseNoAltCountsForAProvisionalIndel(String indel, String noAlt) throws IOException {
-    batchA("1 1 . " + indel + " . . PR" + A_CALLS);
-    batchB("1 1 . " + noAlt + REFERENCE);
-    assertThat(rows()).extracting(row -> row.get(Scans.OBS_CT)).containsExactly("6");
   }
 
   @Test

@@ -1,6 +1,9 @@
 package roost.scan.genotype;
 
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * the last sample are 0.
  */
 public final class Genotypes {
+  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
   private int samples;
   private long[] carriers = {};
   private long[] homozygous = {};
@@ -58,6 +63,30 @@ public final class Genotypes {
 
   public long[] missing() {
     return missing;
+  }
+
+  /** One word of the samples that have a call. */
+  public long called(int word) {
+    return -1L >>> Math.max(0, Long.SIZE * (word + 1) - samples) & ~missing[word];
+  }
+
+  /** One word of the called samples with more copies than this, which is between 0 and 2. */
+  public long above(int word, double copies) {
+    if (dosages == null) {
+      return copies < 1 ? carriers[word] : homozygous[word];
+    }
+    int from = word * Long.SIZE;
+    int columns = Math.min(Long.SIZE, samples - from);
+    long bits = 0;
+    int i = 0;
+    for (; i < DOUBLES.loopBound(columns); i += DOUBLES.length()) {
+      DoubleVector lanes = DoubleVector.fromArray(DOUBLES, dosages, from + i);
+      bits |= lanes.compare(VectorOperators.GT, copies).toLong() << i;
+    }
+    for (; i < columns; i++) {
+      bits |= dosages[from + i] > copies ? 1L << i : 0;
+    }
+    return bits & ~missing[word];
   }
 
   public double @Nullable [] dosages() {

@@ -21,6 +21,9 @@ public record Alleles(String ref, String alt, long end, long inserted, String co
           .thenComparingLong(Alleles::inserted)
           .thenComparing(Alleles::content);
 
+  /** Each base's complement is as far from the other end. */
+  private static final String BASES = "ACGT";
+
   public static Alleles withNoAlt(String ref) {
     return new Alleles(ref, ".", Variant.NO_END, 0, "");
   }
@@ -35,7 +38,30 @@ public record Alleles(String ref, String alt, long end, long inserted, String co
 
   /** Whether one allele starts with the other. Turned round, that is another sound variant. */
   public boolean isIndel() {
-    return alt.startsWith(ref) || ref.startsWith(alt);
+    return alt.startsWith(ref) != ref.startsWith(alt);
+  }
+
+  /** Whether each allele is one letter or digit: arrays also name them A and B, or 1 and 2. */
+  public boolean isSnp() {
+    return ref.length() == 1
+        && alt.length() == 1
+        && Character.isLetterOrDigit(ref.charAt(0))
+        && Character.isLetterOrDigit(alt.charAt(0))
+        && !ref.equals(alt);
+  }
+
+  /** Whether this is a SNP that has other alleles on the other strand, unlike A/T and C/G. */
+  public boolean showsStrand() {
+    return isSnp() && BASES.contains(ref) && BASES.contains(alt) && !complement(ref).equals(alt);
+  }
+
+  /** For a SNP that {@link #showsStrand}. */
+  public Alleles complement() {
+    return new Alleles(complement(ref), complement(alt), end, inserted, content);
+  }
+
+  private static String complement(String base) {
+    return String.valueOf(BASES.charAt(BASES.length() - 1 - BASES.indexOf(base)));
   }
 
   public Alleles turnedRound() {

@@ -42,19 +42,28 @@ public final class LocusKey {
     return code == Contigs.Y || code == Contigs.MT;
   }
 
+  /** Whether POS is 0, where records with different IDs are different variants. */
+  public static boolean isUnplaced(Bytes key) {
+    return position(key) == 0;
+  }
+
   /** Prints the contig, a separator and the position. */
   public static ByteWriter print(Bytes key, char separator, ByteWriter out) {
     byte[] bytes = key.array();
-    int end = key.offset() + key.length();
     if (bytes[key.offset()] == Contigs.OTHER) {
       out.put(bytes, key.offset() + 1, key.length() - POSITION_BYTES - 2);
     } else {
       Contigs.print(bytes[key.offset()], out);
     }
+    return out.put(separator).putDecimal(position(key));
+  }
+
+  private static long position(Bytes key) {
+    int end = key.offset() + key.length();
     long position = 0;
     for (int at = end - POSITION_BYTES; at < end; at++) {
-      position = position << 8 | (bytes[at] & 0xFF);
+      position = position << 8 | (key.array()[at] & 0xFF);
     }
-    return out.put(separator).putDecimal(position);
+    return position;
   }
 }

@@ -2,9 +2,12 @@ package roost.scan.shuffle;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.EnumSet;
+import java.util.Set;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.scan.vcf.BadFile;
+import roost.scan.vcf.Sighting;
 
 /**
  * What a map tells the gatherer. Those about one file sort together: its problems from the top
@@ -13,6 +16,9 @@ import roost.scan.vcf.BadFile;
 public sealed interface Notice {
   /** The file has the header with this digest. */
   record Header(long digest) implements Notice {}
+
+  /** What one split shows. Most show the same, so the gatherer gets few of these. */
+  record Seen(Set<Sighting> sightings) implements Notice {}
 
   /** A file that is skipped although it holds genotypes. */
   record Unread(String relativePath, String problem) implements Notice {}
@@ -31,6 +37,13 @@ public sealed interface Notice {
   default Bytes encode() {
     return switch (this) {
       case Header(long digest) -> encode('H', "", digest);
+      case Seen(Set<Sighting> sightings) -> {
+        int bits = 0;
+        for (Sighting sighting : sightings) {
+          bits |= bitOf(sighting);
+        }
+        yield Bytes.of(new byte[] {'S', (byte) (bits >> Byte.SIZE), (byte) bits});
+      }
       case Unread(String path, String problem) -> encode('U', problem + "\t" + path);
       case Calls(FileId file, boolean found) ->
           encode('B', "", file.block(), file.offset(), found ? HAS_CALLS : LACKS_CALLS);
@@ -59,6 +72,12 @@ public sealed interface Notice {
     ByteBuffer in = ByteBuffer.wrap(notice.array(), notice.offset(), notice.length());
     return switch (in.get()) {
       case 'H' -> new Header(in.getLong());
+      case 'S' -> {
+        int bits = in.getChar();
+        Set<Sighting> sightings = EnumSet.allOf(Sighting.class);
+        sightings.removeIf(sighting -> (bits & bitOf(sighting)) == 0);
+        yield new Seen(sightings);
+      }
       case 'U' -> {
         String[] texts = twoTexts(in);
         yield new Unread(texts[1], texts[0]);
@@ -74,6 +93,11 @@ public sealed interface Notice {
         yield new Bad(file, new BadFile(splitStart, line, texts[0], texts[1]));
       }
     };
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static int bitOf(Sighting sighting) {
+    return 1 << sighting.ordinal();
   }
 
   private static String[] twoTexts(ByteBuffer in) {

@@ -26,8 +26,8 @@ import roost.scan.vcf.Variant;
  * </ol>
  *
  * <p>A variant that shortening has moved also leaves a trace where it was written: a byte and its
- * origin. Of a record that failed its FILTER there is only a byte and the alleles, spelled out, and
- * its trace is only a byte.
+ * origin. Of a record that failed its FILTER there is only a byte, the alleles, spelled out, and
+ * the ID; its trace is only a byte.
  */
 public final class RecordValue {
   private static final String BASES = "ACGT";
@@ -98,6 +98,7 @@ public final class RecordValue {
   public Bytes encodeFailed(Variant variant) {
     out.clear().put(FAILED | (variant.isProvisional() ? PROVISIONAL : 0));
     spellOut(variant.ref(), variant);
+    VariantId.encode(variant.id(), out);
     return out.view();
   }
 
@@ -183,6 +184,15 @@ public final class RecordValue {
     int turnedAt = in.position() - value.offset();
     return new Layout(
         alleles, (flags & PROVISIONAL) != 0, origin, idAt, turnedAt + allAltsBytes, turnedAt);
+  }
+
+  /** The ID of a record, failed or not. A trace has none. */
+  public static String idOf(Bytes value) {
+    ByteReader in = new ByteReader();
+    if (decodeFailed(value, in) == null) {
+      in.open(value.array(), value.offset() + decode(value, in).idAt());
+    }
+    return VariantId.decode(in);
   }
 
   private static Alleles getAlleles(ByteReader in) {

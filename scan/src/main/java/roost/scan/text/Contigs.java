@@ -1,6 +1,5 @@
 package roost.scan.text;
 
-import java.util.List;
 import roost.api.Bytes;
 
 /** Numbers the human contigs in output order, under all their usual names. */
@@ -14,18 +13,22 @@ public final class Contigs {
   private static final int X = 23;
   private static final int XY = 25;
   private static final int LOWER_CASE = 0x20;
-  private static final List<Bytes> LETTERED =
-      List.of(Bytes.of("X"), Bytes.of("Y"), Bytes.of("XY"), Bytes.of("MT"));
 
   private Contigs() {}
 
   /** Whether some or all people have one copy of the contig. */
   public static boolean mayBeHaploid(Bytes name) {
-    int code = code(name);
+    int code = plinkCode(name);
     return code == X || code == Y || code == MT;
   }
 
+  /** PLINK's XY is the part of X of which everyone has two copies, at X's positions. */
   public static int code(Bytes name) {
+    int code = plinkCode(name);
+    return code == XY ? X : code;
+  }
+
+  private static int plinkCode(Bytes name) {
     byte[] text = name.array();
     int at = name.offset();
     int length = name.length();
@@ -63,8 +66,10 @@ public final class Contigs {
   public static void print(int code, ByteWriter out) {
     if (code < X) {
       out.putDecimal(code);
+    } else if (code == MT) {
+      out.put('M').put('T');
     } else {
-      out.put(LETTERED.get(code - X));
+      out.put(code == X ? 'X' : 'Y');
     }
   }
 }

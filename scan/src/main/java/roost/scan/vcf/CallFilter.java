@@ -1,6 +1,7 @@
 package roost.scan.vcf;
 
 import java.util.Arrays;
+import java.util.Set;
 import roost.scan.genotype.Genotypes;
 import roost.scan.text.Counts;
 import roost.scan.text.Decimals;
@@ -39,6 +40,26 @@ final class CallFilter {
         ruleOut(column, ReadCount.UNSURE_CALLS);
       }
     }
+  }
+
+  /** Notes whether the record gives the filters anything to judge. */
+  void lookForFields(VcfHeader header, Set<Sighting> sightings) {
+    if (options.minDepth() > 0 && !sightings.contains(Sighting.DP) && anyHas(header, keys.dp)) {
+      sightings.add(Sighting.DP);
+    }
+    if (options.minQuality() > 0 && !sightings.contains(Sighting.GQ) && anyHas(header, keys.gq)) {
+      sightings.add(Sighting.GQ);
+    }
+  }
+
+  private boolean anyHas(VcfHeader header, int key) {
+    for (int column = 0; key != FormatKeys.ABSENT && column < header.samples(); column++) {
+      int from = fields.valueStart(column, key);
+      if (!Fields.isAbsent(fields.text(), from, fields.valueEnd(column, from))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** From VCF 4.5 on, a sample's LEN makes its call a reference block. */

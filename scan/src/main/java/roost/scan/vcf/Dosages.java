@@ -13,6 +13,7 @@ final class Dosages {
   private final ShortNumbers shortNumbers = new ShortNumbers();
   private final Genotypes result = new Genotypes();
   private final BitSet without = new BitSet();
+  private final OppositeDosages opposites = new OppositeDosages();
   private double[] values = {};
 
   Dosages(SampleFields fields, FormatKeys keys, CallParser calls) {
@@ -51,6 +52,10 @@ final class Dosages {
         parseColumn(
             header, word << 6 | Long.numberOfTrailingZeros(left), alt, alts, mayBeHaploid, hard);
       }
+    }
+    if (opposites.areIn(hard, result, without)) {
+      throw new MalformedLine(
+          "its homozygous calls mostly have the opposite dosage, so a tool seems to have turned REF, ALT and GT round and left DS, HDS or GP as it was; correct the dosages, or scan without --dosage");
     }
     return result;
   }

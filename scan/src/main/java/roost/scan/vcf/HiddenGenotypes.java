@@ -26,8 +26,13 @@ public final class HiddenGenotypes {
 
   private static final Pattern UTF_16_MARK = Pattern.compile("\\xFF\\xFE|\\xFE\\xFF");
   private static final Pattern BCF = Pattern.compile("BCF[\\x02\\x04]");
+
+  /** The start of a .bed or a .pgen. */
+  private static final Pattern PLINK = Pattern.compile("l\\x1B[\\x00-\\x04\\x10\\x11\\x20\\x21]");
+
+  private static final Pattern BGEN = Pattern.compile("(?s).{7}\\x00.{8}bgen");
   private static final Pattern MEMBER =
-      Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen)(?!.*\\.(log|md5)$)");
+      Pattern.compile("(?i)\\.(vcf|bcf|bgen|pgen|bim)(?!.*\\.(log|md5)$)");
 
   /** Any suffix may follow an archive's, as after encryption or splitting. */
   private static final Pattern ARCHIVE =
@@ -74,6 +79,10 @@ public final class HiddenGenotypes {
     if (BCF.matcher(start).lookingAt()) {
       return Optional.of(
           "it holds BCF, which is not read, and would be lost; convert it to .vcf.gz");
+    }
+    if (PLINK.matcher(start).lookingAt() || BGEN.matcher(start).lookingAt()) {
+      return Optional.of(
+          "it holds PLINK or BGEN genotypes, which are not read, and would be lost; convert it to .vcf.gz");
     }
     List<String> members = ArchiveMembers.of(bytes);
     boolean looksEncrypted =

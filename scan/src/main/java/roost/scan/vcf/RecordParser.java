@@ -2,6 +2,7 @@ package roost.scan.vcf;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.scan.genotype.Genotypes;
 import roost.scan.text.Counts;
@@ -10,6 +11,8 @@ import roost.scan.text.Counts;
 final class RecordParser {
   private final DecodeOptions options;
   private final Counts<ReadCount> counts;
+  private final Set<Sighting> sightings;
+  private final CallKinds kinds;
   private final Site site = new Site();
   private final FormatKeys keys = new FormatKeys();
   private final SampleFields fields = new SampleFields();
@@ -18,9 +21,11 @@ final class RecordParser {
   private final Dosages dosages;
   private VcfHeader header = VcfHeader.EMPTY;
 
-  RecordParser(DecodeOptions options, Counts<ReadCount> counts) {
+  RecordParser(DecodeOptions options, Counts<ReadCount> counts, Set<Sighting> sightings) {
     this.options = options;
     this.counts = counts;
+    this.sightings = sightings;
+    kinds = new CallKinds(sightings);
     calls = new CallParser(options.halfCall(), fields, keys);
     filter = new CallFilter(options, fields, keys);
     dosages = new Dosages(fields, keys, calls);
@@ -41,6 +46,7 @@ final class RecordParser {
       throw MalformedLine.referenceBlock();
     }
     filter.refuseBlocks(header);
+    filter.lookForFields(header, sightings);
     counts.add(ReadCount.RECORDS, 1);
     if (header.samples() > 0 && keys.gt == FormatKeys.ABSENT && !keys.hasDosages()) {
       counts.add(ReadCount.RECORDS_WITHOUT_CALLS, 1);
@@ -91,6 +97,7 @@ final class RecordParser {
     for (int alt = 1; alt <= site.alts(); alt++) {
       Variant variant = site.nextAlt();
       Genotypes genotypes = unfiltered(alt);
+      kinds.look(genotypes, alt, site.alts());
       if (alt == 1) {
         filter.count(genotypes, counts);
         if (variant.isProvisional() && site.alts() > 1) {

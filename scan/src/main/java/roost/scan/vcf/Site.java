@@ -207,8 +207,17 @@ final class Site {
     return Contigs.mayBeHaploid(variant.contig());
   }
 
+  /** Minimac uses FILTER to say that a variant was on the array, which is no failure. */
   boolean passesFilter() {
-    return Fields.isPass(text, ends[FILTER - 1] + 1, ends[FILTER]);
+    for (int at = ends[FILTER - 1] + 1, end; at < ends[FILTER]; at = end + 1) {
+      end = Fields.partEnd(text, at, ends[FILTER], ';');
+      if (!Fields.isPass(text, at, end)
+          && !Fields.is(text, at, end, "GENOTYPED")
+          && !Fields.is(text, at, end, "GENOTYPED_ONLY")) {
+        return false;
+      }
+    }
+    return true;
   }
 
   byte[] text() {

@@ -71,6 +71,11 @@ public final class Variant {
     return provisional;
   }
 
+  /** Whether POS is 0, which PLINK gives a probe whose place is not known. */
+  public boolean isUnplaced() {
+    return position == 0;
+  }
+
   /** Whether ALT is a dot, which says that the file's samples have no other allele here. */
   public boolean hasNoAlt() {
     return alt.length() == 1 && alt.array()[alt.offset()] == '.';
@@ -106,8 +111,8 @@ public final class Variant {
     while (suffix + prefix < most && sameBase(prefix, prefix)) {
       prefix++;
     }
-    moved = prefix;
-    position += prefix;
+    moved = isUnplaced() ? 0 : prefix;
+    position += moved;
     ref.set(ref.array(), ref.offset() + prefix, ref.length() - prefix - suffix);
     alt.set(alt.array(), alt.offset() + prefix, alt.length() - prefix - suffix);
   }

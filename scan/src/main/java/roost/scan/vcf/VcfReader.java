@@ -1,6 +1,8 @@
 package roost.scan.vcf;
 
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Split;
@@ -31,6 +33,7 @@ public final class VcfReader implements AutoCloseable {
 
   private final LineChunks chunks = LineChunks.borrow();
   private final Counts<ReadCount> counts = new Counts<>(ReadCount.class);
+  private final Set<Sighting> sightings = EnumSet.noneOf(Sighting.class);
   private final HeaderCache headers;
   private final RecordParser records;
   private String path = "";
@@ -40,7 +43,7 @@ public final class VcfReader implements AutoCloseable {
 
   public VcfReader(DecodeOptions options, HeaderCache headers) {
     this.headers = headers;
-    records = new RecordParser(options, counts);
+    records = new RecordParser(options, counts, sightings);
     chunks.shortenWith(new LineShortener(options));
   }
 
@@ -51,6 +54,7 @@ public final class VcfReader implements AutoCloseable {
    */
   public void read(Split split, Sink sink) throws IOException {
     counts.clear();
+    sightings.clear();
     if (split.start() == 0 || !split.path().equals(path)) {
       header = null;
       path = split.path();
@@ -91,10 +95,14 @@ public final class VcfReader implements AutoCloseable {
       return records.parse(text, start, header(split), chunks.newlineAdded(), sink);
     }
     int newline = ByteSearch.first(text, start, chunks.end(), '\n');
-    if (!ignored && headerDue) {
+    if (ignored) {
+      Assembly assembly = Assembly.ofLine(text, start, newline);
+      if (assembly != null) {
+        sightings.add(assembly.sighting());
+      }
+    } else if (headerDue) {
       header = VcfHeader.ofLine(text, start, newline, headers::get);
-    } else if (!ignored
-        && !header(split).hasText(text, start, VcfHeader.endOf(text, start, newline))) {
+    } else if (!header(split).hasText(text, start, VcfHeader.endOf(text, start, newline))) {
       throw new MalformedLine(
           "this second #CHROM line differs from the first, so two files seem to be joined");
     }
@@ -123,6 +131,11 @@ public final class VcfReader implements AutoCloseable {
   /** What was counted in the split that was read last. */
   public long count(ReadCount count) {
     return counts.get(count);
+  }
+
+  /** What was seen in the split that was read last. */
+  public Set<Sighting> sightings() {
+    return sightings;
   }
 
   private static String variantAt(byte[] text, int start) {

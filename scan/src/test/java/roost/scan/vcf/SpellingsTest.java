@@ -83,7 +83,8 @@ class SpellingsTest {
     String diploid = called ? first + (random.nextBoolean() ? "/" : "|") + second : "./.";
     byKey.put("GT", new Sample(haploid ? "" + first : diploid, called ? first + second : MISSING));
     for (String key : List.of("DS", "HDS", "GP")) {
-      byKey.put(key, rarely() ? new Sample(".", MISSING) : randomDosage(key, haploid));
+      byKey.put(
+          key, rarely() ? new Sample(".", MISSING) : randomDosage(key, haploid, first, second));
     }
     byKey.put("DP", rarely() ? new Sample("4", MISSING) : new Sample(rarely() ? "." : "35", 0));
     byKey.put("FT", rarely() ? new Sample("q10", MISSING) : new Sample("PASS", 0));
@@ -110,9 +111,9 @@ class SpellingsTest {
     return MISSING;
   }
 
-  private Sample randomDosage(String key, boolean haploid) {
-    BigDecimal one = randomChance();
-    BigDecimal other = haploid ? one : randomChance();
+  private Sample randomDosage(String key, boolean haploid, int first, int second) {
+    BigDecimal one = chanceNear(first);
+    BigDecimal other = haploid ? one : chanceNear(second);
     BigDecimal notOne = BigDecimal.ONE.subtract(one);
     BigDecimal both = one.multiply(other);
     BigDecimal sum = one.add(other);
@@ -129,6 +130,12 @@ class SpellingsTest {
     return new Sample(
         values.stream().map(BigDecimal::toString).collect(Collectors.joining(",")),
         sum.doubleValue());
+  }
+
+  private BigDecimal chanceNear(int allele) {
+    BigDecimal chance = randomChance();
+    BigDecimal rest = BigDecimal.ONE.subtract(chance);
+    return allele == 0 ? chance.min(rest) : chance.max(rest);
   }
 
   private BigDecimal randomChance() {

@@ -1,0 +1,163 @@
+package roost.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Batches whose REF, strand or positions are not sure. Each has two samples. */
+class PlinkBatchesTest extends ScanFixture {
+  /** Each site is POS to INFO. Its calls are 0/0 and, where it has an ALT, 0/1. */
+  private void batch(String samples, String... sites) {
+    String[] records =
+        Stream.of(sites)
+            .map(site -> "1 " + site + (hasNoAlt(site) ? " GT 0/0 0/0" : " GT 0/0 0/1"))
+            .toArray(String[]::new);
+    file(samples.charAt(0) + ".vcf", vcf(samples, records));
+  }
+
+  private void batch(String samples, int positions, IntFunction<String> idToInfo) {
+    batch(
+        samples,
+        IntStream.rangeClosed(1, positions)
+            .mapToObj(position -> position + " " + idToInfo.apply(position))
+            .toArray(String[]::new));
+  }
+
+  private static boolean hasNoAlt(String site) {
+    return site.split(" ", -1)[3].equals(".");
+  }
+
+  /** Each row's ID, REF, ALT, OBS_CT and A1_FREQ. */
+  private String variants() throws IOException {
+    List<String> rows =
+        rows().stream()
+            .map(row -> Stream.of(2, 3, 4, Scans.OBS_CT, Scans.A1_FREQ).map(row::get).toList())
+            .map(cells -> String.join(" ", cells))
+            .toList();
+    return String.join("; ", rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rs1 C CA", ". CA C"})
+  void anIndelIsDoubtfulIfOtherBatchesHaveBothDirections(String indel) throws IOException {
+    batch("A B", "1 rs1 C CA . . .", "2 . A G . . .");
+    batch("C D", "1 rs2 CA C . . .", "2 . A G . . .");
+    batch("E F", "1 " + indel + " . . PR", "1 . C . . . PR");
+    assertThat(variants()).isEqualTo("rs1 C CA 2 0.25; rs2 CA C 2 0.25; . A G 4 0.25");
+    assertThat(counted("Indels with PR left out")).isEqualTo(1);
+  }
+
+  @Test
+  void aFailedRecordStillShowsItsDirection() throws IOException {
+    flags += " --pass-only";
+    batch("A B", "1 . CA C . PASS .", "1 . C CA . Low .");
+    batch("C D", "1 . CA C . PASS .");
+    batch("E F", "1 . C CA . . PR");
+    assertThat(variants()).isEqualTo(". CA C 4 0.25");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rs1, rs2 C CA, 4 0.25",
+    "rs1, rs2 CA C, 4 0.25",
+    "v1, v2 CA C, 4 0.25",
+    "rs1, rs1 CA C, 6 0.416667",
+    "rs1, v2 C CA, 6 0.25",
+    "rs1, . CA C, 6 0.416667",
+    "rs1;rs2, rs2 C CA, 6 0.25"
+  })
+  void anIndelIsDoubtfulIfItsMatchHasAnotherIdOfItsKind(String id, String indel, String result)
+      throws IOException {
+    batch("A B", "1 " + id + " C CA . . .");
+    batch("C D", "1 . C CA . . .");
+    batch("E F", "1 " + indel + " . . PR");
+    assertThat(variants()).isEqualTo(id + " C CA " + result);
+  }
+
+  @Test
+  void ofTwoIndelsThatPlinkWroteAlikeTheOneWithTheMatchsIdIsJoined() throws IOException {
+    batch("A B", "1 rs2 CA C . . .");
+    batch("C D", "1 rs1 C CA . . PR", "1 rs2 C CA . . PR");
+    assertThat(variants()).isEqualTo("rs2 CA C 4 0.5");
+  }
+
+  @Test
+  void severalPlinkBatchesDoNotMakeEachOtherDoubtful() throws IOException {
+    batch("A B", "1 rs1 CA C . . .");
+    batch("C D", "1 rs1 C CA . . PR");
+    batch("E F", "1 rs1 C CA . . PR");
+    assertThat(variants()).isEqualTo("rs1 CA C 6 0.583333");
+  }
+
+  @Test
+  void twoProvisionalIndelsWithOtherIdsAreNotPooled() throws IOException {
+    batch("A B", "1 rs1 C CA . . PR", "2 rs3 C CA . . PR");
+    batch("C D", "1 rs2 C CA . . PR", "2 rs3 C CA . . PR");
+    assertThat(variants()).isEqualTo("rs3 C CA 4 0.25");
+    assertThat(counted("Indels with PR left out")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C CA, C . . . .", "C CA, C . . . PR", "CA C, CA . . . .", "CA C, CA . . . PR"})
+  void anIndelWithoutAMatchTakesNoCallsFromRecordsWithoutAlt(String indel, String noAlt)
+      throws IOException {
+    batch("A B", "1 . " + indel + " . . PR");
+    batch("C D", "1 . " + indel + " . . PR");
+    batch("E F", "1 . " + noAlt);
+    assertThat(variants()).isEqualTo(". " + indel + " 4 0.25");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"G A, 0.583333", "A G, 0.416667", "G ., 0.666667", "A ., 0.333333"})
+  void oppositeSnpsAreJoinedWithTheSmallerAlleleAsRef(String third, String frequency)
+      throws IOException {
+    batch("A B", "1 . G A . . PR");
+    batch("C D", "1 . A G . . PR");
+    batch("E F", "1 . " + third + " . . PR");
+    assertThat(variants()).isEqualTo(". A G 6 " + frequency);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"., T C", "., C T", "PR, C T"})
+  void aBatchWithHalfItsSnpsOnTheOtherStrandIsRefused(String info, String complement) {
+    batch("A B", 20, _ -> ". A G . . " + info);
+    batch("C D", 20, _ -> ". A G . . PR");
+    batch("E F", 20, position -> ". " + (position % 2 == 0 ? complement : "G A") + " . . PR");
+    assertFails("strand", "10 of 20 SNPs", "1:2 ", "/in/E.vcf");
+  }
+
+  @Test
+  void twoBatchesOnTheOtherStrandDoNotVouchForEachOther() {
+    batch("A B", 4, _ -> ". A G . . .");
+    batch("C D", 200, _ -> ". T C . . PR");
+    batch("E F", 200, _ -> ". T C . . PR");
+    assertFails("strand", "4 of 4 SNPs", "/in/C.vcf", "/in/E.vcf");
+  }
+
+  @Test
+  void strayComplementsOnlyKeepTheirRowsApart() throws IOException {
+    batch("A B", 100, _ -> ". A G . . .");
+    batch("C D", 100, position -> position <= 3 ? ". T C . . PR" : ". G A . . PR");
+    assertThat(rows()).hasSize(103);
+    assertThat(counted("Positions whose rows disagree")).isEqualTo(3);
+  }
+
+  @Test
+  void unplacedProbesAreJoinedOnlyWithTheirOwnId() throws IOException {
+    flags += " --pass-only";
+    batch("A B", "0 p3 A G . . PR", "0 p1 C T . . PR", "0 p2 A G . . PR", "0 p5 GA GT . . PR");
+    batch("C D", "0 p3 G A . . PR", "0 p4 A . . . PR", "0 p1 C T . Low PR", "0 p6 GA GT . . PR");
+    assertThat(variants())
+        .isEqualTo(
+            "p4 A . 2 0; p2 A G 2 0.25; p3 A G 4 0.5; p5 A T 2 0.25; p6 A T 2 0.25; p1 C T 2 0.25");
+    assertThat(firstColumns(2)).containsOnly("1 0");
+    assertThat(counted("Positions whose rows disagree")).isZero();
+  }
+}

@@ -1,0 +1,121 @@
+package roost.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Well-formed files that would give wrong rows are refused, and their sound neighbours are not. */
+class UnsoundCohortsTest extends ScanFixture {
+  private static final String CALLS = "GT 0/0 0/1 1/1";
+
+  private void batchesWithContigs(String first, String second) {
+    file("a.vcf", "##contig=<" + first + ">\n" + vcf("A B C", record(1, CALLS)));
+    file("b.vcf", "##contig=<" + second + ">\r\n" + vcf("D E F", record(1, CALLS)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ID=chr20,length=64444167 | GRCh38",
+        "ID=chrX,assembly=b38,length=156040895,species=\"Homo sapiens\" | GRCh38",
+        "length=248387328,ID=NC_060925.1 | T2T-CHM13",
+        "ID=22, length=\"49691432\" | NCBI36"
+      })
+  void twoGenomeBuildsAreRefused(String contig, String build) {
+    batchesWithContigs("ID=20,length=63025520", contig);
+    assertFails("GRCh37, such as /in/a.vcf", build + ", such as /in/b.vcf");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ID=20,length=62965355", "ID=3,length=64444167", "ID=1,length=249250621"})
+  void lengthsThatMerelyDifferProveNothing(String contig) throws IOException {
+    batchesWithContigs("ID=20,length=63025520", contig);
+    assertThat(rows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GT:DS 0/0:2 0/1:1 1/1:0.1 0/0:0 0/1:1 0/1:1",
+        "GT:GP 0/0:0,0,1 0/1:0,1,0 1/1:1,0,0 ./. 0/0 0/0",
+        "GT:HDS 0:1 1:0 0:0.9 1:0 0|0:1,1 0|1:1,0"
+      })
+  void dosagesThatWereNotTurnedWithTheirCallsAreRefused(String calls) throws IOException {
+    records(record(7, calls));
+    assertThat(rows()).hasSize(1);
+    flags += " --dosage DS";
+    assertFails("a.vcf, line 3 (1:7)", "opposite dosage");
+  }
+
+  @Test
+  void soAreManyVagueOnes() {
+    flags += " --dosage DS";
+    file("a.vcf", vcf("A B C D E F G H I J", record(1, "GT:DS" + " 0/0:1.3 1/1:0.6".repeat(5))));
+    assertFails("opposite dosage");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GT:DS 0/0:2 0/1:1 1/1:2 0/1:0 0/1:2 0/1:1",
+        "GT:DS 0/0:1.2 0/1:1 0/1:1 0/1:0.8 ./.:2 0/1:1"
+      })
+  void aFewDiscordantOrVagueDosagesAreRead(String calls) throws IOException {
+    flags += " --dosage DS";
+    records(record(1, calls));
+    assertThat(results().getFirst()).startsWith("6 ");
+  }
+
+  @Test
+  void carriersAndGapsWithoutAnyReferenceCallAreRefused() throws IOException {
+    String severalAlts = "1 2 . A C,G . . . GT 2/2 1/1 1/2 0/1 0/2 1";
+    records(severalAlts);
+    assertThat(rows()).hasSize(2);
+    records(record(1, "GT 0/1 ./. 1/1 ./. 0/1 0/1"), severalAlts);
+    assertFails("no 0/0", "joint-call");
+    file("b.vcf", vcf("Z", record(1, "GT 0")));
+    assertThat(rows()).hasSize(3);
+  }
+
+  @Test
+  void referenceCallsThatAllFailTheirFilterDoNotCount() {
+    flags += " --pass-only";
+    file("a.vcf", vcf("A B C", record(1, "GT 0/1 1/1 0/1")));
+    file("b.vcf", vcf("D", "1 1 . A C . RefCall . GT 0/0"));
+    assertFails("no 0/0", "joint-call");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--min-dp, DP, GQ", "--min-gq, GQ, DP"})
+  void aFilterWhoseFieldNoCallHasIsRefused(String option, String field, String other)
+      throws IOException {
+    flags += " " + option + " 5";
+    file("a.vcf", vcf("A B C", record(1, "GT:" + other + ":" + field + " 0/0:9 0/1:9:. 1/1")));
+    assertFails(option, "has " + field);
+    file("b.vcf", vcf("D", record(1, "GT:" + field + " 0/1:9")));
+    assertThat(results().getFirst()).startsWith("4 ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GENOTYPED, 2", "GENOTYPED_ONLY;PASS, 2", "GENOTYPED;LowR2, 1", "PASS;q10, 1"})
+  void beingOnTheArrayIsNoFailure(String filter, int rows) throws IOException {
+    flags += " --pass-only";
+    file("a.vcf", vcf("A B C", record(1, CALLS), "1 2 . A C . " + filter + " . " + CALLS));
+    assertThat(rows()).hasSize(rows);
+  }
+
+  @Test
+  void inARegionOnePhenotypeWithOnlyNaRowsFailsNoOther() throws IOException {
+    table = "IID Y Z\nA 1.5 NA\nB 2.25 NA\nC 4 NA\nD 3 1.5\nE 7.5 3\nF 5 8\n";
+    records(record(1, CALLS + " 0/0 0/0 0/0"));
+    flags = "--pheno-name Y,Z";
+    assertFails("Every row of Z is NA");
+    flags += " --region 1";
+    assertThat(run().summary()).contains("Not tested. Every row of Z is NA");
+  }
+}
