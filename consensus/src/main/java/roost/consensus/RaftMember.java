@@ -54,7 +54,7 @@ public final class RaftMember implements ReplicatedLog, AutoCloseable {
 
   private static void report(MemberConfig config, Throwable cause) {
     String why =
-        cause instanceof Divergence
+        cause instanceof Divergence || cause instanceof UnknownFormatException
             ? cause.getMessage()
             : "%s. If %s is damaged, empty it and start the node again."
                 .formatted(cause.getMessage(), config.folder());

@@ -1,6 +1,6 @@
 package roost.consensus;
 
-/** What the log drives. All calls come from one thread at a time. */
+/** What the log drives. All calls but {@link #checkReadable} come from one thread at a time. */
 public interface StateMachine {
   /**
    * Applies a committed command, and returns the reply for its proposer. It must be deterministic.
@@ -15,4 +15,10 @@ public interface StateMachine {
 
   /** The whole state is new, at a start or after a snapshot came from the leader. */
   void reload(View state);
+
+  /**
+   * Throws {@link UnknownFormatException} if it could not take up this state. It changes nothing,
+   * and may be called while a command is applied.
+   */
+  default void checkReadable(View state) {}
 }

@@ -71,6 +71,23 @@ class LogAndSnapshotTest {
   }
 
   @Test
+  void aSnapshotOfANewerFormatStopsAMemberBeforeItIsInstalled() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, SMALL).startAll()) {
+      TestNode lagging = leaveOneBehind(group);
+      lagging.outdated = true;
+
+      group.heal();
+
+      group.awaitTrue("the snapshot", () -> lagging.failure.isDone() || lagging.reloads.get() > 1);
+      assertThat(lagging.failure.getNow(null)).isInstanceOf(UnknownFormatException.class);
+      assertThat(group.folder(lagging.name).resolve("replica-1")).exists();
+      assertThat(group.folder(lagging.name).resolve("replica-2")).doesNotExist();
+      group.stop(List.of(lagging.name));
+      group.startAll().assertAllHoldAcknowledged();
+    }
+  }
+
+  @Test
   void aSnapshotThatIsCutOffStopsNobody() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, SMALL).startAll()) {
       TestNode lagging = leaveOneBehind(group);

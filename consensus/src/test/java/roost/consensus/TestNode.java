@@ -40,6 +40,10 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
   final AtomicInteger reloads = new AtomicInteger();
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   final AtomicInteger failures = new AtomicInteger();
+
+  /** Whether it takes every snapshot for one of a newer format. */
+  volatile boolean outdated;
+
   private final Rpc rpc = new Rpc(SECURITY);
 
   TestNode(MemberConfig config, Limits limits) throws IOException {
@@ -81,6 +85,13 @@ final class TestNode implements StateMachine, ReplicatedLog.Leadership, AutoClos
   @Override
   public void reload(View state) {
     reloads.incrementAndGet();
+  }
+
+  @Override
+  public void checkReadable(View state) {
+    if (outdated) {
+      throw new UnknownFormatException("The state is too new");
+    }
   }
 
   @Override

@@ -42,8 +42,6 @@ import roost.wire.proto.Upkeep;
  * only in {@link #applied}.
  */
 public final class MetaState implements StateMachine {
-  public static final int FORMAT = 4;
-
   /** The most that one entry ages the remembered replies, however far a clock has jumped. */
   private static final long LONGEST_STEP_MILLIS = 1000;
 
@@ -109,7 +107,7 @@ public final class MetaState implements StateMachine {
 
   @Override
   public byte[] apply(long term, long index, byte[] bytes, Transaction store) {
-    Command command = Values.parse(Command.parser(), bytes);
+    Command command = Formats.read(index, bytes);
     boolean repeatable = !command.getId().isEmpty();
     byte[] reply = repeatable ? Replies.find(store, command.getId()) : null;
     if (reply != null) {
@@ -148,15 +146,15 @@ public final class MetaState implements StateMachine {
   }
 
   @Override
+  public void checkReadable(View state) {
+    Formats.requireKnown("The metadata", cluster(state).getFormat());
+  }
+
+  @Override
   public void reload(View state) {
+    checkReadable(state);
     lastTerm = 0;
     cluster = cluster(state);
-    int format = cluster.getFormat();
-    if (format > FORMAT) {
-      throw new IllegalStateException(
-          "The metadata has format %d, and this Roost knows format %d. Run a newer Roost"
-              .formatted(format, FORMAT));
-    }
     topology = Topology.load(state);
   }
 
@@ -225,8 +223,7 @@ public final class MetaState implements StateMachine {
         new FolderTotals(store, index).count(upkeep.getCount());
       }
       case KIND_NOT_SET ->
-          throw new IllegalStateException(
-              "Log entry " + index + " is of a kind that this Roost lacks. Run a newer Roost");
+          throw new IllegalStateException("Log entry " + index + " has no command");
     }
     blocks.save();
     groups.save(store);

@@ -16,6 +16,7 @@ import roost.meta.namespace.Actor;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
@@ -90,7 +91,7 @@ public final class Restoration {
   /** Ends the jobs that were running: what their tasks had saved may have been freed since. */
   private static void freeze(long raftIndex, Transaction state) throws RoostException {
     ClusterRecord cluster = MetaState.cluster(state);
-    if (cluster.getFormat() > MetaState.FORMAT) {
+    if (cluster.getFormat() > Versions.format()) {
       throw new RoostException(
           ErrorCode.INVALID, "A newer Roost made this backup. Restore it with that one");
     }
@@ -104,7 +105,7 @@ public final class Restoration {
             0,
             index,
             blocks,
-            new Actor("", true, cluster.getStampMillis(), MetaState.FORMAT));
+            new Actor("", true, cluster.getStampMillis(), Versions.format()));
     for (JobRecord job : new JobRecords(state).running()) {
       EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setState(JobState.CANCELLED);
       end.getReportBuilder()
@@ -114,7 +115,7 @@ public final class Restoration {
     new Relocation(topology, groups).fenceWorkers();
     blocks.save();
     groups.save(state);
-    cluster = cluster.toBuilder().setFormat(MetaState.FORMAT).setFrozen(true).build();
+    cluster = cluster.toBuilder().setFormat(Versions.format()).setFrozen(true).build();
     state.put(Table.CLUSTER.key(), cluster.toByteArray());
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import roost.meta.tables.Table;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobSpec;
@@ -123,7 +124,7 @@ class PurgeTest {
     log.put("/in/stays", "/old/sub/a", "/in/b7/withdrawn", "/in/b8/a", "/in/b9/a");
     discard("/in/stays", "/in/b7/withdrawn");
     log.run(move("/in/b7", "/cohort/7"));
-    log.format = MetaState.FORMAT;
+    log.format = Versions.format();
     log.put("/new/sub/a", "/in/b7/namesake");
     log.run(move("/in/b8", "/deep/down/8"));
     log.run(move("/in/b9", "/removed/9"));

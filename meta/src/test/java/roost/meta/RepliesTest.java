@@ -11,6 +11,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.tables.Table;
+import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 
@@ -95,11 +96,11 @@ class RepliesTest {
         .withMessageContaining("newer Roost");
     log.store.put(
         Table.CLUSTER.key(),
-        ClusterRecord.newBuilder().setFormat(MetaState.FORMAT + 1).build().toByteArray());
+        ClusterRecord.newBuilder().setFormat(Versions.format() + 1).build().toByteArray());
     log.store.commit();
 
     assertThatIllegalStateException()
         .isThrownBy(log::failOver)
-        .withMessageContaining("format " + MetaState.FORMAT);
+        .withMessageContaining("format " + Versions.format());
   }
 }

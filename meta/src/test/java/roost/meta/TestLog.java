@@ -23,6 +23,7 @@ import roost.scheduler.plan.FileSink;
 import roost.wire.FileRuns;
 import roost.wire.Frames;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.proto.BlockState;
 import roost.wire.proto.Chown;
 import roost.wire.proto.Command;
@@ -56,7 +57,7 @@ final class TestLog {
   final List<JobRecord> jobChanges = new ArrayList<>();
   MetaState state = new MetaState(jobChanges::add);
   WalkMemory walks = new WalkMemory(1 << 20);
-  int format = MetaState.FORMAT;
+  int format = Versions.format();
   long term = 1;
   long timeMillis = 1_800_000_000_000L;
   long block;

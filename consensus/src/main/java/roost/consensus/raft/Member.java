@@ -113,7 +113,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
     server.handle(MemberMethods.PADDING, _ -> Hearing.PADDING);
     server.stream(
         MemberMethods.SNAPSHOT,
-        new SnapshotReceiver(peers, gate, folder.scratch(), this::fail)::receive);
+        new SnapshotReceiver(peers, gate, replica, folder.scratch(), this::fail)::receive);
     server.stream(MemberMethods.BACKUP, (_, exchange) -> StatePages.send(this, exchange));
     disk.start(() -> closed);
     hearing.start();

@@ -20,6 +20,7 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
+import roost.consensus.UnknownFormatException;
 
 /** What one run of Ratis calls back. To Ratis, the flushed database is the latest snapshot. */
 final class RatisMachine extends BaseStateMachine {
@@ -67,7 +68,10 @@ final class RatisMachine extends BaseStateMachine {
       updateLastAppliedTermIndex(at);
       return reply;
     } catch (IOException | RuntimeException e) {
-      IllegalStateException failure = new IllegalStateException("Cannot apply the entry " + at, e);
+      IllegalStateException failure =
+          e instanceof UnknownFormatException unknown
+              ? unknown
+              : new IllegalStateException("Cannot apply the entry " + at, e);
       listener.failed(failure);
       throw failure;
     }

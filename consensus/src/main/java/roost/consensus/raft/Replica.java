@@ -10,6 +10,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import roost.consensus.StateMachine;
 import roost.consensus.Transaction;
+import roost.consensus.UnknownFormatException;
 import roost.consensus.View;
 import roost.consensus.storage.BufferedTransaction;
 import roost.consensus.storage.RocksStore;
@@ -61,6 +62,21 @@ public final class Replica implements AutoCloseable {
 
   private static MemberChange changeIn(ByteString entry) throws IOException {
     return MemberChange.parseFrom(entry.substring(1).toByteArray());
+  }
+
+  private static MemberChange knownChangeIn(TermIndex at, ByteString entry) throws IOException {
+    if (entry.byteAt(0) == MEMBER_CHANGE) {
+      MemberChange change = changeIn(entry);
+      if (change.getUnknownFields().isEmpty()) {
+        return change;
+      }
+    }
+    throw new UnknownFormatException(
+        "Log entry " + at.getIndex() + " is of a kind that this Roost lacks");
+  }
+
+  void checkReadable(View state) {
+    machine.checkReadable(state);
   }
 
   static TermIndex appliedIn(View state) throws IOException {
@@ -131,7 +147,7 @@ public final class Replica implements AutoCloseable {
             machine.apply(
                 at.getTerm(), at.getIndex(), entry.substring(1).toByteArray(), transaction);
       } else if (!entry.isEmpty()) {
-        roster = changed(changeIn(entry));
+        roster = changed(knownChangeIn(at, entry));
         transaction.put(ROSTER_KEY, roster.toByteArray());
       }
       transaction.put(APPLIED_KEY, position);

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import roost.consensus.UnknownFormatException;
 import roost.consensus.View;
 import roost.consensus.admission.History;
 import roost.consensus.storage.MemberFolder;
@@ -25,25 +26,28 @@ import roost.wire.proto.SnapshotChunk;
 import roost.wire.rpc.Exchange;
 
 /**
- * Takes a leader's checkpoint into the scratch space, checks it, and installs it. A failed write
- * stops the member. A broken link or a damaged snapshot ends only the call.
+ * Takes a leader's checkpoint into the scratch space, checks it, and installs it. A failed write or
+ * an unknown format stops the member. A broken link or a damaged snapshot ends only the call.
  */
 final class SnapshotReceiver {
   private record Staged(MemberFolder.ReplicaFolder folder, TermIndex position) {}
 
   private final Peers peers;
   private final Gate gate;
+  private final Replica replica;
   private final Path scratch;
-  private final Consumer<Throwable> onFailedWrite;
+  private final Consumer<Throwable> onFailure;
   private final ReentrantLock receiving = new ReentrantLock();
   private final AtomicReference<@Nullable Exchange> latest = new AtomicReference<>();
   private long tries;
 
-  SnapshotReceiver(Peers peers, Gate gate, Path scratch, Consumer<Throwable> onFailedWrite) {
+  SnapshotReceiver(
+      Peers peers, Gate gate, Replica replica, Path scratch, Consumer<Throwable> onFailure) {
     this.peers = peers;
     this.gate = gate;
+    this.replica = replica;
     this.scratch = scratch;
-    this.onFailedWrite = onFailedWrite;
+    this.onFailure = onFailure;
   }
 
   /** One at a time, so that what a cut link left can't take the room that the next try needs. */
@@ -83,13 +87,16 @@ final class SnapshotReceiver {
       return new Staged(folder, verify(folder.state()));
     } catch (RoostException | ClosedByInterruptException e) {
       throw e;
+    } catch (UnknownFormatException e) {
+      onFailure.accept(e);
+      throw e;
     } catch (IOException e) {
       IOException failure =
           new IOException(
               "Cannot store the leader's snapshot in %s: %s. Free space there or mend the disk"
                   .formatted(scratch, e.getMessage()),
               e);
-      onFailedWrite.accept(failure);
+      onFailure.accept(failure);
       throw failure;
     }
   }
@@ -111,10 +118,11 @@ final class SnapshotReceiver {
     }
   }
 
-  private static TermIndex verify(Path directory) throws IOException {
+  private TermIndex verify(Path directory) throws IOException {
     try (RocksStore store = new RocksStore(directory);
         View.Snapshot state = store.snapshot()) {
       store.verify();
+      replica.checkReadable(state);
       return Replica.appliedIn(state);
     } catch (IOException | UncheckedIOException e) {
       // Opening a database writes to it.

@@ -5,10 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import roost.consensus.ReplicatedLog;
 import roost.meta.EntryLimits;
+import roost.meta.Formats;
 import roost.meta.MetaState;
 import roost.meta.blocks.ReceiptCheck;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.access.Receipts;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -17,16 +19,17 @@ import roost.wire.proto.Reply;
 /** Checks commands' sizes and receipts, stamps them, and logs them. */
 record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaState state) {
   CompletableFuture<Reply> propose(Command.Builder command) {
+    byte[] entry;
     try {
       EntryLimits.check(command);
       ReceiptCheck.redeem(command, receipts);
+      command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
+      entry = Formats.entry(command.setFormat(Versions.format()).build());
     } catch (RoostException refusal) {
       return CompletableFuture.completedFuture(
           Reply.newBuilder().setFailure(refusal.failure()).build());
     }
-    command.setRecovery(log.lastRecovery());
-    return log.propose(
-            command.setTimeMillis(clock.millis()).setFormat(MetaState.FORMAT).build().toByteArray())
+    return log.propose(entry)
         .thenApply(reply -> dated(Values.parse(Reply.parser(), reply).toBuilder()));
   }
 

@@ -13,7 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import roost.consensus.View;
-import roost.meta.MetaState;
 import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
 import roost.meta.tables.Values;
@@ -22,6 +21,7 @@ import roost.simulation.world.Network;
 import roost.simulation.world.Node;
 import roost.simulation.world.RarePath;
 import roost.simulation.world.World;
+import roost.wire.Versions;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
@@ -136,7 +136,7 @@ public final class MetaService {
       return;
     }
     command.setTimeMillis(START_MILLIS + world.now() / MILLI + clockErrorMillis);
-    command.setFormat(MetaState.FORMAT);
+    command.setFormat(Versions.format());
     inFlight.add(new Proposal(command.build(), done));
     long proposedIn = term;
     world.after(

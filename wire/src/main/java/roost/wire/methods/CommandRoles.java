@@ -5,10 +5,10 @@ import roost.wire.proto.Command;
 import roost.wire.proto.JobState;
 
 /** Who may put what in the log. The switch has no default, so a new kind can't be overlooked. */
-final class CommandRoles {
+public final class CommandRoles {
   private CommandRoles() {}
 
-  static Role needed(Command command) {
+  public static Role needed(Command command) {
     return switch (command.getKindCase()) {
       case CREATE_FILES -> Role.TASK;
       case REMOVE, PURGE, RESTORE, MOVE, SUBMIT_JOB -> Role.ANALYST;
