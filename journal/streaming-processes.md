@@ -9,13 +9,10 @@ interrupted, `ProcessHandle.descendants` loses orphans, and nothing runs after `
 - **Three threads per command.** The task's thread only waits on queues, so a kill order ends one attempt instead of the
   JVM and its other attempts.
 - **A supervisor in bash** gives the command a session and a process group. `setpriv --pdeathsig` makes the kernel tell it
-  of the runner's death, so it needs no polling. When the command exits, the rest of the group gets a second, for helpers
-  like `>(gzip)`, and is killed.
+  of the runner's death, so it needs no polling. It stays until the output has ended, and the rest of the group is then killed.
 - **A sweep of `/proc`** finds processes that left the group (`timeout` does) by their session, and those that left the
   session by an inherited descriptor. A daemon that does both `setsid` and closes its descriptors escapes; that needs cgroups.
-- **`pipefail` with a look at every stage.** `pipefail` alone fails `sort | head`. Forgiving status 141 alone would pass
-  `false | yes | head`, since `pipefail` reports only the last failure. The price is that a `grep` without matches fails
-  its pipeline.
+- **Each stage of a plain pipeline is checked, and other pipelines are refused.** See [Checking a streamed command's pipelines](stream-stages.md).
 - **The value keeps its tab and newline**, so `key`, `key TAB` and CRLF lines reach the reducer as they were written.
   Hadoop adds a tab to a line that has none.
 - **The combiner's output goes through `sort -s`.** An awk combiner writes keys in hash order, which would break the run's order.

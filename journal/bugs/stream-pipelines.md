@@ -1,5 +1,7 @@
 # A streamed job succeeded with lines missing
 
+The traps and rewriting described here have been [replaced](../stream-stages.md), and their tests have gone with them.
+
 **Found by** an independent model tester (`jobs`: `head-drops-the-rest`, `failed-stage-unnoticed`).
 
 **How it showed.** `set -e; zcat f | head -1; wc -l f` succeeded without the count, `if zcat f | grep -q X` took the wrong branch, and a failed

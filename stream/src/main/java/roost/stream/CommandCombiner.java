@@ -1,6 +1,7 @@
 package roost.stream;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
@@ -10,7 +11,11 @@ import roost.api.TaskContext;
 
 /** Runs the combiner command once for each sorted run of each partition. */
 final class CommandCombiner implements Combiner<Bytes, Bytes>, AutoCloseable {
+  /** A combiner that sums in a hash table writes its keys in any order. */
+  private static final String SORT = "LC_ALL=C command -p sort -s -t '\t' -k1,1";
+
   private final String combiner;
+  private final List<String> stages;
   private final Shell shell;
   private final TaskContext context;
   private @Nullable RunningCommand command;
@@ -18,6 +23,8 @@ final class CommandCombiner implements Combiner<Bytes, Bytes>, AutoCloseable {
   CommandCombiner(StreamSpec spec, TaskContext context) throws IOException {
     this.context = context;
     combiner = spec.combiner();
+    stages = new ArrayList<>(Stages.of(combiner));
+    stages.add(SORT);
     shell = new Shell(spec, context, "combiner");
   }
 
@@ -25,9 +32,7 @@ final class CommandCombiner implements Combiner<Bytes, Bytes>, AutoCloseable {
   public void combine(Bytes key, Iterable<Bytes> values, Emitter<Bytes, Bytes> out)
       throws IOException {
     if (command == null) {
-      // A combiner that sums in a hash table writes its keys in any order.
-      String thenSort = "{ " + combiner + "\n} | LC_ALL=C command -p sort -s -t '\t' -k1,1";
-      ProcessBuilder process = shell.prepare(thenSort, List.of(), null);
+      ProcessBuilder process = shell.prepare(stages, List.of(), null);
       String input = "the output of map " + context.task();
       command = shell.start(process, combiner, input, in -> Lines.emit(in, out));
     }

@@ -19,12 +19,14 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
   private final StreamSpec spec;
   private final TaskContext context;
   private final Shell shell;
+  private final List<String> stages;
   private final LineChunks lines = new LineChunks();
   private @Nullable RunningCommand command;
 
   CommandMapper(StreamSpec spec, TaskContext context) throws IOException {
     this.spec = spec;
     this.context = context;
+    stages = Stages.of(spec.mapper());
     shell = new Shell(spec, context, "mapper");
   }
 
@@ -57,7 +59,7 @@ final class CommandMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable 
       throws IOException {
     ProcessBuilder process =
         shell.prepare(
-            spec.mapper(),
+            stages,
             copy == null ? List.of() : List.of(copy.toString()),
             paths.size() == 1 ? paths.getFirst() : null);
     if (copy != null) {

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -40,6 +43,40 @@ final class ProcessFamily {
 
   Process leader() {
     return leader;
+  }
+
+  /** Whether all stages have succeeded, which the leader shows by closing its stdout. */
+  boolean stagesHaveEnded() {
+    return !Files.isSymbolicLink(leadersDescriptor(1));
+  }
+
+  /** Tells a leader that has closed its outputs to exit with 0. */
+  void dismissLeader() {
+    try {
+      if (leader.isAlive()) {
+        // Two lines, since a `read` that is just timing out may drop one.
+        Files.writeString(leadersDescriptor(0), "\n\n", StandardOpenOption.WRITE);
+      }
+    } catch (IOException _) {
+      kill(); // If it is exiting because a stage failed, it keeps that status.
+    }
+  }
+
+  private Path leadersDescriptor(int number) {
+    return Path.of("/proc/" + leader.pid() + "/fd/" + number);
+  }
+
+  /** The processes that the stages have left running, each with the path of its program. */
+  synchronized Map<ProcessHandle, String> leftovers() {
+    Map<ProcessHandle, String> programs = new HashMap<>();
+    for (String pid : processIds()) {
+      if (!examined.contains(pid) && isMember(pid)) {
+        ProcessHandle.of(Long.parseLong(pid))
+            .ifPresent(left -> left.info().command().ifPresent(path -> programs.put(left, path)));
+      }
+    }
+    programs.remove(leader.toHandle());
+    return programs;
   }
 
   /** Kills them all, and goes on until none has had the time to start another. */

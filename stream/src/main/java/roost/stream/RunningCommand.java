@@ -6,6 +6,11 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
@@ -13,10 +18,13 @@ import roost.api.TaskContext;
 
 /**
  * One run of a shell command, with a thread for each of its three pipes. The task's own thread only
- * waits where it can be interrupted. However the run ends, none of its processes is left.
+ * waits where it can be interrupted. A run succeeds only once stdout and stderr have been read to
+ * their ends. However it ends, none of its processes is left.
  */
 final class RunningCommand implements AutoCloseable {
   private static final Duration THREAD_GRACE = Duration.ofSeconds(1);
+  private static final Duration LEFTOVER_CHECK = Duration.ofMillis(250);
+  private static final Set<String> SLEEP = Set.of("/usr/bin/sleep", "/bin/sleep");
   private static final int SIGNALLED = 128;
   private static final int LAST_SIGNAL = 64;
 
@@ -31,17 +39,24 @@ final class RunningCommand implements AutoCloseable {
 
   private final ProcessFamily processes;
   private final String description;
+  private final String adviceOnFailure;
   private final TaskContext context;
   private final StdinFeed stdin;
   private final StderrReader stderr;
   private final List<Thread> threads;
   private final AtomicReference<@Nullable Throwable> pipeFailure = new AtomicReference<>();
+  private final CountDownLatch openOutputs = new CountDownLatch(2);
   private boolean ended;
 
   RunningCommand(
-      ProcessFamily processes, String description, Consumer stdout, TaskContext context) {
+      ProcessFamily processes,
+      String description,
+      String adviceOnFailure,
+      Consumer stdout,
+      TaskContext context) {
     this.processes = processes;
     this.description = description;
+    this.adviceOnFailure = adviceOnFailure;
     this.context = context;
     Process process = processes.leader();
     stdin = new StdinFeed(process);
@@ -50,14 +65,37 @@ final class RunningCommand implements AutoCloseable {
         List.of(
             thread("stdin", () -> stdin.pump(context::progress)),
             thread("stdout", () -> read(process.getInputStream(), stdout)),
-            thread("stderr", () -> read(process.getErrorStream(), stderr::read)));
+            thread("stderr", () -> read(process.getErrorStream(), stderr::read)),
+            thread("end", this::endAfterOutputs));
     threads.forEach(Thread::start);
   }
 
-  private static void read(InputStream pipe, Consumer consumer) throws IOException {
+  private void read(InputStream pipe, Consumer consumer) throws IOException {
     try (pipe) {
       consumer.consume(pipe);
+    } finally {
+      openOutputs.countDown();
     }
+  }
+
+  /** Lets the supervisor exit once no process can write to stdout or stderr any more. */
+  private void endAfterOutputs() throws InterruptedException {
+    boolean logged = false;
+    while (!openOutputs.await(LEFTOVER_CHECK.toMillis(), TimeUnit.MILLISECONDS)) {
+      Map<ProcessHandle, String> left =
+          processes.stagesHaveEnded() ? processes.leftovers() : Map.of();
+      if (SLEEP.containsAll(left.values())) {
+        // A killed heartbeat loop leaves its `sleep`, which holds the pipes but never writes.
+        left.keySet().forEach(ProcessHandle::destroyForcibly);
+      } else if (!logged) {
+        logged = true;
+        context.log(
+            "roost: the command has ended, but its output is still open. Waiting for "
+                + String.join(", ", new TreeSet<>(left.values()))
+                + ". Start a process that should not be waited for with >/dev/null 2>&1");
+      }
+    }
+    processes.dismissLeader();
   }
 
   private Thread thread(String pipe, PipeWork work) {
@@ -130,11 +168,12 @@ final class RunningCommand implements AutoCloseable {
                   : "";
         };
     String tail = stderr.tail();
-    return "%s exited with status %d%s. %s"
+    return "%s exited with status %d%s. %s%s"
         .formatted(
             description,
             status,
             hint,
+            adviceOnFailure,
             tail.isEmpty() ? "It wrote nothing to stderr." : "Its stderr ends:\n" + tail);
   }
 

@@ -9,19 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
-import roost.stream.bash.WatchedCommand;
 
 /** Where one of a task's commands runs: its working folder and environment. */
 final class Shell {
   private static final String SUPERVISOR = script("supervise.sh");
-  private static final String WATCH = script("watch.sh");
 
   private final StreamSpec spec;
   private final TaskContext context;
@@ -29,13 +26,14 @@ final class Shell {
   private final Path folder;
   private final Path marker;
   private final Set<String> olderProcesses = ProcessFamily.processIds();
-  private final Map<String, WatchedCommand> watched = new HashMap<>();
+  private final String adviceOnFailure;
 
   /** The role is "mapper", "combiner" or "reducer". */
   Shell(StreamSpec spec, TaskContext context, String role) throws IOException {
     this.spec = spec;
     this.context = context;
     this.role = role;
+    adviceOnFailure = WindowsLineEnds.check(context);
     folder = context.workFolder().toAbsolutePath();
     marker = Files.createFile(folder.resolve(".roost-" + role)).toRealPath();
     for (String name : context.referenceNames()) {
@@ -50,18 +48,15 @@ final class Shell {
   }
 
   /**
-   * Describes a process.
+   * Describes the process that runs a command's {@link Stages}.
    *
    * @param inputPath the one file in Roost that it reads, if there is just one
    */
-  ProcessBuilder prepare(String command, List<String> args, @Nullable String inputPath) {
+  ProcessBuilder prepare(List<String> stages, List<String> args, @Nullable String inputPath) {
     List<String> line =
         new ArrayList<>(List.of("setsid", "setpriv", "--pdeathsig", "TERM", "bash", "-c"));
-    WatchedCommand run =
-        watched.computeIfAbsent(
-            command, importsCode() ? WatchedCommand::asWritten : WatchedCommand::of);
-    String watch = "roost_traps=" + run.traps() + "\n" + WATCH;
-    line.addAll(List.of(SUPERVISOR, role, run.text(), marker.toString(), watch));
+    line.addAll(List.of(SUPERVISOR, role, marker.toString(), Integer.toString(stages.size())));
+    line.addAll(stages);
     line.addAll(args);
     ProcessBuilder process = new ProcessBuilder(line).directory(folder.toFile());
     boolean isMap = !role.equals("reducer");
@@ -81,12 +76,6 @@ final class Shell {
     return process;
   }
 
-  /** Such code may give the command's text another meaning, as by aliases. */
-  private boolean importsCode() {
-    return spec.variables().keySet().stream()
-        .anyMatch(name -> name.equals("BASH_ENV") || name.startsWith("BASH_FUNC_"));
-  }
-
   /**
    * Starts a process.
    *
@@ -98,7 +87,7 @@ final class Shell {
       throws IOException {
     String description = "The %s `%s`, reading %s,".formatted(role, command, input);
     ProcessFamily family = new ProcessFamily(process, marker, olderProcesses);
-    return new RunningCommand(family, description, stdout, context);
+    return new RunningCommand(family, description, adviceOnFailure, stdout, context);
   }
 
   private static String script(String name) {

@@ -33,6 +33,8 @@ public record StreamSpec(
     if (mapper.isBlank()) {
       throw new IllegalArgumentException("The mapper is empty. Use `cat` to pass lines on.");
     }
+    // A command that can't be checked is refused now, before a job exists.
+    (mapOnly ? List.of(mapper) : List.of(mapper, combiner, reducer)).forEach(Stages::of);
     for (String setting : environment) {
       if (setting.indexOf('=') < 1) {
         throw new IllegalArgumentException("Write --cmdenv as NAME=VALUE, not " + setting);

@@ -1,77 +1,49 @@
-# Runs one streaming command as the leader of a new session.
-# Arguments: the command, a marker file, the text of watch.sh, then the command's own arguments.
-roost_command=$1
-roost_watch=$3
+# Runs the stages of one streamed command, as the leader of a new session.
+# Arguments: a marker file, the number of stages, the stages, then the command's own arguments.
+# If a stage fails, this exits with its status. Otherwise it closes its outputs and exits with 0
+# once lines are written to its stdin, which is then a new pipe.
+# Variables have a prefix because the stages inherit any that --cmdenv has exported.
+
 # Every process of the command inherits these, so one that leaves the session can still be found.
-exec 200<"$2"
-export ROOST_COMMAND_MARKER=$2
-# For the notes of watch.sh. It has no name, since the command may read all the files in its folder.
-exec 201<>"$2.notes"
-rm -f -- "$2.notes"
-shift 3
+exec 200<"$1"
+export ROOST_COMMAND_MARKER=$1
+roost_stages=("${@:3:$2}")
+shift $(($2 + 2))
+roost_arguments=("$@")
+
+roost_stage() {
+  # Shipped programs come first, but only for the command.
+  PATH=$PWD:$PATH exec "$BASH" -c "${roost_stages[$1]}" "$0" "${roost_arguments[@]}"
+}
+
+# Runs the stages from number $1 on. The `cat` after a stage dies of SIGPIPE (141) only if the next stage
+# stopped reading before the end of its input, and only then is the stage's own 141 no failure.
+roost_pipeline() {
+  (($1 + 1 < ${#roost_stages[@]})) || roost_stage "$1"
+  roost_stage "$1" | command -p cat | roost_pipeline $(($1 + 1))
+  local roost_own=${PIPESTATUS[0]} roost_copy=${PIPESTATUS[1]} roost_rest=${PIPESTATUS[2]}
+  if ((roost_copy == 141)); then
+    roost_copy=0
+    ((roost_own != 141)) || roost_own=0
+  fi
+  ((roost_own == 0)) || echo "roost: stage $(($1 + 1)) of the pipeline exited with status $roost_own" >&2
+  return $((roost_rest ? roost_rest : roost_own ? roost_own : roost_copy))
+}
 
 # The kernel sends TERM when the runner dies.
 trap 'kill -KILL -- "-${roost_group:-$!}"; exit 143' TERM
-
 set -m # The command gets a process group of its own.
-# Shipped programs come first, but only for the command.
-PATH=$PWD:$PATH "$BASH" -c "eval \"\$1\"; shift; $roost_command" "$0" "$roost_watch" "$@" 201>&- &
+roost_pipeline 0 &
 roost_group=$!
 set +m
-roost_input=$(readlink "/proc/$$/fd/0") roost_output=$(readlink "/proc/$$/fd/1")
 exec <&-
-wait "$roost_group" 2>/dev/null
-status=$?
+wait "$roost_group" 2>/dev/null || {
+  roost_status=$?
+  kill -KILL -- "-$roost_group" 2>/dev/null
+  exit "$roost_status"
+}
 
-# Looks at the processes that the command left. Sets `left` to all that shows their work, `writer` if
-# one can still write output, and `busy` if one is at work or is fed by a pipe of the command's.
-survey() {
-  local link target process stat io
-  left='' writer='' busy=''
-  while read -r link _ target; do
-    process=${link%/fd/*}
-    [[ $process != "/proc/$$" && ($target == "$ROOST_COMMAND_MARKER" || $target == "$roost_output") ]] || continue
-    read -r stat <"$process/stat"
-    read -r -d '' io <"$process/io"
-    left+="$stat $io"
-    [[ ${stat##*) } == S* ]] || busy=1
-    [[ $(readlink "$process"/fd/*) == *"$roost_output"* ]] || continue
-    writer=1
-    target=$(readlink "$process/fd/0")
-    [[ $target == "$roost_input" || ! -p $process/fd/0 ]] || busy=1
-    # Only the links' text is read, since a stranger's file may be on a disk that hangs.
-  done < <(exec 200<&-; QUOTING_STYLE=literal exec stat --format=%N /proc/[0-9]*/fd/{1,200})
-} 2>/dev/null
-
-# Helpers such as `tee >(gzip)` may still be writing. Time counts only while Roost keeps up with them.
-tenths=0 idle=0
-while ((status == 0)); do
-  before=${left-}
-  survey
-  [[ $left ]] || kill -0 -- "-$roost_group" 2>/dev/null || break
-  if [[ $writer ]] && { read -r -t 0 <"/proc/$$/fd/1" || read -r -t 0 <"/proc/$$/fd/2"; }; then
-    idle=0
-  else
-    [[ $writer && ($busy || $left != "$before") ]] && idle=0
-    ((++idle <= 10)) || break
-    if ((++tenths > 300)); then
-      echo "roost: 30 s after the command's end, its background processes could still write output." \
-        "Use wait, or redirect their stdout." >&2
-      status=1
-    fi
-  fi
-  sleep 0.1
-done
-if kill -KILL -- "-$roost_group" 2>/dev/null && ((status == 0)); then
-  echo "roost: killed the processes that the command left running" >&2
-fi
-if read -r failed_stage <"$ROOST_COMMAND_MARKER"; then
-  echo "roost: a stage of a pipeline exited with status $failed_stage" >&2
-fi
-crashes=0
-while read -r step; do ((crashes += step)); done <&201
-if ((crashes > 0 && status == 0)); then
-  echo "roost: bash crashed, and may have skipped a part of the command" >&2
-  status=139
-fi
-exit "${failed_stage:-$status}"
+# Java closes a process's pipes when it exits, which would cut off what background processes still write.
+exec <> <(:) >&- 2>&- || exit
+# Bash puts off the trap of a TERM that comes just before `read` until that returns.
+until read -r -t 1; do :; done

@@ -310,6 +310,7 @@ class SecurityTest {
   void aJobReachesNoOtherRunnersFolder() throws IOException {
     String script =
         """
+        set -o pipefail
         tasks=${PWD%/tasks/*}/tasks
         ls "$tasks" | wc -l
         touch "$tasks/planted"
@@ -368,7 +369,7 @@ class SecurityTest {
   void noLaterJobMeetsWhatATaskLeaves(String leave, String look) throws InterruptedException {
     Path runnersFolder = Path.of(job(leave + "; cd ../../..; pwd").strip());
 
-    assertThat(job(look + " || true")).isEmpty();
+    assertThat(job("set -o pipefail; " + look + " || true")).isEmpty();
     while (Files.exists(runnersFolder)) {
       Thread.sleep(100);
     }

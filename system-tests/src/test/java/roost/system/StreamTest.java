@@ -86,7 +86,7 @@ class StreamTest {
     Path once = Files.createTempDirectory(scratch, "trouble").resolve("once");
     String output = "/" + once.getParent().getFileName();
     String command =
-        "if mkdir %s; then (sleep 1000 & echo $! > %<s/pid); echo wrong; %s; fi; cat"
+        "set -eo pipefail; if mkdir %s; then (sleep 1000 & echo $! > %<s/pid); echo wrong; %s; fi; cat"
             .formatted(once, trouble);
 
     cluster.ok(

@@ -18,7 +18,8 @@ import roost.stream.StreamSpec.Feed;
     description = {
       "Run a job made of shell commands, as Hadoop Streaming does.",
       "Commands read lines on stdin and write 'key TAB value' lines. They run in bash, and a"
-          + " failure in any stage of a pipeline fails the attempt."
+          + " failure in any stage of a plain pipeline, a | b | c, fails the attempt. A command with a pipeline"
+          + " anywhere else must begin with 'set -eo pipefail;', or be shipped as a script."
     },
     footer = {
       "%nExamples:",
