@@ -4,6 +4,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import roost.scan.table.MissingCodes;
+import roost.scan.table.SampleChoice;
 import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableRoom;
@@ -27,6 +29,8 @@ public final class TableBench {
             covariates,
             List.of(),
             TableOptions.ZeroOneTwo.UNKNOWN,
+            MissingCodes.USUAL,
+            SampleChoice.ALL,
             false);
     var clock = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     for (int pass = 0; pass < PASSES; pass++) {

@@ -11,6 +11,7 @@ record MatchedTable(Table table, SampleLists lists) {
     Table whole = options.readTable(context);
     SampleLists lists = SampleLists.of(context, whole, options.table().path());
     return context.shared(
-        MatchedTable.class, () -> new MatchedTable(whole.among(lists.genotyped()), lists));
+        MatchedTable.class,
+        () -> new MatchedTable(whole.among(lists.inBoth(), context.workFolder()), lists));
   }
 }

@@ -42,6 +42,7 @@ final class SampleLists {
   private final int[] slots;
 
   private final List<Matched> matched;
+  private final BitSet inBoth = new BitSet();
   private final BitSet genotyped = new BitSet();
   private final int strangers;
 
@@ -97,11 +98,17 @@ final class SampleLists {
                   .formatted(paths[list], table.shownId(row)));
         }
         lastSeen[row] = list;
-        genotyped.set(row);
+        inBoth.set(row);
       }
     }
-    if (genotyped.isEmpty()) {
+    if (inBoth.isEmpty()) {
       throw noOverlap(strangerIds, table, tablePath);
+    }
+    genotyped.or(inBoth);
+    genotyped.and(table.chosen());
+    for (int[] rows : rows()) {
+      Arrays.setAll(
+          rows, i -> rows[i] == Table.NO_ROW || genotyped.get(rows[i]) ? rows[i] : Table.NO_ROW);
     }
   }
 
@@ -178,6 +185,11 @@ final class SampleLists {
   }
 
   /** The table's rows that some file has. */
+  BitSet inBoth() {
+    return inBoth;
+  }
+
+  /** Those of them that --keep and --remove leave. The lists have no others. */
   BitSet genotyped() {
     return genotyped;
   }

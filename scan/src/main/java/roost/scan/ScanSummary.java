@@ -14,6 +14,7 @@ import roost.api.Finisher;
 import roost.api.TaskContext;
 import roost.scan.rows.RowTally;
 import roost.scan.table.Phenotype;
+import roost.scan.table.SampleChoice;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 import roost.scan.vcf.DecodeOptions;
@@ -115,10 +116,14 @@ final class ScanSummary {
       remarkOn(count, options.decoding()).ifPresent(remark -> counted(count.counter(), remark));
     }
     table.counts().forEach(text::count);
-    int inBoth = lists.genotyped().cardinality();
+    int inBoth = lists.inBoth().cardinality();
     text.count("Samples in both the VCFs and the table", inBoth);
     text.count("Samples in the VCFs only, left out", lists.strangers());
     text.count("Samples in the table only, left out", table.rows() - inBoth);
+    if (!options.table().samples().equals(SampleChoice.ALL)) {
+      text.count(
+          "Samples left out by --keep or --remove", inBoth - lists.genotyped().cardinality());
+    }
     for (VariantCount count : VariantCount.values()) {
       if (count != VariantCount.OUTSIDE_REGIONS || !options.regions().isEmpty()) {
         counted(count.counter(), "");
@@ -155,6 +160,7 @@ final class ScanSummary {
     boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
     text.startPhenotype(phenotype.name(), linear ? SummaryFile.LINEAR : SummaryFile.CASE_CONTROL);
     phenotype.notes().forEach(text::note);
+    phenotype.skewAmong(lists.genotyped()).ifPresent(text::note);
     whyUntested(index).ifPresent(why -> text.note("Not tested. " + why));
     int used = genotypedAmong(phenotype.usable());
     int present = genotypedAmong(phenotype.present());

@@ -16,6 +16,8 @@ import org.apache.commons.math3.special.Erf;
 import roost.scan.rows.CaseControlJudge;
 import roost.scan.rows.CaseControlJudge.Effect;
 import roost.scan.rows.RowFilters;
+import roost.scan.table.MissingCodes;
+import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 import roost.scan.vcf.DecodeOptions;
@@ -41,12 +43,17 @@ final class Scans {
     return new ScanOptions(
         new TableOptions(
             "/pheno.tsv",
-            words.contains("--covar") ? "/" + values(words, "--covar").getFirst() : null,
+            path(words, "--covar"),
             names(words, "--pheno-name"),
             names(words, "--covar-name"),
             names(words, "--categorical"),
             zeroOneTwo,
-            words.contains("--no-input-missing-phenotype")),
+            new MissingCodes(
+                names(words, "--missing-code"),
+                names(words, "--numbers"),
+                words.contains("--no-input-missing-phenotype")),
+            new SampleChoice(path(words, "--keep"), path(words, "--remove")),
+            words.contains("--rank-normal")),
         new DecodeOptions(
             words.contains("--dosage"),
             words.contains("--pass-only"),
@@ -68,6 +75,10 @@ final class Scans {
         .filter(i -> words.get(i - 1).equals(flag))
         .mapToObj(words::get)
         .toList();
+  }
+
+  private static String path(List<String> words, String flag) {
+    return words.contains(flag) ? "/" + values(words, flag).getFirst() : null;
   }
 
   private static List<String> names(List<String> words, String flag) {

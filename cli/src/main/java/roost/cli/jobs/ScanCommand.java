@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import roost.scan.table.SampleChoice;
+import roost.scan.table.MissingCodes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -85,6 +87,26 @@ public final class ScanCommand implements Callable<Integer> {
       description = "-9 in the table is a number, not missing.")
   boolean minusNineIsNumber;
 
+  @Option(names = "--missing-code", split = ",", paramLabel = "[COLUMN=]N",
+      description = "Numbers that mean missing, in all columns or in one.")
+  List<String> missingCodes = new ArrayList<>();
+
+  @Option(names = "--numbers", split = ",", paramLabel = "COLUMN",
+      description = "Columns whose values are taken as they are, even -9 or 999.")
+  List<String> numbers = new ArrayList<>();
+
+  @Option(names = "--keep", paramLabel = "PATH",
+      description = "Use only the samples that this file in Roost lists, as IID or FID and IID.")
+  @Nullable String keep;
+
+  @Option(names = "--remove", paramLabel = "PATH",
+      description = "Leave out the samples that this file in Roost lists.")
+  @Nullable String remove;
+
+  @Option(names = "--rank-normal",
+      description = "Replace each linear phenotype by the normal quantiles of its ranks.")
+  boolean rankNormal;
+
   @Option(
       names = "--plot",
       paramLabel = "DIR",
@@ -104,7 +126,7 @@ public final class ScanCommand implements Callable<Integer> {
             covariates,
             categorical,
             zeroOneTwo,
-            minusNineIsNumber);
+            new MissingCodes(missingCodes, numbers, minusNineIsNumber), new SampleChoice(keep, remove), rankNormal);
     ScanOptions options = choices.with(tables, plotFolder != null);
     if (plotFolder != null) {
       Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.

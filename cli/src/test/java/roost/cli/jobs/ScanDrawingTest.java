@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import roost.scan.table.SampleChoice;
+import roost.scan.table.MissingCodes;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
@@ -22,7 +24,7 @@ class ScanDrawingTest {
   void aRefusalToReadTheOutputDoesNotPassForNothingChanged(@TempDir Path folder)
       throws IOException {
     TableOptions tables =
-        new TableOptions("/y", null, List.of("Y"), List.of(), List.of(), ZeroOneTwo.UNKNOWN, false);
+        new TableOptions("/y", null, List.of("Y"), List.of(), List.of(), ZeroOneTwo.UNKNOWN, MissingCodes.USUAL, SampleChoice.ALL, false);
     ScanOptions options = new ScanChoices().with(tables, true);
     try (RpcServer leader = new RpcServer("127.0.0.1:0", "secret")) {
       leader.handle(

@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.table.Covariates.Covariate;
 
-/** Finds the covariates that are constant or collinear in one phenotype's usable rows. */
+/** Finds the covariates that are constant or collinear in some rows. */
 final class Adjustment {
   /** A column is collinear if less than this share of its length is new. */
   private static final double COLLINEAR = 1e-9;
@@ -17,7 +18,17 @@ final class Adjustment {
   private static final double DOUBTFUL = 1e-6;
 
   private static final int SPARE_ROWS = 64;
-  private static final int NONE = -1;
+
+  /** A column that makes up less than this share of another plays no part in it. */
+  private static final double NO_PART = 1e-11;
+
+  /**
+   * What is collinear in some rows.
+   *
+   * @param redundant the columns that those before them add up to
+   * @param involved these, and the columns in those sums
+   */
+  private record Dependence(BitSet redundant, BitSet involved) {}
 
   private final Covariates covariates;
   private final int[] rows;
@@ -35,6 +46,7 @@ final class Adjustment {
   private final BitSet sample = new BitSet();
 
   private final List<String> notes = new ArrayList<>();
+  private final BitSet redundant;
   private int intercepts = 1;
 
   Adjustment(Covariates covariates, int[] usableRows) {
@@ -50,6 +62,14 @@ final class Adjustment {
     for (int i = 0; i < rows.length; i += stride) {
       sample.set(rows[i]);
     }
+    BitSet doubtful = dependence(columns, sample.stream().toArray(), DOUBTFUL).involved();
+    redundant = doubtful.isEmpty() ? doubtful : dependence(doubtful, rows, COLLINEAR).redundant();
+    redundant.stream()
+        .mapToObj(covariates::name)
+        .map(
+            "Warning: covariate %s is collinear with others in this phenotype's samples and was dropped"
+                ::formatted)
+        .forEach(notes::add);
   }
 
   private boolean addNumber(Covariate covariate) {
@@ -84,46 +104,55 @@ final class Adjustment {
     return seen.cardinality() > 1;
   }
 
-  void checkNotCollinear(Column phenotype) throws BadInputException {
-    if (firstDependent(sample.stream().toArray(), DOUBTFUL) == NONE) {
-      return;
-    }
-    int column = firstDependent(rows, COLLINEAR);
-    if (column != NONE) {
-      throw phenotype
-          .file()
-          .error(
-              "covariate %s is collinear with the covariates before it%s, in the %d rows usable for %s. Leave one of them out"
-                  .formatted(
-                      covariates.covariateOf(column),
-                      absorbed == null ? "" : " and " + absorbed.name(),
-                      rows.length,
-                      phenotype.name()));
+  void refuseCollinear(TableFile file) throws BadInputException {
+    if (!redundant.isEmpty()) {
+      throw file.error(
+          "covariate %s is collinear with the covariates before it%s, in the %d rows that have every covariate. Leave one of them out"
+              .formatted(
+                  covariates.covariateOf(redundant.nextSetBit(0)),
+                  absorbed == null ? "" : " and " + absorbed.name(),
+                  rows.length));
     }
   }
 
   /** Gram-Schmidt, which unlike a matrix of products can tell a year from its square. */
-  private int firstDependent(int[] chosenRows, double tolerance) {
+  private Dependence dependence(BitSet chosenColumns, int[] chosenRows, double tolerance) {
+    int[] chosen = chosenColumns.stream().toArray();
     int[] oneGroup = new int[chosenRows.length];
     int[] levels = absorbed == null ? oneGroup : absorbed.levelsOf(chosenRows);
     List<double[]> basis = new ArrayList<>();
-    for (int column : columns.stream().toArray()) {
-      double[] values = covariates.column(column, chosenRows);
+    // For each of the basis, how much it holds of each column, were that of length 1.
+    List<double[]> recipes = new ArrayList<>();
+    Dependence found = new Dependence(new BitSet(), new BitSet());
+    for (int at = 0; at < chosen.length; at++) {
+      double[] values = covariates.column(chosen[at], chosenRows);
       centre(values, oneGroup);
       double before = Math.sqrt(dot(values, values));
+      double[] recipe = new double[chosen.length];
+      recipe[at] = before;
       // The second pass takes out what rounding left in the first.
       for (int pass = 0; pass < 2; pass++) {
         centre(values, levels);
-        basis.forEach(unit -> removeProjection(values, unit));
+        for (int i = 0; i < basis.size(); i++) {
+          double share = dot(basis.get(i), values);
+          subtract(values, share, basis.get(i));
+          subtract(recipe, share, recipes.get(i));
+        }
       }
       double after = Math.sqrt(dot(values, values));
-      if (!(after > tolerance * before)) {
-        return column;
+      if (after > tolerance * before) {
+        Arrays.setAll(values, i -> values[i] / after);
+        Arrays.setAll(recipe, i -> recipe[i] / after);
+        basis.add(values);
+        recipes.add(recipe);
+      } else {
+        found.redundant().set(chosen[at]);
+        IntStream.rangeClosed(0, at)
+            .filter(i -> Math.abs(recipe[i]) >= NO_PART * before)
+            .forEach(i -> found.involved().set(chosen[i]));
       }
-      Arrays.setAll(values, i -> values[i] / after);
-      basis.add(values);
     }
-    return NONE;
+    return found;
   }
 
   private static void centre(double[] values, int[] groups) {
@@ -138,8 +167,7 @@ final class Adjustment {
     }
   }
 
-  private static void removeProjection(double[] vector, double[] unit) {
-    double coefficient = dot(unit, vector);
+  private static void subtract(double[] vector, double coefficient, double[] unit) {
     for (int i = 0; i < vector.length; i++) {
       vector[i] -= coefficient * unit[i];
     }
@@ -154,7 +182,7 @@ final class Adjustment {
   }
 
   int rank() {
-    return intercepts + columns.cardinality();
+    return intercepts + columns.cardinality() - redundant.cardinality();
   }
 
   List<String> notes() {

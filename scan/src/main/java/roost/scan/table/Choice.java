@@ -55,7 +55,7 @@ final class Choice {
   private Column column(TableFile file, String name, int index, Header header, Role role)
       throws BadInputException {
     room.checkReadable(file, covariates.size() + phenotypes.size() + nameless.size(), 0);
-    return new Column(file, name, index, header, role, options.minusNineIsNumber(), store);
+    return new Column(file, name, index, header, role, options, store);
   }
 
   boolean takesAllCovariates() {

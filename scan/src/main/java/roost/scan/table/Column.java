@@ -31,6 +31,12 @@ final class Column {
   private final int index;
   private final Role role;
   private final boolean missingCodeIsNumber;
+  private final double[] missingCodes;
+  private final boolean zeroIsMissing;
+
+  /** Null if the user vouches for the numbers. */
+  private final @Nullable SuspectCodes suspects;
+
   private final Values values;
   private final Grouping grouping;
   private final IdEcho idEcho;
@@ -42,6 +48,8 @@ final class Column {
   private @Nullable Example missingCode;
   private @Nullable Example nearMissingCode;
   private @Nullable BadInputException fault;
+  private boolean checked;
+  private int codedCells;
 
   Column(
       TableFile file,
@@ -49,7 +57,7 @@ final class Column {
       int index,
       Header header,
       Role role,
-      boolean missingCodeIsNumber,
+      TableOptions options,
       ValueStore store) {
     this.index = index;
     idEcho = new IdEcho(index, header.idColumn());
@@ -59,7 +67,12 @@ final class Column {
     this.file = file;
     this.name = name;
     this.role = role;
-    this.missingCodeIsNumber = missingCodeIsNumber;
+    MissingCodes codes = options.missingCodes();
+    missingCodeIsNumber = codes.minusNineIsNumber() || codes.takesAsItIs(name);
+    missingCodes = codes.of(name);
+    zeroIsMissing =
+        role == Role.PHENOTYPE && options.zeroOneTwo() == TableOptions.ZeroOneTwo.CASE_CONTROL;
+    suspects = role == Role.CATEGORICAL || codes.takesAsItIs(name) ? null : new SuspectCodes();
   }
 
   /** Adds the block's rows. The slot is this column's place among the chosen ones. */
@@ -85,6 +98,12 @@ final class Column {
   }
 
   private double ofNumber(double value, Block block, int row) throws BadInputException {
+    for (double code : missingCodes) {
+      if (value == code) {
+        codedCells++;
+        return Double.NaN;
+      }
+    }
     if (Math.abs(value) > LARGEST) {
       throw badCell(block, row, "which is too large. Correct it, or write NA");
     }
@@ -97,6 +116,9 @@ final class Column {
     }
     if (number == null) {
       number = first(null, block, row);
+    }
+    if (suspects != null) {
+      suspects.add(value);
     }
     return value;
   }
@@ -114,8 +136,10 @@ final class Column {
       value = Spelling.isMissing(trimmed) ? Double.NaN : ofWord(trimmed, block, row);
     } else if (role == Role.CATEGORICAL) {
       // A code such as 1E234 names a level, however large a number it would be.
-      boolean missing = Double.isNaN(ofNumber(Math.clamp(value, -LARGEST, LARGEST), block, row));
-      value = missing ? Double.NaN : ofLevel(trimmed, block, row);
+      if (Double.isNaN(ofNumber(Math.clamp(value, -LARGEST, LARGEST), block, row))) {
+        return Double.NaN;
+      }
+      value = ofLevel(trimmed, block, row);
     } else {
       value = ofNumber(value, block, row);
       if (!Double.isNaN(value)) {
@@ -175,6 +199,40 @@ final class Column {
   }
 
   void check() throws BadInputException {
+    if (!checked) {
+      checkCells();
+      refuseSuspectCodes();
+      checked = true;
+    }
+  }
+
+  private void refuseSuspectCodes() throws BadInputException {
+    if (suspects == null || text != null) {
+      return;
+    }
+    // A -9 that is still there is a number by the user's word.
+    List<String> codes =
+        suspects.among(values, zeroIsMissing).stream()
+            .filter(code -> code != MISSING_CODE)
+            .map(SuspectCodes::shown)
+            .toList();
+    if (!codes.isEmpty()) {
+      throw file.error(
+          "%s has %s, which beside its other values may mean missing. If so, give --missing-code %s. To take the values as they are, give --numbers %s"
+              .formatted(
+                  name,
+                  String.join(" and ", codes),
+                  String.join(",", codes.stream().map(code -> name + "=" + code).toList()),
+                  missingCode == null ? name : "%s --missing-code %s=-9".formatted(name, name)));
+    }
+  }
+
+  /** How many cells --missing-code made missing. */
+  int codedCells() {
+    return codedCells;
+  }
+
+  private void checkCells() throws BadInputException {
     if (fault != null) {
       throw fault;
     }

@@ -1,6 +1,7 @@
 package roost.scan.table;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -27,22 +28,32 @@ final class Doubts {
     this.ids = ids;
   }
 
-  void addIdsOf(Sheet sheet) {
+  /** Takes what gives a row's place in the sheet, or {@link Table#NO_ROW}. */
+  void addIdsOf(Sheet sheet, IntUnaryOperator ownRow) {
+    int[] tableRows = new int[sheet.ids().size()];
+    Arrays.fill(tableRows, Table.NO_ROW);
+    for (int row = 0; row < ids.size(); row++) {
+      if (isRow(ownRow.applyAsInt(row))) {
+        tableRows[ownRow.applyAsInt(row)] = row;
+      }
+    }
     if (sheet.header().mayHaveRowNumbersForIds()) {
-      addUnlessGenotyped(sheet, sheet.ids().rowsWithoutRowNumber(), Sheet.ROW_NUMBERS_FOR_IDS);
+      addUnlessGenotyped(
+          sheet,
+          sheet.ids().rowsWithoutRowNumber().map(row -> tableRows[row]),
+          Sheet.ROW_NUMBERS_FOR_IDS);
     }
     for (int row : sheet.ids().rowsLabelledAsSummary().toArray()) {
       addUnlessGenotyped(
           sheet,
-          IntStream.of(row),
+          IntStream.of(tableRows[row]),
           "its row '%s' has no genotypes, and seems to sum up the others. Remove it"
               .formatted(Spelling.shown(sheet.ids().id(row))));
     }
   }
 
-  private void addUnlessGenotyped(Sheet sheet, IntStream ownRows, String cause) {
-    int[] rows =
-        ownRows.map(row -> ids.rowOfIid(sheet.ids().id(row))).filter(Doubts::isRow).toArray();
+  private void addUnlessGenotyped(Sheet sheet, IntStream tableRows, String cause) {
+    int[] rows = tableRows.filter(Doubts::isRow).toArray();
     doubts.add(
         new Doubt(genotyped -> IntStream.of(rows).noneMatch(genotyped::get), sheet.file(), cause));
   }

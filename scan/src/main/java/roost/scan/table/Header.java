@@ -76,6 +76,14 @@ final class Header {
     return column == 0 ? withoutHash(names.getFirst()) : names.get(column);
   }
 
+  List<String> names() {
+    return names;
+  }
+
+  boolean has(String name) {
+    return columnsByName.containsKey(name) || name.equals(name(0));
+  }
+
   /** Every column but the ids and FID. */
   List<Integer> valueColumns() {
     return IntStream.range(0, names.size())
@@ -117,7 +125,7 @@ final class Header {
   }
 
   void refuseIfHeadedByOneOf(SampleIds samples) throws BadInputException {
-    if (samples.rowOfIid(names.getFirst()) != Table.NO_ROW) {
+    if (samples.hasIid(names.getFirst())) {
       refuseIfHeadedBy(names.getFirst());
     }
   }

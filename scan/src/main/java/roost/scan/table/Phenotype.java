@@ -3,11 +3,12 @@ package roost.scan.table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 
@@ -33,6 +34,7 @@ public final class Phenotype {
   private final BitSet usable;
   private final int rank;
   private final List<String> notes = new ArrayList<>();
+  private final List<String> droppedCovariates;
 
   /**
    * @param deciding the rows whose values say what kind it is
@@ -43,7 +45,7 @@ public final class Phenotype {
     this.column = column;
     name = column.name();
     values = column.values();
-    codes = firstDistinct(values, deciding);
+    codes = values.firstDistinct(MANY_VALUES, deciding);
     boolean ambiguous = codes.equals(AMBIGUOUS);
     if (ambiguous && zeroOneTwo == ZeroOneTwo.UNKNOWN) {
       throw error(
@@ -75,9 +77,60 @@ public final class Phenotype {
       throw error(column, "has the same value in every usable row, so there is nothing to test");
     }
     Adjustment adjustment = new Adjustment(covariates, rows);
-    adjustment.checkNotCollinear(column);
     rank = adjustment.rank();
-    notes.addAll(adjustment.notes());
+    droppedCovariates = adjustment.notes();
+  }
+
+  private Phenotype(Phenotype whole, Values values, int rank, List<String> droppedCovariates) {
+    column = whole.column;
+    name = whole.name;
+    codes = whole.codes;
+    kind = whole.kind;
+    caseCode = whole.caseCode;
+    zeroIsMissing = whole.zeroIsMissing;
+    usable = whole.usable;
+    notes.addAll(whole.notes);
+    this.values = values;
+    this.rank = rank;
+    this.droppedCovariates = droppedCovariates;
+  }
+
+  /** The same, without the covariates that say nothing about its samples among these rows. */
+  Phenotype adjustedAmong(BitSet tested, Covariates covariates) {
+    int[] rows = usableAmong(tested);
+    if (rows.length == 0 || rows.length == usable.cardinality()) {
+      return this;
+    }
+    Adjustment adjustment = new Adjustment(covariates, rows);
+    return new Phenotype(this, values, adjustment.rank(), adjustment.notes());
+  }
+
+  /** A linear one as the normal quantiles of its ranks among these rows. Others have no value. */
+  Phenotype rankNormalAmong(BitSet tested, ValueStore store) {
+    if (kind != Kind.LINEAR) {
+      return this;
+    }
+    int[] rows = usableAmong(tested);
+    double[] quantiles = Distribution.rankNormal(values(rows));
+    double[] all = new double[values.size()];
+    Arrays.fill(all, Double.NaN);
+    for (int i = 0; i < rows.length; i++) {
+      all[rows[i]] = quantiles[i];
+    }
+    return new Phenotype(this, Values.of(store, all), rank, droppedCovariates);
+  }
+
+  private int[] usableAmong(BitSet rows) {
+    BitSet both = (BitSet) usable.clone();
+    both.and(rows);
+    return both.stream().toArray();
+  }
+
+  /** A line for the summary, if a linear one is too far from normal among these rows. */
+  public Optional<String> skewAmong(BitSet tested) {
+    return kind == Kind.LINEAR
+        ? Distribution.warning(values(usableAmong(tested)), !values.equals(column.values()))
+        : Optional.empty();
   }
 
   /**
@@ -88,25 +141,12 @@ public final class Phenotype {
     if (kind == Kind.CASE_CONTROL || codes.equals(AMBIGUOUS)) {
       return false;
     }
-    Set<Double> own = firstDistinct(values, rows);
+    Set<Double> own = values.firstDistinct(MANY_VALUES, rows);
     return own.size() > 1 && own.size() < MANY_VALUES && !own.equals(codes);
   }
 
   Column column() {
     return column;
-  }
-
-  private static Set<Double> firstDistinct(Values values, IntPredicate rows) {
-    Set<Double> distinct = new HashSet<>();
-    double last = Double.NaN;
-    for (int row = 0; row < values.size() && distinct.size() < MANY_VALUES; row++) {
-      double value = rows.test(row) ? values.get(row) : Double.NaN;
-      if (value != last && !Double.isNaN(value)) {
-        distinct.add(value);
-        last = value;
-      }
-    }
-    return distinct;
   }
 
   private static BadInputException error(Column column, String cause) {
@@ -142,7 +182,7 @@ public final class Phenotype {
 
   /** A new set of the rows that have a value. */
   public BitSet present() {
-    return zeroIsMissing ? rowsWhere(row -> !Double.isNaN(value(row))) : values.present();
+    return zeroIsMissing ? rowsWhere(row -> !Double.isNaN(value(row))) : column.values().present();
   }
 
   /** A new set of the cases among the rows that have a value. Empty for a linear phenotype. */
@@ -158,13 +198,13 @@ public final class Phenotype {
     return BitSet.valueOf(words);
   }
 
-  /** The intercept, and the covariate columns that vary in the usable rows. */
+  /** The intercept, and the covariate columns that are not dropped. */
   public int rank() {
     return rank;
   }
 
   /** Lines for the summary. */
   public List<String> notes() {
-    return List.copyOf(notes);
+    return Stream.concat(notes.stream(), droppedCovariates.stream()).toList();
   }
 }

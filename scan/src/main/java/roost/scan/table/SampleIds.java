@@ -1,12 +1,13 @@
 package roost.scan.table;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 
-/** The ids of a table's rows. */
+/** The ids of a table's rows. An IID may be repeated where the FIDs differ. */
 final class SampleIds {
   private static final int NO_FAMILY = -1;
 
@@ -17,12 +18,26 @@ final class SampleIds {
   private static final Pattern ROW_NUMBER = Pattern.compile("(0|[1-9]\\d*)(\\.\\d+)?");
 
   private final TableFile file;
-  private final NumberedTexts ids = new NumberedTexts();
   private final NumberedTexts families = new NumberedTexts();
+
+  /** By row: its IID, or its {@link #key} if an earlier row has that IID. */
+  private final NumberedTexts keys = new NumberedTexts();
+
+  /** The first row of each repeated IID. */
+  private final BitSet repeated = new BitSet();
+
+  /** Their other rows. */
+  private final BitSet repeating = new BitSet();
+
   private int[] familyOfRow = {};
 
   SampleIds(TableFile file) {
     this.file = file;
+  }
+
+  /** No decoded cell holds half a surrogate pair, so no IID is like this. */
+  private static String key(String family, String id) {
+    return family + Character.MIN_HIGH_SURROGATE + id;
   }
 
   void add(String id, @Nullable String family, long line) throws BadInputException {
@@ -30,9 +45,22 @@ final class SampleIds {
       throw file.error(line, "IID is empty. Name the sample, or remove the row");
     }
     int row = size();
-    if (ids.add(id) != row) {
-      throw file.error(
-          line, "IID %s is repeated. Keep one row for each sample".formatted(Spelling.shown(id)));
+    int first = keys.add(id);
+    if (first != row) {
+      String firstFamily = family(first);
+      if (family == null
+          || firstFamily == null
+          || family.isEmpty()
+          || firstFamily.isEmpty()
+          || family.equals(firstFamily)
+          || keys.add(key(family, id)) != row) {
+        throw file.error(
+            line,
+            "IID %s is repeated, and no FID tells its rows apart. Keep one row for each sample"
+                .formatted(Spelling.shown(id)));
+      }
+      repeated.set(first);
+      repeating.set(row);
     }
     if (row == familyOfRow.length) {
       familyOfRow = Arrays.copyOf(familyOfRow, 2 * row + 1);
@@ -53,22 +81,53 @@ final class SampleIds {
     };
   }
 
-  /** Fills in the FIDs that only the other table has. */
-  void takeFamiliesFrom(SampleIds other) {
-    for (int row = 0; row < size(); row++) {
-      int otherRow = familyOfRow[row] == NO_FAMILY ? other.rowOfIid(id(row)) : Table.NO_ROW;
-      if (otherRow != Table.NO_ROW) {
-        setFamily(row, id(row), other.family(otherRow));
+  /**
+   * Each row's place in another table, or {@link Table#NO_ROW}. That goes by IID, and also by FID
+   * if either table repeats an IID. Fills in the FIDs that only the other has.
+   */
+  int[] join(SampleIds other) throws BadInputException {
+    boolean byFamily = !repeated.isEmpty() || !other.repeated.isEmpty();
+    int[] rows = new int[size()];
+    for (int row = 0; row < rows.length; row++) {
+      String id = id(row);
+      String family = family(row);
+      rows[row] = other.rowOfKey(id);
+      if (rows[row] == Table.NO_ROW) {
+        continue;
+      }
+      String otherFamily = other.family(rows[row]);
+      if (family != null && otherFamily != null) {
+        rows[row] = byFamily ? other.rowInFamily(family, id) : rows[row];
+      } else if (byFamily && (isRepeated(id) || other.isRepeated(id))) {
+        throw (family == null ? file : other.file)
+            .error(
+                "it has no column FID, and several families have IID %s in %s. Add that column"
+                    .formatted(Spelling.shown(id), (family == null ? other.file : file).name()));
+      } else if (family == null) {
+        setFamily(row, id, otherFamily);
       }
     }
+    return rows;
   }
 
   int size() {
-    return ids.size();
+    return keys.size();
   }
 
   String id(int row) {
-    return ids.get(row);
+    String key = keys.get(row);
+    if (!repeating.get(row)) {
+      return key;
+    }
+    int family = familyOfRow[row];
+    return key.substring(
+        (family == OWN_FAMILY ? key.length() / 2 : families.get(family).length()) + 1);
+  }
+
+  /** For messages: the IID, or FID_IID if that takes both. */
+  String shown(int row) {
+    return Spelling.shown(
+        repeated.get(row) || repeating.get(row) ? family(row) + "_" + id(row) : id(row));
   }
 
   /** Those whose id can't be a row name of pandas or R, which survive sorting and filtering. */
@@ -81,20 +140,50 @@ final class SampleIds {
     return IntStream.range(0, size()).filter(row -> Spelling.isSummary(id(row), numbered));
   }
 
-  int rowOfIid(String id) {
-    int row = ids.find(id);
+  private int rowOfKey(String key) {
+    int row = keys.find(key);
     return row == NumberedTexts.ABSENT ? Table.NO_ROW : row;
+  }
+
+  boolean hasIid(String id) {
+    return rowOfKey(id) != Table.NO_ROW;
+  }
+
+  boolean isRepeated(String id) {
+    return !repeated.isEmpty() && hasIid(id) && repeated.get(rowOfKey(id));
+  }
+
+  private int rowInFamily(String family, String id) {
+    int first = rowOfKey(id);
+    return first == Table.NO_ROW || isInFamily(first, family) ? first : rowOfKey(key(family, id));
+  }
+
+  /**
+   * The row of a listed sample. Where IIDs are unique, a FID that only fills the column fits any.
+   */
+  int rowOfListed(String family, String id) {
+    int first = rowOfKey(id);
+    boolean byIid =
+        first != Table.NO_ROW
+            && repeated.isEmpty()
+            && (isFiller(family, id) || isFiller(family(first), id));
+    return byIid ? first : rowInFamily(family, id);
   }
 
   /** The row with this IID, or else with this FID_IID. Either part may hold underscores. */
   int rowOf(String id) throws BadInputException {
-    int found = rowOfIid(id);
+    if (isRepeated(id)) {
+      throw file.error(
+          "several families have the IID of the VCF sample %s. Name the VCF's samples FID_IID, or keep one row for each IID"
+              .formatted(Spelling.shown(id)));
+    }
+    int found = rowOfKey(id);
     if (found != Table.NO_ROW) {
       return found;
     }
     for (int at = id.indexOf('_'); at >= 0; at = id.indexOf('_', at + 1)) {
-      int row = rowOfIid(id.substring(at + 1));
-      if (row != Table.NO_ROW && isInFamily(row, id.substring(0, at))) {
+      int row = rowInFamily(id.substring(0, at), id.substring(at + 1));
+      if (row != Table.NO_ROW) {
         if (found != Table.NO_ROW) {
           throw file.error(
               "the VCF sample %s is the FID_IID of both IID %s and IID %s. Rename one"
@@ -107,9 +196,13 @@ final class SampleIds {
     return found;
   }
 
-  /** Where it is given no FID, PLINK takes 0 or the IID for it. */
   private boolean isInFamily(int row, String family) {
     String known = family(row);
-    return known != null ? known.equals(family) : family.equals("0") || family.equals(id(row));
+    return known != null ? known.equals(family) : isFiller(family, id(row));
+  }
+
+  /** Where it is given no FID, PLINK takes 0 or the IID for it. */
+  private static boolean isFiller(@Nullable String family, String id) {
+    return family == null || family.equals("0") || family.equals(id);
   }
 }

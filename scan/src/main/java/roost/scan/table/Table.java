@@ -13,10 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.scan.text.Names;
@@ -25,7 +25,7 @@ import roost.scan.text.Names;
 public final class Table {
   public static final int NO_ROW = -1;
 
-  private static final int FAULTS_SHOWN = 20;
+  private static final int FAULTS_SHOWN = 100;
 
   private sealed interface Outcome {}
 
@@ -39,6 +39,8 @@ public final class Table {
   private final SampleIds ids;
   private final List<Header> headers = new ArrayList<>();
   private final Doubts doubts;
+  private final BitSet chosen;
+  private final long heapLeft;
   private final Covariates covariates;
   private final List<Phenotype> phenotypes = new ArrayList<>();
   private final Map<String, String> skipped = new LinkedHashMap<>();
@@ -66,11 +68,13 @@ public final class Table {
     this.room = room;
     this.options = options;
     Choice choice = new Choice(options, skipped, store, room);
-    file = new TableFile(options.path(), files.getFirst());
+    Function<String, TableFile> stored =
+        path -> new TableFile(path, files.get(options.paths().indexOf(path)));
+    file = stored.apply(options.path());
     Sheet sheet;
     UnaryOperator<Values> byTableRow;
     IntUnaryOperator covariateRow;
-    if (options.paths().size() == 1) {
+    if (options.covariateTable().equals(options.path())) {
       sheet =
           Sheet.read(
               file,
@@ -84,7 +88,7 @@ public final class Table {
       covariateRow = IntUnaryOperator.identity();
       doubts = new Doubts(sheet.ids());
     } else {
-      TableFile second = new TableFile(options.paths().getLast(), files.getLast());
+      TableFile second = stored.apply(options.covariateTable());
       Sheet covariateSheet =
           Sheet.read(second, room, header -> choice.chooseCovariates(second, header));
       sheet = Sheet.read(file, room, header -> choice.choosePhenotypes(file, header));
@@ -95,28 +99,85 @@ public final class Table {
       byTableRow = values -> reordered(values, rows, store);
       covariateRow = row -> rows[row];
       doubts = new Doubts(sheet.ids());
-      doubts.addIdsOf(covariateSheet);
+      doubts.addIdsOf(covariateSheet, covariateRow);
     }
     choice.dropSecondIds();
     if (choice.takesAllCovariates()) {
       choice.covariates().forEach(column -> doubts.addCovariate(column, covariateRow));
     }
-    doubts.addIdsOf(sheet);
+    doubts.addIdsOf(sheet, IntUnaryOperator.identity());
     ids = sheet.ids();
     headers.add(sheet.header());
     notes.addAll(sheet.notes());
     notes.addAll(choice.notes());
     counts.put("Rows in the table", (long) ids.size());
 
+    chosen = choose(stored);
+
+    checkNamesOfCodes();
     checkAll(choice.covariates(), options.allPhenotypes() ? List.of() : choice.phenotypes());
     covariates = new Covariates(choice.covariates(), ids.size(), byTableRow);
+    if (!covariates.complete().isEmpty()) {
+      new Adjustment(covariates, covariates.complete().stream().toArray())
+          .refuseCollinear(stored.apply(options.covariateTable()));
+    }
     notes.addAll(covariates.describeLevels());
     addPhenotypes(
         choice.phenotypes().parallelStream().map(column -> tryPhenotype(column, _ -> true)));
-    noteDoubtfulPoints(Stream.concat(choice.phenotypes().stream(), choice.covariates().stream()));
+    List<Column> used =
+        Stream.concat(choice.phenotypes().stream(), choice.covariates().stream())
+            .filter(column -> !skipped.containsKey(column.name()))
+            .toList();
+    noteColumns(
+        "Points were read as decimal points, though they could separate thousands, in ",
+        used.stream().flatMap(column -> column.doubt().stream()).toList());
+    noteColumns(
+        "Cells made missing by --missing-code: ",
+        used.stream()
+            .filter(column -> column.codedCells() > 0)
+            .map(column -> "%s (%d)".formatted(column.name(), column.codedCells()))
+            .toList());
+    heapLeft = store.heapLeft();
   }
 
-  private Table(Table whole, BitSet genotyped) throws BadInputException {
+  private BitSet choose(Function<String, TableFile> stored) throws IOException {
+    BitSet rows = new BitSet();
+    rows.set(0, ids.size());
+    String keep = options.samples().keep();
+    if (keep != null) {
+      rows.and(listedIn(stored.apply(keep)));
+      if (rows.isEmpty()) {
+        throw stored
+            .apply(keep)
+            .error(
+                "it lists no sample of %s, whose first is '%s'. Give each on a line, as IID or as FID and IID"
+                    .formatted(file.name(), ids.shown(0)));
+      }
+    }
+    String remove = options.samples().remove();
+    if (remove != null) {
+      rows.andNot(listedIn(stored.apply(remove)));
+    }
+    return rows;
+  }
+
+  private BitSet listedIn(TableFile list) throws IOException {
+    ListedSamples listed = new ListedSamples(list, ids);
+    notes.addAll(listed.notes());
+    return listed.rows();
+  }
+
+  private void checkNamesOfCodes() throws BadInputException {
+    for (String name : options.missingCodes().namedColumns().toList()) {
+      if (headers.stream().noneMatch(header -> header.has(name))) {
+        throw file.error(
+            "it has no column %s, which --missing-code or --numbers names".formatted(name));
+      }
+    }
+  }
+
+  private Table(Table whole, BitSet tested, ValueStore store) throws BadInputException {
+    chosen = whole.chosen;
     options = whole.options;
     room = whole.room;
     file = whole.file;
@@ -127,7 +188,22 @@ public final class Table {
     skipped.putAll(whole.skipped);
     counts.putAll(whole.counts);
     notes.addAll(whole.notes);
-    addPhenotypes(whole.phenotypes.parallelStream().map(each -> retry(each, genotyped)));
+    addPhenotypes(
+        whole.phenotypes.parallelStream()
+            .map(each -> retry(each, tested))
+            .map(each -> narrow(each, tested, store)));
+    if (options.rankNormal()) {
+      notes.add("Linear phenotypes were replaced by the normal quantiles of their ranks");
+    }
+    heapLeft = store.heapLeft();
+  }
+
+  private Outcome narrow(Outcome outcome, BitSet tested, ValueStore store) {
+    if (!(outcome instanceof Testable(Phenotype whole))) {
+      return outcome;
+    }
+    Phenotype adjusted = whole.adjustedAmong(tested, covariates);
+    return new Testable(options.rankNormal() ? adjusted.rankNormalAmong(tested, store) : adjusted);
   }
 
   private Outcome retry(Phenotype phenotype, BitSet genotyped) {
@@ -141,46 +217,53 @@ public final class Table {
         : new Testable(phenotype);
   }
 
-  /** The same table, in which no row without genotypes hides what a column holds. */
-  public Table among(BitSet genotyped) throws BadInputException {
+  /**
+   * The table as it is tested, in which no row without genotypes hides what a column holds.
+   *
+   * @param genotyped also those that are not {@link #chosen}
+   * @param scratchFolder takes the values that don't fit in their room
+   */
+  public Table among(BitSet genotyped, Path scratchFolder) throws IOException {
     doubts.settle(genotyped);
-    return new Table(this, genotyped);
-  }
-
-  private void noteDoubtfulPoints(Stream<Column> columns) {
-    List<String> doubtful =
-        columns
-            .filter(column -> !skipped.containsKey(column.name()))
-            .flatMap(column -> column.doubt().stream())
-            .toList();
-    if (!doubtful.isEmpty()) {
-      notes.add(
-          "Points were read as decimal points, though they could separate thousands, in %s%s"
-              .formatted(
-                  String.join(", ", doubtful.subList(0, Math.min(doubtful.size(), FAULTS_SHOWN))),
-                  doubtful.size() > FAULTS_SHOWN
-                      ? " and %d more columns".formatted(doubtful.size() - FAULTS_SHOWN)
-                      : ""));
+    BitSet tested = (BitSet) genotyped.clone();
+    tested.and(chosen);
+    if (tested.isEmpty()) {
+      throw file.error(
+          "--keep and --remove leave none of its %d samples that have genotypes. Check the lists"
+              .formatted(genotyped.cardinality()));
+    }
+    try (ValueStore store = new ValueStore(scratchFolder, heapLeft)) {
+      return new Table(this, tested, store);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
-  /** Gives each row's place in the second table, by IID. */
+  private void noteColumns(String start, List<String> columns) {
+    if (!columns.isEmpty()) {
+      int shown = Math.min(columns.size(), FAULTS_SHOWN);
+      notes.add(
+          start
+              + String.join(", ", columns.subList(0, shown))
+              + (shown == columns.size()
+                  ? ""
+                  : " and %d more columns".formatted(columns.size() - shown)));
+    }
+  }
+
+  /** Gives each row's place in the second table. */
   private int[] join(Sheet sheet, Sheet second) throws BadInputException {
     SampleIds own = sheet.ids();
-    int[] rows =
-        IntStream.range(0, own.size()).map(row -> second.ids().rowOfIid(own.id(row))).toArray();
+    int[] rows = own.join(second.ids());
     long shared = Arrays.stream(rows).filter(row -> row != NO_ROW).count();
     if (shared == 0) {
       throw second
           .file()
           .error(
               "none of its ids, such as '%s', is in %s, whose first is '%s'. Ids must match exactly"
-                  .formatted(
-                      Spelling.shown(second.ids().id(0)),
-                      sheet.file().name(),
-                      Spelling.shown(own.id(0))));
+                  .formatted(second.ids().shown(0), sheet.file().name(), own.shown(0)));
     }
-    own.takeFamiliesFrom(second.ids());
+
     notes.addAll(second.notes());
     counts.put("Rows in the phenotype table only, left out", own.size() - shared);
     counts.put("Rows in the covariate table only, left out", second.ids().size() - shared);
@@ -188,26 +271,30 @@ public final class Table {
   }
 
   private static Values reordered(Values values, int[] rows, ValueStore store) {
-    Values result = new Values(store);
-    for (int row : rows) {
-      result.add(row == NO_ROW ? Double.NaN : values.get(row));
-    }
-    result.finish();
-    return result;
+    return Values.of(
+        store,
+        Arrays.stream(rows)
+            .mapToDouble(row -> row == NO_ROW ? Double.NaN : values.get(row))
+            .toArray());
   }
 
   private static void checkAll(List<Column> covariates, List<Column> phenotypes)
       throws BadInputException {
-    List<String> faults = new ArrayList<>();
-    for (Column column : Stream.concat(phenotypes.stream(), covariates.stream()).toList()) {
-      try {
-        column.check();
-      } catch (BadInputException e) {
-        faults.add(String.valueOf(e.getMessage()));
-      }
-    }
+    List<String> faults =
+        Stream.concat(phenotypes.stream(), covariates.stream()).toList().parallelStream()
+            .flatMap(Table::faultOf)
+            .toList();
     if (!faults.isEmpty()) {
       throw new BadInputException(listed(faults));
+    }
+  }
+
+  private static Stream<String> faultOf(Column column) {
+    try {
+      column.check();
+      return Stream.empty();
+    } catch (BadInputException e) {
+      return Stream.of(String.valueOf(e.getMessage()));
     }
   }
 
@@ -282,7 +369,12 @@ public final class Table {
   }
 
   public String shownId(int row) {
-    return Spelling.shown(ids.id(row));
+    return ids.shown(row);
+  }
+
+  /** The rows that --keep and --remove leave. Not to be changed. */
+  public BitSet chosen() {
+    return chosen;
   }
 
   public List<Phenotype> phenotypes() {

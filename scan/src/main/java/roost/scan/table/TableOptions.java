@@ -2,11 +2,13 @@ package roost.scan.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import roost.scan.text.ArgLists;
 
 /**
  * How to read the table.
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param phenotypes if empty, every column that is no id and no covariate
  * @param covariates if empty, every column of the second table, where there is one
  * @param categorical covariates whose numbers are names of levels
- * @param minusNineIsNumber if false, -9 means missing
+ * @param rankNormal whether linear phenotypes are replaced by the normal quantiles of their ranks
  */
 public record TableOptions(
     String path,
@@ -25,8 +27,9 @@ public record TableOptions(
     List<String> covariates,
     List<String> categorical,
     ZeroOneTwo zeroOneTwo,
-    boolean minusNineIsNumber) {
-  private static final int FIXED_ARGS = 6;
+    MissingCodes missingCodes,
+    SampleChoice samples,
+    boolean rankNormal) {
 
   /** Of a name in a job's output. */
   private static final int MOST_FOLDER_BYTES = 255;
@@ -75,38 +78,46 @@ public record TableOptions(
     return phenotypes.isEmpty();
   }
 
-  /** The distinct tables, the phenotypes' first. */
+  /** The distinct files to read, the phenotypes' table first. */
   public List<String> paths() {
-    return covariatePath == null || covariatePath.equals(path)
-        ? List.of(path)
-        : List.of(path, covariatePath);
+    return Stream.concat(Stream.of(path, covariateTable()), samples.paths()).distinct().toList();
+  }
+
+  String covariateTable() {
+    return Objects.requireNonNullElse(covariatePath, path);
   }
 
   public List<String> toArgs() {
-    List<String> args = new ArrayList<>();
-    args.add(path);
-    args.add(covariatePath == null ? "" : covariatePath);
-    args.add(zeroOneTwo.name());
-    args.add(Boolean.toString(minusNineIsNumber));
-    args.add(Integer.toString(phenotypes.size()));
-    args.add(Integer.toString(covariates.size()));
-    args.addAll(phenotypes);
-    args.addAll(covariates);
-    args.addAll(categorical);
-    return args;
+    return ArgLists.join(
+        List.of(
+            List.of(
+                path,
+                zeroOneTwo.name(),
+                Boolean.toString(missingCodes.minusNineIsNumber()),
+                Boolean.toString(rankNormal)),
+            Stream.ofNullable(covariatePath).toList(),
+            phenotypes,
+            covariates,
+            categorical,
+            missingCodes.codes(),
+            missingCodes.numbers(),
+            Stream.ofNullable(samples.keep()).toList(),
+            Stream.ofNullable(samples.remove()).toList()));
   }
 
   /** Takes exactly what {@link #toArgs} gave. */
   public static TableOptions fromArgs(List<String> args) {
-    int firstCovariate = FIXED_ARGS + Integer.parseInt(args.get(4));
-    int firstCategorical = firstCovariate + Integer.parseInt(args.get(5));
+    ArgLists lists = new ArgLists(args);
+    List<String> fixed = lists.next();
     return new TableOptions(
-        args.get(0),
-        args.get(1).isEmpty() ? null : args.get(1),
-        args.subList(FIXED_ARGS, firstCovariate),
-        args.subList(firstCovariate, firstCategorical),
-        args.subList(firstCategorical, args.size()),
-        ZeroOneTwo.valueOf(args.get(2)),
-        Boolean.parseBoolean(args.get(3)));
+        fixed.get(0),
+        lists.nextOrNull(),
+        lists.next(),
+        lists.next(),
+        lists.next(),
+        ZeroOneTwo.valueOf(fixed.get(1)),
+        new MissingCodes(lists.next(), lists.next(), Boolean.parseBoolean(fixed.get(2))),
+        new SampleChoice(lists.nextOrNull(), lists.nextOrNull()),
+        Boolean.parseBoolean(fixed.get(3)));
   }
 }

@@ -56,6 +56,15 @@ final class TableText implements Closeable {
 
   /** Comes first. */
   Header readHeader() throws IOException {
+    Header header = readFirstRow();
+    if (header == null) {
+      throw file.error("it is empty. It needs a header, and a row for each sample");
+    }
+    return header;
+  }
+
+  /** The same, but null if the file has no row. */
+  @Nullable Header readFirstRow() throws IOException {
     for (String line = readLine(); line != null; line = readLine()) {
       long firstLine = linesRead + 1;
       linesRead += Math.max(1, line.lines().count());
@@ -72,7 +81,7 @@ final class TableText implements Closeable {
         return new Header(file, firstLine, cells);
       }
     }
-    throw file.error("it is empty. It needs a header, and a row for each sample");
+    return null;
   }
 
   /** A header goes on past a line break inside quotes, as a spreadsheet's wrapped title does. */

@@ -87,6 +87,10 @@ final class ValueStore implements Closeable {
     return slabs.get((int) (place >> Integer.SIZE)).get((int) place, width);
   }
 
+  synchronized long heapLeft() {
+    return heapLeft;
+  }
+
   private FileChannel file() throws IOException {
     if (file == null) {
       file =

@@ -5,6 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * A column of doubles, NaN for missing, which is filled, finished and then read. Thousands may be
@@ -29,6 +32,16 @@ final class Values {
 
   Values(ValueStore store) {
     this.store = store;
+  }
+
+  /** A finished column. Fails as {@link #add} does. */
+  static Values of(ValueStore store, double[] all) {
+    Values values = new Values(store);
+    for (double value : all) {
+      values.add(value);
+    }
+    values.finish();
+    return values;
   }
 
   /** The most that the places of so many values take. */
@@ -69,6 +82,26 @@ final class Values {
       return units == Integer.MIN_VALUE ? Double.NaN : (int) units / SCALES[(int) run & FIELD_MASK];
     }
     return units == Byte.MIN_VALUE ? Double.NaN : (byte) units;
+  }
+
+  double[] toArray() {
+    double[] all = new double[size];
+    Arrays.setAll(all, this::get);
+    return all;
+  }
+
+  /** The first distinct values of some rows, without NaN. */
+  NavigableSet<Double> firstDistinct(int most, IntPredicate rows) {
+    NavigableSet<Double> distinct = new TreeSet<>();
+    double last = Double.NaN;
+    for (int row = 0; row < size && distinct.size() < most; row++) {
+      double value = rows.test(row) ? get(row) : Double.NaN;
+      if (value != last && !Double.isNaN(value)) {
+        distinct.add(value);
+        last = value;
+      }
+    }
+    return distinct;
   }
 
   /** A new set of the rows that are not NaN. */

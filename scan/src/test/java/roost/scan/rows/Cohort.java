@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import roost.scan.table.MissingCodes;
+import roost.scan.table.SampleChoice;
 import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableRoom;
@@ -116,7 +119,16 @@ final class Cohort {
     Path file = Files.writeString(folder.resolve("table.tsv"), text);
     TableOptions options =
         new TableOptions(
-            "table", null, chosen, covariates, categorical, TableOptions.ZeroOneTwo.UNKNOWN, true);
+            "table",
+            null,
+            chosen,
+            covariates,
+            categorical,
+            TableOptions.ZeroOneTwo.UNKNOWN,
+            new MissingCodes(
+                List.of(), Stream.concat(chosen.stream(), covariates.stream()).toList(), true),
+            SampleChoice.ALL,
+            false);
     return Table.read(List.of(file), options, folder, room);
   }
 }

@@ -183,9 +183,10 @@ class ChoiceTest extends TableFixture {
     Table table = read();
     BitSet all = new BitSet();
     all.set(0, table.rows());
-    assertThatThrownBy(() -> table.among(all)).hasMessageContainingAll("covar.tsv", "column eid");
+    assertThatThrownBy(() -> table.among(all, folder))
+        .hasMessageContainingAll("covar.tsv", "column eid");
     covariates = List.of("eid");
-    assertThat(read().among(all).phenotypes()).isNotEmpty();
+    assertThat(read().among(all, folder).phenotypes()).isNotEmpty();
   }
 
   @Test

@@ -57,11 +57,25 @@ class CovariatesTest extends TableFixture {
   void refusesCollinearCovariates() {
     covariates = List.of("X", "Z");
     columns(Y, "X 0.1 0.7 0.3 2 5 1.1", "Z 32.18 33.26 32.54 35.6 41 33.98");
-    assertFails("covariate Z is collinear", "6 rows usable for Y");
+    assertFails("covariate Z is collinear", "6 rows that have every covariate");
     columns(Y, "X north south north south north south", "Z a b c d a b");
     assertFails("covariate X is collinear with the covariates before it and Z");
-    columns("Y NA 1 2 3 4 5", "X 9 1 2 3 4 5", "Z 0 2 4 6 8 10");
-    assertFails("covariate Z is collinear", "5 rows");
+    phenotypes = List.of();
+    assertFails("covariate X is collinear");
+  }
+
+  @Test
+  void dropsACovariateThatIsCollinearOnlyInOnePhenotypesRows() throws IOException {
+    phenotypes = List.of("Y", "W");
+    covariates = List.of("X", "U", "Z");
+    columns(Y, "W NA 1 2 3 4 5", "X 7 1 2 3 4 5", "U 3 1 4 1 5 2", "Z 0 2 4 6 8 10");
+    List<Phenotype> tested = read().phenotypes();
+    assertThat(tested).extracting(Phenotype::rank).containsExactly(4, 3);
+    assertThat(tested.get(0).notes()).isEmpty();
+    assertThat(tested.get(1).notes())
+        .singleElement()
+        .asString()
+        .contains("Z is collinear", "dropped");
   }
 
   @Test
@@ -70,7 +84,7 @@ class CovariatesTest extends TableFixture {
     columns(
         Y, "X 2001 2002 2003 2004 2005 2006", "Z 4004001 4008004 4012009 4016016 4020025 4024036");
     assertThat(phenotype().notes()).isEmpty();
-    columns("Y NA 1 2 3 4 5", "X a b c b c d", "Z u v v w w w");
+    columns("Y NA 1 2 3 4 5", "X a b c b c d", "Z v v v w w w");
     assertThat(phenotype().notes()).isEmpty();
   }
 

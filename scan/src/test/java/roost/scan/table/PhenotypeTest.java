@@ -88,9 +88,9 @@ class PhenotypeTest extends TableFixture {
 
   @Test
   void warnsOfAStrayCodeThatMakesCaseControlLinear() throws IOException {
-    columns("Y 1 2 99 1 2");
+    columns("Y 1 2 3 1 2");
     assertThat(phenotype().kind()).isEqualTo(Kind.LINEAR);
-    assertThat(phenotype().notes()).singleElement().asString().contains("[1.0, 2.0, 99.0]");
+    assertThat(phenotype().notes()).singleElement().asString().contains("[1.0, 2.0, 3.0]");
   }
 
   @Test

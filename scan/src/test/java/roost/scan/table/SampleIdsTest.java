@@ -44,4 +44,30 @@ class SampleIdsTest extends TableFixture {
     text("IID,Y\nS1,1.5\nSEM,4\nSUM 149,3\nS4,2\nS5,7\n");
     assertThat(ids(read())).contains("SEM", "SUM 149");
   }
+
+  @Test
+  void keysBothTablesByFamilyWhereAnIidIsRepeated() throws IOException {
+    text("FID IID Y\nf 1 1.5\nf 2 4\n1 1 3\ng 2 7\ng 3 5\n");
+    covariateTable = "FID IID C\ng 2 40\n1 1 30\nh 3 50\nf 2 20\nf 1 10\n";
+    Table table = read();
+    assertThat(table.covariates().column(0)).isEqualTo(new double[] {10, 20, 30, 40, NA});
+    assertThat(ids(table)).containsExactly("f_1", "f_2", "1_1", "g_2", "3");
+    assertThat(table.rowOf("1_1")).isEqualTo(2);
+    assertThat(table.rowOf("g_2")).isEqualTo(3);
+    assertThat(table.rowOf("g_1")).isEqualTo(Table.NO_ROW);
+    assertThatThrownBy(() -> table.rowOf("2"))
+        .hasMessageContainingAll("several families", "FID_IID");
+  }
+
+  @Test
+  void refusesARepeatedIidThatNoFidTellsApart() {
+    text("FID IID Y\nf 1 1.5\ng 1 4\ng 1 3\n");
+    assertFails("line 4", "IID 1 is repeated");
+    text("FID IID Y\nf 1 1.5\ng 1 4\ng 2 3\n");
+    covariateTable = "IID C\n1 5\n2 6\n";
+    assertFails("/covar.tsv: it has no column FID", "IID 1");
+    text("IID Y\n1 1.5\n2 4\n");
+    covariateTable = "FID IID C\nf 1 5\ng 1 6\n";
+    assertFails("/pheno.tsv: it has no column FID", "IID 1");
+  }
 }

@@ -25,6 +25,8 @@ abstract class TableFixture {
   List<String> categorical = List.of();
   ZeroOneTwo zeroOneTwo = ZeroOneTwo.UNKNOWN;
   boolean minusNineIsNumber;
+  List<String> missingCodes = List.of();
+  List<String> numbers = List.of();
   TableRoom room = TableRoom.AMPLE;
 
   void text(String text) {
@@ -57,7 +59,9 @@ abstract class TableFixture {
             covariates,
             categorical,
             zeroOneTwo,
-            minusNineIsNumber);
+            new MissingCodes(missingCodes, numbers, minusNineIsNumber),
+            SampleChoice.ALL,
+            false);
     return Table.read(files, TableOptions.fromArgs(options.toArgs()), folder, room);
   }
 

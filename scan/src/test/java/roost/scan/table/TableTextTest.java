@@ -160,11 +160,11 @@ class TableTextTest extends TableFixture {
         genotyped.set(table.rowOf(sample));
       }
     }
-    assertThatThrownBy(() -> table.among(genotyped))
+    assertThatThrownBy(() -> table.among(genotyped, folder))
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll("/pheno.tsv", message);
     genotyped.set(0, table.rows());
-    assertThat(table.among(genotyped).phenotypes()).hasSize(1);
+    assertThat(table.among(genotyped, folder).phenotypes()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -1,0 +1,73 @@
+package roost.scan.table;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import org.apache.commons.numbers.gamma.InverseErfc;
+
+/** Judges and mends the shape of a linear phenotype's values. */
+final class Distribution {
+  /** See journal/skewed-phenotypes.md. */
+  private static final double MOST_SKEWNESS = 1;
+
+  private static final double MOST_KURTOSIS = 3;
+
+  /** Fewer values say too little about their shape. */
+  private static final int LEAST_VALUES = 30;
+
+  /** Rounding hides the library's last bit, which may depend on the processor, and saves room. */
+  private static final double QUANTILE_SCALE = 1e8;
+
+  private Distribution() {}
+
+  /** The normal quantile of each value's rank. Ties share their mean rank. */
+  static double[] rankNormal(double[] values) {
+    double[] distinct = values.clone();
+    Arrays.sort(distinct);
+    double[] quantiles = new double[values.length];
+    int count = 0;
+    for (int from = 0, to = 0; from < values.length; from = to) {
+      while (to < values.length && distinct[to] == distinct[from]) {
+        to++;
+      }
+      double quantile = -Math.sqrt(2) * InverseErfc.value(((double) from + to) / values.length);
+      quantiles[count] = Math.rint(quantile * QUANTILE_SCALE) / QUANTILE_SCALE;
+      distinct[count++] = distinct[from];
+    }
+    int end = count;
+    return Arrays.stream(values)
+        .map(value -> quantiles[Arrays.binarySearch(distinct, 0, end, value)])
+        .toArray();
+  }
+
+  /** A line for the summary, if the values are too far from normal. */
+  static Optional<String> warning(double[] values, boolean ranked) {
+    if (values.length < LEAST_VALUES) {
+      return Optional.empty();
+    }
+    double mean = Arrays.stream(values).sum() / values.length;
+    double squares = Arrays.stream(values).map(value -> (value - mean) * (value - mean)).sum();
+    double scale = Math.sqrt(values.length / squares);
+    double cubes = 0;
+    double fourths = 0;
+    for (double value : values) {
+      double z = (value - mean) * scale;
+      cubes += z * z * z;
+      fourths += z * z * z * z;
+    }
+    double skewness = cubes / values.length;
+    double kurtosis = fourths / values.length - 3;
+    if (!(Math.abs(skewness) > MOST_SKEWNESS || kurtosis > MOST_KURTOSIS)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        String.format(
+            Locale.ROOT,
+            "Warning: it is too skewed or long-tailed for rare variants' P to hold (skewness %.1f, excess kurtosis %.1f). %s",
+            skewness,
+            kurtosis,
+            ranked
+                ? "Its ties keep it so. Give --min-mac, or test it as case/control"
+                : "Give --rank-normal"));
+  }
+}
