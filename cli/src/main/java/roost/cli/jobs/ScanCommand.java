@@ -1,7 +1,5 @@
 package roost.cli.jobs;
 
-import roost.scan.table.SampleChoice;
-import roost.scan.table.MissingCodes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -17,6 +15,8 @@ import picocli.CommandLine.Option;
 import roost.client.RoostClient;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
+import roost.scan.table.MissingCodes;
+import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 import roost.scan.table.TableRoom;
@@ -87,23 +87,34 @@ public final class ScanCommand implements Callable<Integer> {
       description = "-9 in the table is a number, not missing.")
   boolean minusNineIsNumber;
 
-  @Option(names = "--missing-code", split = ",", paramLabel = "[COLUMN=]N",
+  @Option(
+      names = "--missing-code",
+      split = ",",
+      paramLabel = "[COLUMN=]N",
       description = "Numbers that mean missing, in all columns or in one.")
   List<String> missingCodes = new ArrayList<>();
 
-  @Option(names = "--numbers", split = ",", paramLabel = "COLUMN",
+  @Option(
+      names = "--numbers",
+      split = ",",
+      paramLabel = "COLUMN",
       description = "Columns whose values are taken as they are, even -9 or 999.")
   List<String> numbers = new ArrayList<>();
 
-  @Option(names = "--keep", paramLabel = "PATH",
+  @Option(
+      names = "--keep",
+      paramLabel = "PATH",
       description = "Use only the samples that this file in Roost lists, as IID or FID and IID.")
   @Nullable String keep;
 
-  @Option(names = "--remove", paramLabel = "PATH",
+  @Option(
+      names = "--remove",
+      paramLabel = "PATH",
       description = "Leave out the samples that this file in Roost lists.")
   @Nullable String remove;
 
-  @Option(names = "--rank-normal",
+  @Option(
+      names = "--rank-normal",
       description = "Replace each linear phenotype by the normal quantiles of its ranks.")
   boolean rankNormal;
 
@@ -126,7 +137,9 @@ public final class ScanCommand implements Callable<Integer> {
             covariates,
             categorical,
             zeroOneTwo,
-            new MissingCodes(missingCodes, numbers, minusNineIsNumber), new SampleChoice(keep, remove), rankNormal);
+            new MissingCodes(missingCodes, numbers, minusNineIsNumber),
+            new SampleChoice(keep, remove),
+            rankNormal);
     ScanOptions options = choices.with(tables, plotFolder != null);
     if (plotFolder != null) {
       Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.

@@ -1,7 +1,5 @@
 package roost.cli.jobs;
 
-import roost.scan.table.SampleChoice;
-import roost.scan.table.MissingCodes;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
@@ -12,6 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 import roost.client.ClientConfig;
 import roost.client.RoostClient;
 import roost.scan.ScanOptions;
+import roost.scan.table.MissingCodes;
+import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 import roost.wire.RoostException;
@@ -24,7 +24,16 @@ class ScanDrawingTest {
   void aRefusalToReadTheOutputDoesNotPassForNothingChanged(@TempDir Path folder)
       throws IOException {
     TableOptions tables =
-        new TableOptions("/y", null, List.of("Y"), List.of(), List.of(), ZeroOneTwo.UNKNOWN, MissingCodes.USUAL, SampleChoice.ALL, false);
+        new TableOptions(
+            "/y",
+            null,
+            List.of("Y"),
+            List.of(),
+            List.of(),
+            ZeroOneTwo.UNKNOWN,
+            MissingCodes.USUAL,
+            SampleChoice.ALL,
+            false);
     ScanOptions options = new ScanChoices().with(tables, true);
     try (RpcServer leader = new RpcServer("127.0.0.1:0", "secret")) {
       leader.handle(

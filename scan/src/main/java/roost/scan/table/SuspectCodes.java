@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -74,8 +73,8 @@ final class SuspectCodes {
    *
    * @param zeroIsMissing whether 0, 1 and 2 make the column case/control
    */
-  SortedSet<Double> among(Values values, boolean zeroIsMissing) {
-    SortedSet<Double> codes = besideCasesAndControls(values, zeroIsMissing);
+  NavigableSet<Double> among(Values values, boolean zeroIsMissing) {
+    NavigableSet<Double> codes = besideCasesAndControls(values, zeroIsMissing);
     if (!nines.isEmpty()) {
       double[] all = values.toArray();
       double[] ordinary =
@@ -87,7 +86,7 @@ final class SuspectCodes {
     return codes;
   }
 
-  private SortedSet<Double> besideCasesAndControls(Values values, boolean zeroIsMissing) {
+  private NavigableSet<Double> besideCasesAndControls(Values values, boolean zeroIsMissing) {
     NavigableSet<Double> codes = values.firstDistinct(MOST_VALUES + 1, _ -> true);
     if (codes.size() > MOST_VALUES) {
       return new TreeSet<>();
