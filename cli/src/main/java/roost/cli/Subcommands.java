@@ -19,6 +19,7 @@ import roost.cli.files.LsCommand;
 import roost.cli.files.MvCommand;
 import roost.cli.files.PutCommand;
 import roost.cli.files.RestoreCommand;
+import roost.cli.files.ResultsCommand;
 import roost.cli.files.RmCommand;
 import roost.cli.files.TrashCommand;
 import roost.cli.jobs.ImportCommand;
@@ -54,6 +55,7 @@ final class Subcommands {
           "put",
           "get",
           "cat",
+          "results",
           "export",
           "s3",
           "ls",
@@ -101,6 +103,7 @@ final class Subcommands {
       case "put" -> PutCommand.class;
       case "get" -> GetCommand.class;
       case "cat" -> CatCommand.class;
+      case "results" -> ResultsCommand.class;
       case "export" -> ExportCommand.class;
       case "s3" -> S3Command.class;
       case "ls" -> LsCommand.class;

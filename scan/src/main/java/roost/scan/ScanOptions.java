@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import roost.api.TaskContext;
+import roost.scan.output.Format;
 import roost.scan.rows.Budget;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.Table;
@@ -25,7 +26,8 @@ public record ScanOptions(
     DecodeOptions decoding,
     RowFilters filters,
     List<String> excluded,
-    List<String> regions) {
+    List<String> regions,
+    Format format) {
   private static final String MARK = "scan";
 
   /** Beyond this share of a task's memory, the table's values lie in a mapped file. */
@@ -63,7 +65,8 @@ public record ScanOptions(
             .toList();
     List<String> args = new ArrayList<>(List.of(MARK));
     for (List<String> list :
-        List.of(table.toArgs(), decoding.toArgs(), limits, excluded, regions)) {
+        List.of(
+            table.toArgs(), decoding.toArgs(), limits, excluded, regions, List.of(format.name()))) {
       args.add(Integer.toString(list.size()));
       args.addAll(list);
     }
@@ -82,7 +85,13 @@ public record ScanOptions(
     RowFilters filters =
         new RowFilters(
             limits[0], limits[1], limits[2], limits[3], Boolean.parseBoolean(choices.getLast()));
-    return new ScanOptions(table, decoding, filters, nextList(rest), nextList(rest));
+    return new ScanOptions(
+        table,
+        decoding,
+        filters,
+        nextList(rest),
+        nextList(rest),
+        Format.named(nextList(rest).getFirst()));
   }
 
   private static List<String> nextList(Iterator<String> rest) {

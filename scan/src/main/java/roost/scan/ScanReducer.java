@@ -62,7 +62,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
             Study.class, () -> Study.build(table, lists.rows(), Budget.of(context), context));
     regions = Regions.parse(options.regions());
     locus = new Locus(lists);
-    rows = new RowWriter(study, options.filters(), context);
+    rows = new RowWriter(study, options.filters(), options.format(), context);
     listsSeen = new Seen(lists.rows().size());
     classesSeen = new Seen(classes.count());
   }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.math3.special.Erf;
+import roost.scan.output.Format;
 import roost.scan.rows.CaseControlJudge;
 import roost.scan.rows.CaseControlJudge.Effect;
 import roost.scan.rows.RowFilters;
@@ -67,7 +68,8 @@ final class Scans {
             number(words, "--max-p", 1),
             false),
         values(words, "--exclude"),
-        values(words, "--region"));
+        values(words, "--region"),
+        Format.TSV);
   }
 
   private static List<String> values(List<String> words, String flag) {

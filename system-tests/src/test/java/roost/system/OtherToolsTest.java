@@ -154,8 +154,31 @@ class OtherToolsTest {
     Path taken = scratch.resolve("CASE1.gz");
     assertThat(cluster.roost("export", "/results/PHENO1", taken).exitCode()).isEqualTo(4);
     assertThat(cluster.roost("export", "/results", scratch.resolve("both.gz")).err())
-        .contains("such as /results/PHENO1");
+        .contains("--pheno-name CASE1");
     assertThat(scratch).isDirectoryNotContaining("glob:**/{both.gz,.roost-*}");
+  }
+
+  @Test
+  void parquetGivesWhatTextGives() throws Exception {
+    shell(
+        """
+        scan='roost scan --input /cohort/vcf --pheno /cohort/pheno.tsv --pheno-name PHENO1,CASE1 --reduces 3'
+        for format in tsv parquet; do
+          $scan --format $format --output /$format --plot $format/plots
+          roost export /$format $format/tables
+          roost export /$format --ssf --pheno-name CASE1 $format/ssf.gz
+          roost results /$format | sort > $format/all
+          read -r _ contig position _ < <(sed -n 100p $format/all)
+          roost results /$format --region $contig:$position-$position | sort > $format/variant
+          roost results /$format --max-p 0.1 --pheno-name PHENO1 > $format/hits
+        done
+        diff -r tsv parquet
+        roost cat /tsv/CASE1 | cmp - <(zcat parquet/tables/CASE1.tsv.gz)
+        awk -v c=$contig -v p=$position '$1 == "PHENO" || $2 == c && $3 == p' tsv/all | cmp - tsv/variant
+        $scan --format parquet --output /again --no-reuse
+        cmp <(roost cat /parquet) <(roost cat /again)
+        """);
+    assertThat(cluster.roost("results", "/parquet", "--pheno-name=X").exitCode()).isEqualTo(3);
   }
 
   /** Compares a region from the middle of the file, and prints it. */

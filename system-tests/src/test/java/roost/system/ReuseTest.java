@@ -85,7 +85,8 @@ class ReuseTest {
     cluster.ok("generate", cohort, "--bytes=20m", "--files=60", "--samples=1000", "--seed=3");
     cluster.ok("put", cohort, "/mortal");
     long size = filesBelow(cohort.resolve("vcf").toFile()).mapToLong(File::length).sum();
-    String input = "--input=/mortal/vcf --pheno=/mortal/pheno.tsv --half-call=r --maps=24 --reduces=8";
+    String input =
+        "--input=/mortal/vcf --pheno=/mortal/pheno.tsv --half-call=r --maps=24 --reduces=8";
     String expected = scan(input).text();
 
     JsonObject victim =

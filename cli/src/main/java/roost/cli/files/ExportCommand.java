@@ -9,9 +9,14 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import org.apache.commons.io.IOUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,30 +25,33 @@ import roost.cli.Connection;
 import roost.client.RoostClient;
 import roost.client.tree.LocalDraft;
 import roost.scan.export.TableExport;
-import roost.scan.export.TableExport.Part;
 import roost.scan.export.TableExport.Tally;
-import roost.wire.RoostException;
-import roost.wire.proto.ErrorCode;
+import roost.scan.results.ScanResult;
 
 /** {@code roost export}. */
 @Command(
     name = "export",
     description = {
-      "Save a phenotype's table from a scan as one local bgzip file, which tabix can index.",
+      "Save each phenotype's table from a scan as a local bgzip file, which tabix can index.",
       "Never overwrites."
     },
     footer = {
-      "%nExample:",
-      "  roost export /results/HEIGHT height.tsv.gz",
-      "  tabix -S1 -s1 -b2 -e2 height.tsv.gz"
+      "%nExamples:",
+      "  roost export /results --pheno-name HEIGHT height.tsv.gz",
+      "  tabix -S1 -s1 -b2 -e2 height.tsv.gz",
+      "  roost export /results tables"
     })
 public final class ExportCommand implements Callable<Integer> {
+  /** A Parquet result is read once for this many open files. */
+  private static final int AT_ONCE = 500;
+
   @Mixin Connection connection = new Connection();
+  @Mixin ResultOptions source = new ResultOptions();
 
-  @Parameters(index = "0", paramLabel = "PATH", description = "The folder of the table's parts.")
-  String path = "";
-
-  @Parameters(index = "1", paramLabel = "LOCAL", description = "The new file.")
+  @Parameters(
+      index = "1",
+      paramLabel = "LOCAL",
+      description = "The new file. For several phenotypes, a new folder.")
   String local = "";
 
   @Option(
@@ -53,33 +61,66 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path file = LocalPaths.of(local);
-    Path folder = file.toAbsolutePath().resolveSibling("");
-    if (Files.exists(file, NOFOLLOW_LINKS)) {
+    Path target = LocalPaths.of(local);
+    Path parent = target.toAbsolutePath().resolveSibling("");
+    if (Files.exists(target, NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(local);
     }
-    if (!Files.isDirectory(folder)) {
-      throw new NoSuchFileException(folder.toString());
+    if (!Files.isDirectory(parent)) {
+      throw new NoSuchFileException(parent.toString());
     }
-    Path draft = folder.resolve(".roost-" + UUID.randomUUID());
+    Path draft = parent.resolve(".roost-" + UUID.randomUUID());
     draft.toFile().deleteOnExit();
-    Tally tally;
-    try (RoostClient client = connection.open();
-        OutputStream out = Files.newOutputStream(draft, CREATE_NEW)) {
-      List<Part> parts = parts(client);
-      tally = ssf ? TableExport.asSsf(parts, out) : TableExport.asScanned(parts, out);
+    try (RoostClient client = connection.open()) {
+      ScanResult result = source.open(client);
+      List<String> phenotypes = source.phenotypes(result);
+      List<Tally> tallies =
+          phenotypes.size() == 1
+              ? write(result, phenotypes, List.of(draft))
+              : writeFolder(result, phenotypes, draft);
+      LocalDraft.publishDurably(draft, target);
+      report(tallies, target);
     }
-    LocalDraft.publishDurably(draft, file);
-    System.err.printf("Wrote %,d rows to %s.%n", tally.rows(), file);
-    tally.leftOut().forEach((why, rows) -> System.err.printf("Left out %,d: %s.%n", rows, why));
     return 0;
   }
 
-  private List<Part> parts(RoostClient client) throws IOException {
-    if (!client.stat(path).folder()) {
-      throw new RoostException(
-          ErrorCode.INVALID, path + " is a file. Name the folder that holds all of the parts.");
+  private List<Tally> writeFolder(ScanResult result, List<String> phenotypes, Path folder)
+      throws IOException {
+    if (local.endsWith(".gz")) {
+      throw new IllegalArgumentException(
+          "A file holds one phenotype, and there are %d. Name a folder for them, or choose one, as with --pheno-name %s"
+              .formatted(phenotypes.size(), phenotypes.getFirst()));
     }
-    return Parts.of(client, path).stream().<Part>map(part -> part::open).toList();
+    Files.createDirectory(folder);
+    List<Tally> tallies = new ArrayList<>();
+    for (List<String> some : phenotypes.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+      List<Path> files =
+          some.stream().map(name -> folder.resolve(name.replace('/', '_') + ".tsv.gz")).toList();
+      files.forEach(file -> file.toFile().deleteOnExit());
+      tallies.addAll(write(result, some, files));
+    }
+    return tallies;
+  }
+
+  private List<Tally> write(ScanResult result, List<String> phenotypes, List<Path> files)
+      throws IOException {
+    List<OutputStream> streams = new ArrayList<>();
+    try {
+      for (Path file : files) {
+        streams.add(Files.newOutputStream(file, CREATE_NEW));
+      }
+      return TableExport.write(result, phenotypes, ssf, streams);
+    } finally {
+      IOUtils.close(streams.toArray(OutputStream[]::new));
+    }
+  }
+
+  private static void report(List<Tally> tallies, Path target) {
+    System.err.printf(
+        "Wrote %,d rows to %s.%n", tallies.stream().mapToLong(Tally::rows).sum(), target);
+    Map<String, Long> leftOut = new TreeMap<>();
+    tallies.forEach(
+        tally -> tally.leftOut().forEach((why, rows) -> leftOut.merge(why, rows, Long::sum)));
+    leftOut.forEach((why, rows) -> System.err.printf("Left out %,d: %s.%n", rows, why));
   }
 }

@@ -12,16 +12,16 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 
 /** The {@code part-*} files of a job's output folder, from one snapshot. */
-public final class Parts {
+final class Parts {
   /** part-100000 follows part-99999. */
-  public static final Comparator<ListedFile> ORDER =
+  static final Comparator<ListedFile> ORDER =
       Comparator.comparing(
           ListedFile::path,
           Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
 
   private Parts() {}
 
-  public static boolean isPart(FileStatus entry) {
+  static boolean isPart(FileStatus entry) {
     return entry.path().startsWith("/part-", entry.path().lastIndexOf('/'));
   }
 

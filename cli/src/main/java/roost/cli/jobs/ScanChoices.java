@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import roost.scan.ScanOptions;
+import roost.scan.output.Format;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.TableOptions;
 import roost.scan.vcf.DecodeOptions;
@@ -76,6 +77,12 @@ final class ScanChoices {
   @Option(names = "--max-p", paramLabel = "P", description = "Write only rows at or below this P.")
   double maxP = RowFilters.NONE.maxP();
 
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "tsv (the default), or parquet: one table for all phenotypes.")
+  String format = "tsv";
+
   ScanOptions with(TableOptions table, boolean plotted) {
     if (dosage != null && !dosage.equals("DS")) {
       throw new IllegalArgumentException("--dosage takes only DS, not " + dosage);
@@ -85,6 +92,7 @@ final class ScanChoices {
         new DecodeOptions(dosage != null, passOnly, minDepth, minQuality, HalfCall.named(halfCall)),
         new RowFilters(minMac, minMaf, maxMissing, maxP, plotted),
         excluded,
-        regions);
+        regions,
+        Format.named(format));
   }
 }

@@ -3,12 +3,12 @@ package roost.client.tree;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import roost.folders.Syncs;
 
 /** Gives a finished local file its final name, beside it, and never replaces another file. */
 public final class LocalDraft {
@@ -31,12 +31,16 @@ public final class LocalDraft {
     Files.delete(draft);
   }
 
-  /** The same, so that a power cut leaves the file whole, or else absent. */
+  /** The same, so that a power cut leaves a file or a folder whole, or else absent. */
   public static void publishDurably(Path draft, Path target) throws IOException {
-    sync(draft);
-    publish(draft, target);
+    Syncs.syncTree(draft);
+    if (Files.isDirectory(draft)) {
+      Files.move(draft, target); // A folder's rename can replace only an empty folder.
+    } else {
+      publish(draft, target);
+    }
     try {
-      sync(target.toAbsolutePath().resolveSibling(""));
+      Syncs.sync(target.toAbsolutePath().resolveSibling(""));
     } catch (AccessDeniedException ignored) {
       // A folder that can only be written to can't be opened. The file is whole if it is there.
     }
@@ -49,12 +53,6 @@ public final class LocalDraft {
     } catch (IOException e) {
       Files.deleteIfExists(target);
       throw e;
-    }
-  }
-
-  private static void sync(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      channel.force(true);
     }
   }
 }

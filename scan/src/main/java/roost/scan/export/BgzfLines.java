@@ -5,32 +5,41 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
 import roost.formats.Bgzf;
+import roost.scan.results.InOrder;
 
-/** Converts and compresses lines on several cores, and writes them in order. */
+/** Converts and compresses one file's lines in batches, on several cores. */
 final class BgzfLines {
-  private static final int BATCH_BYTES = 1 << 20;
-  private static final int BATCHES_AT_ONCE = 16;
+  private static final int BATCH_BYTES = 250_000;
+
+  /** A batch, and the file that it is for. */
+  record Packed(OutputStream out, Bytes bytes) {
+    void write() throws IOException {
+      bytes.writeTo(out);
+    }
+  }
 
   private final OutputStream out;
+  private final InOrder<Packed> packing;
   private final Function<String, @Nullable String> convert;
-  private final Deque<CompletableFuture<byte[]>> packing = new ArrayDeque<>();
   private List<String> batch = new ArrayList<>();
   private int batchBytes;
   private long added;
 
   /** {@code convert} runs on any thread, and gives null to leave a line out. */
-  BgzfLines(OutputStream out, String header, Function<String, @Nullable String> convert)
+  BgzfLines(
+      OutputStream out,
+      InOrder<Packed> packing,
+      String header,
+      Function<String, @Nullable String> convert)
       throws IOException {
     this.out = out;
+    this.packing = packing;
     this.convert = convert;
     out.write(compress(header + "\n", false));
   }
@@ -44,24 +53,20 @@ final class BgzfLines {
     }
   }
 
-  /** Ends the file, and returns the number of lines that were added. */
-  long finish() throws IOException {
-    submit(true);
+  long added() {
     return added;
+  }
+
+  /** The file is whole once the packing has drained. */
+  void finish() throws IOException {
+    submit(true);
   }
 
   private void submit(boolean last) throws IOException {
     List<String> lines = batch;
     batch = new ArrayList<>();
     batchBytes = 0;
-    packing.addLast(CompletableFuture.supplyAsync(() -> pack(lines, last)));
-    while (packing.size() > (last ? 0 : BATCHES_AT_ONCE)) {
-      try {
-        out.write(packing.removeFirst().join());
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof RuntimeException cause ? cause : e;
-      }
-    }
+    packing.add(() -> new Packed(out, Bytes.of(pack(lines, last))));
   }
 
   private byte[] pack(List<String> lines, boolean last) {

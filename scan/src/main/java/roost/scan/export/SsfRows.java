@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import roost.scan.text.PValues;
+import roost.scan.results.PrintedRows;
 
 /** Turns a scan's rows into those of GWAS-SSF 1.1, and counts what it can't hold. Thread-safe. */
 final class SsfRows {
@@ -73,7 +73,8 @@ final class SsfRows {
       return leaveOut("an allele is not made of A, C, G and T");
     }
     // The Catalog refuses 0, and the least step above it is still a P that prints as 1.
-    long log = Math.max(1, Math.round(PValues.minusLog10(cells[p]) * Math.pow(10, LOG_DECIMALS)));
+    long log =
+        Math.max(1, Math.round(PrintedRows.minusLog10(cells[p]) * Math.pow(10, LOG_DECIMALS)));
     return String.join(
         "\t",
         chromosome,

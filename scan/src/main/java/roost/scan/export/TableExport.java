@@ -1,103 +1,61 @@
 package roost.scan.export;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import roost.scan.results.InOrder;
+import roost.scan.results.Query;
+import roost.scan.results.ScanResult;
+import roost.scan.results.TextResult;
 
-/** Writes one phenotype's table as BGZF, sorted as tabix needs it, in bounded memory. */
+/** Writes phenotypes' tables as BGZF, sorted as tabix needs them, in one pass over a result. */
 public final class TableExport {
-  /** One of the table's files. It may be opened twice. */
-  public interface Part {
-    InputStream open() throws IOException;
-  }
-
   /** The rows written, and those left out by reason. */
   public record Tally(long rows, Map<String, Long> leftOut) {}
 
+  private record Table(BgzfLines lines, Map<String, Long> leftOut) {
+    Tally tally() {
+      return new Tally(
+          lines.added() - leftOut.values().stream().mapToLong(rows -> rows).sum(), leftOut);
+    }
+  }
+
   private TableExport() {}
 
-  /** Every row, as the scan wrote it. */
-  public static Tally asScanned(List<Part> parts, OutputStream out) throws IOException {
-    try (Rows rows = new Rows(parts)) {
-      BgzfLines file = new BgzfLines(out, header(rows), row -> row);
-      for (String row = rows.next(); row != null; row = rows.next()) {
-        file.add(row);
-      }
-      return new Tally(file.finish(), Map.of());
-    }
-  }
-
-  /** The rows that GWAS-SSF can hold, with its columns. */
-  public static Tally asSsf(List<Part> parts, OutputStream out) throws IOException {
-    try (Rows rows = new Rows(parts)) {
-      SsfRows ssf = new SsfRows(header(rows));
-      BgzfLines file = new BgzfLines(out, SsfRows.HEADER, ssf::convert);
-      String row = rows.next();
-      for (; row != null && !isOnXorY(row); row = rows.next()) {
-        file.add(row);
-      }
-      row = mergeX(row, rows, file);
-      for (; row != null; row = rows.next()) {
-        if (!isOn("XY", row)) {
-          file.add(row);
-        }
-      }
-      long all = file.finish();
-      long leftOut = ssf.leftOut().values().stream().mapToLong(count -> count).sum();
-      return new Tally(all - leftOut, ssf.leftOut());
-    }
-  }
-
   /**
-   * X and XY both become 23, but Y lies between them. So a second reader runs ahead to XY.
+   * Takes a file for each phenotype, and returns a tally for each.
    *
-   * @return the first row after X
+   * @param ssf whether to write the rows that GWAS-SSF can hold, with its columns
    */
-  private static @Nullable String mergeX(@Nullable String first, Rows rows, BgzfLines file)
+  public static List<Tally> write(
+      ScanResult result, List<String> phenotypes, boolean ssf, List<OutputStream> files)
       throws IOException {
-    try (Rows ahead = rows.again()) {
-      String xy = ahead.next();
-      while (xy != null && !isOn("XY", xy)) {
-        xy = ahead.next();
-      }
-      String x = first;
-      while (true) {
-        if (xy != null
-            && isOn("XY", xy)
-            && (x == null || !isOn("X", x) || position(xy) < position(x))) {
-          file.add(xy);
-          xy = ahead.next();
-        } else if (x != null && isOn("X", x)) {
-          file.add(x);
-          x = rows.next();
-        } else {
-          return x;
-        }
+    InOrder<BgzfLines.Packed> packing = new InOrder<>(BgzfLines.Packed::write);
+    List<Table> tables = new ArrayList<>();
+    for (int i = 0; i < phenotypes.size(); i++) {
+      String header = result.header(phenotypes.get(i));
+      if (ssf) {
+        SsfRows rows = new SsfRows(header);
+        tables.add(
+            new Table(
+                new BgzfLines(files.get(i), packing, SsfRows.HEADER, rows::convert),
+                rows.leftOut()));
+      } else {
+        tables.add(new Table(new BgzfLines(files.get(i), packing, header, row -> row), Map.of()));
       }
     }
-  }
-
-  private static boolean isOnXorY(String row) {
-    return isOn("X", row) || isOn("Y", row) || isOn("XY", row);
-  }
-
-  private static boolean isOn(String contig, String row) {
-    return row.startsWith(contig) && row.startsWith("\t", contig.length());
-  }
-
-  private static long position(String row) {
-    return Long.parseLong(row.split("\t", 3)[1]);
-  }
-
-  private static String header(Rows rows) throws IOException {
-    String header = rows.next();
-    if (header == null || !header.startsWith("#CHROM\tPOS\t")) {
-      throw new IOException(
-          "The first part does not start with a scan's header. Name a phenotype's output folder.");
+    ScanResult.Sink sink = (phenotype, row) -> tables.get(phenotype).lines().add(row);
+    if (ssf && result instanceof TextResult text) {
+      XyInX.read(text, phenotypes, sink);
+    } else {
+      result.read(phenotypes, Query.ALL, sink);
     }
-    return header;
+    for (Table table : tables) {
+      table.lines().finish();
+    }
+    packing.drain();
+    return tables.stream().map(Table::tally).toList();
   }
 }

@@ -1,54 +1,65 @@
 package roost.scan.plot;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jfree.chart.ChartUtils;
-import roost.scan.text.PValues;
-import roost.scan.text.ResultLines;
+import roost.scan.results.PrintedRows;
+import roost.scan.results.Query;
+import roost.scan.results.ScanResult;
 
 /** Draws one phenotype's table. Memory doesn't grow with the number of rows. */
 public final class ScanPlots {
-  /** What the lines of a part hold. */
+  /** Each takes a few megabytes, and a Parquet result is read once for all of them. */
+  private static final int AT_ONCE = 100;
+
+  /** What the lines of a result hold. */
   public enum Source {
     /** The table itself. */
-    ROWS(10),
+    ROWS,
     /** CHROM, POS and P. */
-    POINTS(2);
-
-    private final int pColumn;
-
-    Source(int pColumn) {
-      this.pColumn = pColumn;
-    }
+    POINTS
   }
 
   private final String phenotype;
   private final Manhattan manhattan = new Manhattan();
   private final QuantilePlot quantiles = new QuantilePlot();
 
-  public ScanPlots(String phenotype) {
+  private ScanPlots(String phenotype) {
     this.phenotype = phenotype;
   }
 
-  /** Takes the table's parts, in name order. */
-  public void addPart(InputStream part, Source source) throws IOException {
-    ResultLines lines = new ResultLines(part, UTF_8);
-    for (String line = lines.next(); line != null; line = lines.next()) {
-      String[] cells = line.split("\t", source.pColumn + 2);
-      if (!line.startsWith("#") && !cells[source.pColumn].equals("NA")) {
-        double score = PValues.minusLog10(cells[source.pColumn]);
-        manhattan.add(cells[0], Long.parseLong(cells[1]), score);
-        quantiles.add(score);
+  /** Writes each phenotype's NAME.manhattan.png and NAME.qq.png into a folder. */
+  public static void draw(ScanResult result, Source source, Path folder, Consumer<Path> drawn)
+      throws IOException {
+    for (List<String> some :
+        result.phenotypes().stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+      List<ScanPlots> plots = some.stream().map(ScanPlots::new).toList();
+      result.read(some, Query.ALL, (phenotype, row) -> plots.get(phenotype).add(row, source));
+      for (ScanPlots each : plots) {
+        each.save(folder).forEach(drawn);
       }
     }
   }
 
-  /** Writes NAME.manhattan.png and NAME.qq.png into a folder, and returns their paths. */
-  public List<Path> save(Path folder) throws IOException {
+  private void add(String row, Source source) {
+    double score =
+        source == Source.ROWS
+            ? PrintedRows.minusLog10P(row)
+            : PrintedRows.minusLog10(PrintedRows.cell(row, 2));
+    if (!Double.isNaN(score)) {
+      String contig = new String(PrintedRows.cell(row, 0).getBytes(ISO_8859_1), UTF_8);
+      manhattan.add(contig, Long.parseLong(PrintedRows.cell(row, 1)), score);
+      quantiles.add(score);
+    }
+  }
+
+  private List<Path> save(Path folder) throws IOException {
     String name = phenotype.replace('/', '_');
     Path manhattanFile = folder.resolve(name + ".manhattan.png");
     Path quantileFile = folder.resolve(name + ".qq.png");

@@ -3,10 +3,14 @@ package roost.scan.rows;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
+import roost.scan.output.RowOutput;
 import roost.scan.rows.RowTally.Count;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.Trait;
+import roost.scan.text.Row;
+import roost.scan.text.RowText;
+import roost.scan.text.Tested;
 
 /** One reducer's part of one phenotype's table: it chooses the rows, and counts them all. */
 final class Part {
@@ -14,8 +18,9 @@ final class Part {
   private final RowFilters filters;
   private final double maxLog10P;
   private final RowTally tally;
+  private final Tested shown;
   private final RowText text;
-  private final OutputStream out;
+  private final RowOutput out;
   private final @Nullable OutputStream points;
 
   Part(
@@ -23,7 +28,7 @@ final class Part {
       RowFilters filters,
       RowTally tally,
       RowText text,
-      OutputStream out,
+      RowOutput out,
       @Nullable OutputStream points) {
     this.trait = trait;
     this.filters = filters;
@@ -31,6 +36,7 @@ final class Part {
     this.text = text;
     this.out = out;
     this.points = points;
+    shown = shown(trait);
     maxLog10P = filters.maxLog10P();
   }
 
@@ -38,8 +44,8 @@ final class Part {
     return trait;
   }
 
-  void writeHeader() throws IOException {
-    RowText.header(trait).writeTo(out);
+  static Tested shown(Trait trait) {
+    return new Tested(trait.name(), trait.linear());
   }
 
   /** Whether a variant is to be tested. Call it once for each. */
@@ -75,15 +81,36 @@ final class Part {
     if (redundant) {
       count(Count.REDUNDANT_COVARIATES);
     }
+    String note = redundant ? "REDUNDANT_COVARIATE" : tested ? "." : outcome.name();
+    Row row = row(variant, alleles, tested, result, note);
     if (tested && points != null) {
-      text.point(variant.site(), result).writeTo(points);
+      text.point(row).writeTo(points);
     }
     if (filters.maxP() < 1 && !(tested && result.log10P() <= maxLog10P)) {
       count(Count.MAX_P);
       return;
     }
     count(Count.WRITTEN);
-    text.row(variant, trait, alleles, outcome, result, redundant).writeTo(out);
+    out.add(trait.index(), row);
+  }
+
+  /** The result is for the counted allele, in the study's units. */
+  private Row row(Variant variant, Alleles alleles, boolean tested, Result result, String note) {
+    double sign = alleles.countsRef() ? -1 : 1;
+    double scale = variant.halved() ? 2 * trait.unit() : trait.unit();
+    return new Row(
+        variant.site(),
+        shown,
+        alleles.samples(),
+        tested ? sign * scale * result.beta() : Double.NaN,
+        tested ? scale * result.standardError() : Double.NaN,
+        tested ? sign * result.statistic() : Double.NaN,
+        tested ? result.log10P() : Double.NaN,
+        alleles.altFrequency(),
+        alleles.minorCount(),
+        note,
+        result.cases(),
+        variant.halved() ? result.caseCopies() / 2 : result.caseCopies());
   }
 
   private void count(Count count) {

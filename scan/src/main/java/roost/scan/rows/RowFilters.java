@@ -13,6 +13,10 @@ public record RowFilters(
     require(minMac >= 0 && Double.isFinite(minMac), "--min-mac", "0 or more", minMac);
     require(minMaf >= 0 && minMaf <= 0.5, "--min-maf", "from 0 to 0.5", minMaf);
     require(maxMissing >= 0 && maxMissing <= 1, "--max-missing", "from 0 to 1", maxMissing);
+    checkMaxP(maxP);
+  }
+
+  public static void checkMaxP(double maxP) {
     require(maxP > 0 && maxP <= 1, "--max-p", "above 0 and at most 1", maxP);
   }
 

@@ -1,16 +1,23 @@
 package roost.scan.rows;
 
+import static roost.scan.vcf.Variant.NO_END;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import roost.api.Bytes;
 import roost.api.TaskContext;
+import roost.scan.output.RowOutput;
 import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
 import roost.scan.table.TableOptions;
 import roost.scan.text.ByteReader;
+import roost.scan.text.RowText;
+import roost.scan.text.Site;
 
 /**
  * Turns one reducer's variants into its part of each phenotype's table. It gathers a block of
@@ -27,6 +34,7 @@ public final class RowWriter {
 
   private final TaskContext context;
   private final RowTally tally;
+  private final RowOutput output;
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
   private final BlockTester tester;
@@ -37,16 +45,14 @@ public final class RowWriter {
   private long blockBytes;
   private long tested;
 
-  /** Opens the parts. The first reducer's get the headers. */
-  public RowWriter(Study study, RowFilters filters, TaskContext context) throws IOException {
-    this(study, filters, context, new RowText());
-  }
-
-  RowWriter(Study study, RowFilters filters, TaskContext context, RowText text) throws IOException {
+  /** Opens the parts. */
+  public RowWriter(Study study, RowFilters filters, RowOutput.Opener format, TaskContext context)
+      throws IOException {
     this.context = context;
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
+    output = format.open(traits.stream().map(Part::shown).toList(), context);
     calls = new CallsBuilder(study.lists());
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
     long sumBytes =
@@ -54,21 +60,14 @@ public final class RowWriter {
             .mapToLong(group -> BlockSums.bytesPerVariant(group.design().layout(), group.width()))
             .max()
             .orElseThrow();
-    maxBlockVariants = Math.clamp(budget.sums() / sumBytes, 1, MAX_BLOCK_VARIANTS);
+    maxBlockVariants =
+        Math.clamp(
+            budget.sums() / Math.max(sumBytes, output.bytesPerVariant()), 1, MAX_BLOCK_VARIANTS);
     tester = new BlockTester(study, filters, () -> progress(context));
+    RowText text = new RowText();
     for (Trait trait : traits) {
-      Part part =
-          new Part(
-              trait,
-              filters,
-              tally,
-              text,
-              traits.size() == 1 ? context.output() : context.output(trait.name()),
-              filters.writesPoints() ? context.output(pointsFolder(trait)) : null);
-      if (context.task() == 0) {
-        part.writeHeader();
-      }
-      parts.add(part);
+      OutputStream points = filters.writesPoints() ? context.output(pointsFolder(trait)) : null;
+      parts.add(new Part(trait, filters, tally, text, output, points));
     }
   }
 
@@ -104,21 +103,22 @@ public final class RowWriter {
    * @param halved whether g counts half, as on Y and MT
    */
   public void endVariant(Bytes site, long end, boolean halved) throws IOException {
-    hold(new Variant(copy(site), end, halved, false, calls.build()));
+    hold(new Variant(site(site, end), halved, false, calls.build()));
   }
 
   /** Adds a variant that a file repeats, and so has no pieces. */
   public void repeatedVariant(Bytes site, long end) throws IOException {
-    hold(new Variant(copy(site), end, false, true, calls.build()));
+    hold(new Variant(site(site, end), false, true, calls.build()));
   }
 
-  private static Bytes copy(Bytes bytes) {
-    return new Bytes().set(bytes.copy(), 0, bytes.length());
+  private static Site site(Bytes cells, long end) {
+    return new Site(
+        Bytes.of(cells.copy()), end == NO_END ? OptionalLong.empty() : OptionalLong.of(end));
   }
 
   private void hold(Variant variant) throws IOException {
     block.add(variant);
-    blockBytes += variant.site().length() + variant.calls().bytes();
+    blockBytes += variant.site().cells().length() + variant.calls().bytes();
     if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants) {
       testBlock();
     }
@@ -126,6 +126,7 @@ public final class RowWriter {
 
   private void testBlock() throws IOException {
     tester.test(block, buffer, parts);
+    output.endBlock(block.stream().map(Variant::site).toList());
     tested += block.size();
     context.status("Tested " + tested + " variants");
     block.clear();
@@ -138,6 +139,7 @@ public final class RowWriter {
     if (!block.isEmpty()) {
       testBlock();
     }
+    output.finish();
     return tally;
   }
 }

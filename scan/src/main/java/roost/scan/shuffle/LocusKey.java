@@ -27,10 +27,6 @@ public final class LocusKey {
     return out.putLow(bigEndian, POSITION_BYTES).view();
   }
 
-  public static boolean isHumanContig(String name) {
-    return !name.isEmpty() && Contigs.code(Bytes.of(name)) != Contigs.OTHER;
-  }
-
   public static int compare(Bytes key, byte[] other) {
     int from = key.offset();
     return Arrays.compareUnsigned(key.array(), from, from + key.length(), other, 0, other.length);

@@ -4,13 +4,13 @@ import roost.api.Bytes;
 
 /** Numbers the human contigs in output order, under all their usual names. */
 public final class Contigs {
+  public static final int X = 23;
   public static final int Y = 24;
   public static final int MT = 26;
 
   /** Any other name. */
   public static final int OTHER = 27;
 
-  private static final int X = 23;
   private static final int XY = 25;
   private static final int LOWER_CASE = 0x20;
 
@@ -28,7 +28,7 @@ public final class Contigs {
     return code == XY ? X : code;
   }
 
-  private static int plinkCode(Bytes name) {
+  static int plinkCode(Bytes name) {
     byte[] text = name.array();
     int at = name.offset();
     int length = name.length();

@@ -21,24 +21,55 @@ public final class SixDigits {
       out.put('-');
     }
     double size = Math.abs(value);
-    // 1233 / 4096 is about log10(2), so this is the decimal exponent or close to it.
-    int exponent = (Math.getExponent(size) * 1233) >> 12;
-    if (Math.abs(exponent) > LARGEST_POWER - 2 * DIGITS) {
+    if (isExtreme(size)) {
       printFromLog10(StrictMath.log10(size), out);
       return;
     }
+    int exponent = firstDigitExponent(size);
+    printRounded(shift(size, DIGITS - 1 - exponent), exponent, out);
+  }
+
+  /** Prints a positive number that may be beyond the range of a double. */
+  public static void printFromLog10(double log10, ByteWriter out) {
+    printRounded(sixDigitsOfLog10(log10), (long) Math.floor(log10), out);
+  }
+
+  /** The number that {@link #print} gives. */
+  public static double round(double value) {
+    if (value == 0 || isExtreme(Math.abs(value))) {
+      return value == 0 ? 0 : value;
+    }
+    int places = DIGITS - 1 - firstDigitExponent(Math.abs(value));
+    return shift(Math.rint(shift(value, places)), -places);
+  }
+
+  /** The logarithm of the number that {@link #printFromLog10} gives. */
+  public static double roundLog10(double log10) {
+    return Math.floor(log10)
+        + (StrictMath.log10(Math.rint(sixDigitsOfLog10(log10))) - (DIGITS - 1));
+  }
+
+  private static double sixDigitsOfLog10(double log10) {
+    return StrictMath.pow(10, log10 - Math.floor(log10) + DIGITS - 1);
+  }
+
+  private static boolean isExtreme(double size) {
+    return Math.abs(roughExponent(size)) > LARGEST_POWER - 2 * DIGITS;
+  }
+
+  /** 1233 / 4096 is about log10(2). */
+  private static int roughExponent(double size) {
+    return (Math.getExponent(size) * 1233) >> 12;
+  }
+
+  private static int firstDigitExponent(double size) {
+    int exponent = roughExponent(size);
     double scaled = shift(size, DIGITS - 1 - exponent);
     while (scaled >= 1e6 || scaled < 99_999.99) {
       exponent += scaled >= 1e6 ? 1 : -1;
       scaled = shift(size, DIGITS - 1 - exponent);
     }
-    printRounded(scaled, exponent, out);
-  }
-
-  /** Prints a positive number that may be beyond the range of a double. */
-  public static void printFromLog10(double log10, ByteWriter out) {
-    double exponent = Math.floor(log10);
-    printRounded(StrictMath.pow(10, log10 - exponent + DIGITS - 1), (long) exponent, out);
+    return exponent;
   }
 
   private static double shift(double value, int places) {

@@ -9,13 +9,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
-import roost.scan.export.TableExport.Part;
 import roost.scan.export.TableExport.Tally;
+import roost.scan.results.Stored;
 
 class TableExportTest {
+  private static final boolean SSF = true;
+  private static final boolean AS_SCANNED = false;
   private static final String HEADER =
       "#CHROM POS ID REF ALT A1 OBS_CT BETA SE Z_STAT P A1_FREQ MAC NOTE\n";
 
@@ -28,7 +29,7 @@ class TableExportTest {
       many.append(row("2", position));
     }
     String odd = "KI27é 5 . A <DEL> <DEL> 0 NA NA NA NA NA 0 NO_CALLS\n";
-    Tally tally = TableExport.asScanned(parts(HEADER, "", many.toString(), odd), out);
+    Tally tally = export(AS_SCANNED, HEADER, "", many.toString(), odd);
     assertThat(text().equals(HEADER + many + odd)).isTrue();
     assertThat(tally).isEqualTo(new Tally(500_001, Map.of()));
   }
@@ -36,9 +37,9 @@ class TableExportTest {
   @Test
   void aCarriageReturnInAnIdEndsNoRow() throws IOException {
     String rows = "1 10 rs7\r A G G 90 0.5 0.25 2 0.01 0.125 22 .\n";
-    assertThat(TableExport.asScanned(parts(HEADER + rows), out).rows()).isEqualTo(1);
+    assertThat(export(AS_SCANNED, HEADER + rows).rows()).isEqualTo(1);
     assertThat(text()).isEqualTo(HEADER + rows);
-    assertThat(TableExport.asSsf(parts(HEADER + rows), out).rows()).isEqualTo(1);
+    assertThat(export(SSF, HEADER + rows).rows()).isEqualTo(1);
   }
 
   @Test
@@ -54,7 +55,7 @@ class TableExportTest {
         MT 3 MT:3:A:G;rs9 A G G 90 0.5 0.25 2 0.999999 0.125 22 .
         27 3 . A G G 90 0.5 0.25 2 0.01 0.125 22 .
         """;
-    Tally tally = TableExport.asSsf(parts(HEADER + rows), out);
+    Tally tally = export(SSF, HEADER + rows);
     assertThat(text())
         .isEqualTo(
             """
@@ -91,18 +92,18 @@ class TableExportTest {
 
   @Test
   void anotherTableIsRefused() {
-    assertThatThrownBy(() -> TableExport.asScanned(parts("word 3\n"), out))
+    assertThatThrownBy(() -> export(AS_SCANNED, "word 3\n"))
         .hasMessageContaining("a scan's header");
-    assertThatThrownBy(() -> TableExport.asSsf(parts("#CHROM POS ID REF ALT\n"), out))
+    assertThatThrownBy(() -> export(SSF, "#CHROM POS ID REF ALT\n"))
         .hasMessageContaining("no column OBS_CT");
-    assertThatThrownBy(() -> TableExport.asSsf(parts(HEADER + "1 5 rs1\n"), out))
+    assertThatThrownBy(() -> export(SSF, HEADER + "1 5 rs1\n"))
         .hasMessageContaining("lacks the header's 14 columns");
   }
 
   private List<String> sites(String... rows) throws IOException {
     out.reset();
     rows[0] = HEADER + rows[0];
-    TableExport.asSsf(parts(rows), out);
+    export(SSF, rows);
     return text().lines().skip(1).map(line -> line.replaceFirst(" G A .*", "")).toList();
   }
 
@@ -110,10 +111,8 @@ class TableExportTest {
     return contig + " " + position + " . A G G 90 0.5 0.25 2 0.01 0.125 22 .\n";
   }
 
-  private static List<Part> parts(String... texts) {
-    return Stream.of(texts)
-        .<Part>map(text -> () -> new ByteArrayInputStream(text.replace(' ', '\t').getBytes(UTF_8)))
-        .toList();
+  private Tally export(boolean ssf, String... parts) throws IOException {
+    return TableExport.write(Stored.table("Y", parts), List.of("Y"), ssf, List.of(out)).getFirst();
   }
 
   private String text() throws IOException {

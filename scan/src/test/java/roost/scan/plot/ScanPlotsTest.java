@@ -1,12 +1,11 @@
 package roost.scan.plot;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import javax.imageio.ImageIO;
 import org.jfree.data.general.DatasetUtils;
@@ -15,20 +14,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.scan.text.PValues;
+import roost.scan.results.PrintedRows;
+import roost.scan.results.Stored;
 
 class ScanPlotsTest {
   @ParameterizedTest
   @ValueSource(strings = {"NA", "1", "2.5377e-862"})
   void drawsBothPictures(String p, @TempDir Path folder) throws IOException {
-    ScanPlots plots = new ScanPlots("kg/m2");
     String table =
         "#CHROM POS ID REF ALT A1 OBS_CT BETA SE T_STAT P A1_FREQ\nX 5 . A C C 9 1 1 1 "
             + p
             + " 0.5\n";
-    plots.addPart(
-        new ByteArrayInputStream(table.replace(' ', '\t').getBytes(UTF_8)), ScanPlots.Source.ROWS);
-    List<Path> files = plots.save(folder);
+    List<Path> files = new ArrayList<>();
+    ScanPlots.draw(Stored.table("kg/m2", table), ScanPlots.Source.ROWS, folder, files::add);
     assertThat(files)
         .containsExactly(folder.resolve("kg_m2.manhattan.png"), folder.resolve("kg_m2.qq.png"));
     assertThat(ImageIO.read(files.get(0).toFile()).getWidth()).isEqualTo(1600);
@@ -37,7 +35,7 @@ class ScanPlotsTest {
 
   @Test
   void readsAPValueTooSmallForADouble() {
-    assertThat(PValues.minusLog10("2e-862")).isCloseTo(861.69897, within(1e-5));
+    assertThat(PrintedRows.minusLog10("2e-862")).isCloseTo(861.69897, within(1e-5));
   }
 
   @Test

@@ -13,6 +13,8 @@ import java.util.Random;
 import roost.api.Bytes;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
+import roost.scan.output.Format;
+import roost.scan.output.RowOutput;
 import roost.scan.table.Table;
 import roost.scan.table.TableRoom;
 import roost.scan.text.ByteReader;
@@ -57,7 +59,7 @@ final class Reduction {
   int reducers = 1;
   long seed;
   boolean halved;
-  RowText printer = new RowText();
+  RowOutput.Opener format = Format.TSV;
   Runnable progress = () -> {};
 
   private final Cohort cohort;
@@ -84,7 +86,7 @@ final class Reduction {
     tally = new RowTally(phenotypes.size());
     int count = cohort.variants.size();
     for (int reducer = 0; reducer < reducers; reducer++) {
-      RowWriter writer = new RowWriter(study, filters, task.context(reducer), printer);
+      RowWriter writer = new RowWriter(study, filters, format, task.context(reducer));
       for (int i = count * reducer / reducers; i < count * (reducer + 1) / reducers; i++) {
         addPieces(i, lists, random, writer);
         writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), NO_END, halved);

@@ -64,7 +64,7 @@ class SameBytesTest {
 
   private static Reduction reduction(Cohort cohort, Path folder) {
     Reduction reduction = new Reduction(cohort, folder);
-    reduction.printer = new ExactRowText();
+    reduction.format = new ExactRows();
     return reduction;
   }
 

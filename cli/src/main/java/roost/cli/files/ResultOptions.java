@@ -1,0 +1,42 @@
+package roost.cli.files;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import roost.client.RoostClient;
+import roost.scan.SummaryFile;
+import roost.scan.results.ScanResult;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/** Which scan's output to read, and which of its phenotypes. */
+final class ResultOptions {
+  @Parameters(index = "0", paramLabel = "PATH", description = "A scan's output folder.")
+  String path = "";
+
+  @Option(
+      names = "--pheno-name",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Only these phenotypes. Default: all.")
+  List<String> named = new ArrayList<>();
+
+  ScanResult open(RoostClient client) throws IOException {
+    return StoredResult.open(client, path, named);
+  }
+
+  List<String> phenotypes(ScanResult result) throws RoostException {
+    Set<String> present = Set.copyOf(result.phenotypes());
+    List<String> absent = named.stream().filter(name -> !present.contains(name)).toList();
+    if (!absent.isEmpty()) {
+      throw new RoostException(
+          ErrorCode.NOT_FOUND,
+          "%s has no phenotype %s. A scan's %s names those that it tested."
+              .formatted(path, String.join(", ", absent), SummaryFile.NAME));
+    }
+    return named.isEmpty() ? result.phenotypes() : named.stream().distinct().toList();
+  }
+}

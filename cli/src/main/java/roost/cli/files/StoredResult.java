@@ -1,0 +1,103 @@
+package roost.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import roost.client.FileStatus;
+import roost.client.ListedFile;
+import roost.client.RoostClient;
+import roost.client.RoostInputStream;
+import roost.client.cluster.RoostPaths;
+import roost.scan.SummaryFile;
+import roost.scan.parquet.ResultFile;
+import roost.scan.results.ParquetResult;
+import roost.scan.results.ScanResult;
+import roost.scan.results.TextResult;
+import roost.scan.text.StoredFile;
+import roost.wire.RoostException;
+import roost.wire.proto.ErrorCode;
+
+/** Opens a scan's output folder, of either format, from one snapshot. */
+public final class StoredResult {
+  private StoredResult() {}
+
+  /** Of several tables of text, it opens only those that are named, if any is. */
+  public static ScanResult open(RoostClient client, String path, List<String> named)
+      throws IOException {
+    String top = RoostPaths.normalize(path);
+    if (!client.stat(top).folder()) {
+      throw new RoostException(
+          ErrorCode.INVALID, top + " is a file. Name the folder that holds all of the parts.");
+    }
+    String summary = top + "/" + SummaryFile.NAME;
+    Set<String> wanted = Set.copyOf(named);
+    List<ListedFile> files =
+        client.snapshot(
+            top, true, entry -> entry.path().equals(summary) || isPartOf(top, wanted, entry));
+    Map<String, List<StoredFile>> partsByFolder =
+        files.stream()
+            .filter(file -> !file.path().equals(summary))
+            .sorted(Parts.ORDER)
+            .map(StoredResult::stored)
+            .collect(Collectors.groupingBy(part -> RoostPaths.parent(part.path())));
+    List<StoredFile> own = partsByFolder.get(top);
+    if (own == null) {
+      if (partsByFolder.isEmpty() && named.isEmpty()) {
+        throw new RoostException(
+            ErrorCode.INVALID, top + " is a folder without part-* files. Name a scan's --output.");
+      }
+      Map<String, List<StoredFile>> tables = new HashMap<>();
+      partsByFolder.forEach((folder, parts) -> tables.put(lastName(folder), parts));
+      return new TextResult(tables);
+    }
+    if (ResultFile.isParquet(own.getFirst())) {
+      return new ParquetResult(own);
+    }
+    return new TextResult(Map.of(loneName(files, summary).orElse(lastName(top)), own));
+  }
+
+  private static boolean isPartOf(String top, Set<String> wanted, FileStatus entry) {
+    String folder = RoostPaths.parent(entry.path());
+    return Parts.isPart(entry)
+        && (folder.equals(top)
+            || (RoostPaths.parent(folder).equals(top)
+                && (wanted.isEmpty() || wanted.contains(lastName(folder)))));
+  }
+
+  /** A lone phenotype has no folder, so only the summary has its name. */
+  private static Optional<String> loneName(List<ListedFile> files, String summary)
+      throws IOException {
+    for (ListedFile file : files) {
+      if (file.path().equals(summary)) {
+        try (InputStream in = file.open()) {
+          return SummaryFile.firstPhenotype(new String(in.readAllBytes(), UTF_8));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static String lastName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  private static StoredFile stored(ListedFile file) {
+    try (RoostInputStream sized = file.open()) {
+      return new StoredFile(
+          file.path(),
+          sized.size(),
+          (position, into, offset, length) -> {
+            try (RoostInputStream in = file.open()) {
+              return in.read(position, into, offset, length);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package roost.scan.results;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
+/** Does pieces of work on other threads, a few at once, and hands on their results in order. */
+public final class InOrder<T> {
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+
+  /** Runs on the thread that adds the work. */
+  public interface Taker<T> {
+    void take(T result) throws IOException;
+  }
+
+  private final Deque<Future<T>> running = new ArrayDeque<>();
+  private final int atOnce = Math.min(16, Runtime.getRuntime().availableProcessors());
+  private final Taker<T> taker;
+
+  public InOrder(Taker<T> taker) {
+    this.taker = taker;
+  }
+
+  public void add(Callable<T> work) throws IOException {
+    if (running.size() == atOnce) {
+      takeNext();
+    }
+    FutureTask<T> task = new FutureTask<>(work);
+    running.addLast(task);
+    THREADS.execute(task);
+  }
+
+  /** Waits for all work so far. */
+  public void drain() throws IOException {
+    while (!running.isEmpty()) {
+      takeNext();
+    }
+  }
+
+  private void takeNext() throws IOException {
+    try {
+      taker.take(running.removeFirst().get());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package roost.scan.results;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import roost.api.Bytes;
+import roost.scan.parquet.ResultFile;
+import roost.scan.parquet.ResultGroup;
+import roost.scan.text.Place;
+import roost.scan.text.RowText;
+import roost.scan.text.StoredFile;
+import roost.scan.text.Tested;
+
+/** Parquet parts that hold all phenotypes. It gives one variant's rows after another's. */
+public final class ParquetResult implements ScanResult {
+  private record Printed(int phenotype, String row) {}
+
+  private final List<StoredFile> parts;
+  private final Map<String, Tested> tested = new LinkedHashMap<>();
+  private final Map<Integer, Optional<Place>> upperBounds = new HashMap<>();
+
+  /** Takes the parts in order. */
+  public ParquetResult(List<StoredFile> parts) throws IOException {
+    this.parts = parts;
+    new ResultFile(parts.getFirst()).phenotypes().forEach(each -> tested.put(each.name(), each));
+    if (tested.isEmpty()) {
+      throw new IOException("A scan's first part is missing before " + parts.getFirst().path());
+    }
+  }
+
+  @Override
+  public List<String> phenotypes() {
+    return List.copyOf(tested.keySet());
+  }
+
+  @Override
+  public String header(String phenotype) {
+    return RowText.header(tested(phenotype));
+  }
+
+  private Tested tested(String phenotype) {
+    return Objects.requireNonNull(tested.get(phenotype), phenotype);
+  }
+
+  @Override
+  public void read(List<String> phenotypes, Query query, Sink sink) throws IOException {
+    List<Tested> wanted = phenotypes.stream().map(this::tested).toList();
+    InOrder<List<Printed>> decoding =
+        new InOrder<>(
+            rows -> {
+              for (Printed printed : rows) {
+                sink.accept(printed.phenotype(), printed.row());
+              }
+            });
+    for (Place.Span span : query.spans()) {
+      forGroupsOf(span, group -> decoding.add(() -> print(group, wanted, span, query)));
+    }
+    decoding.drain();
+  }
+
+  private void forGroupsOf(Place.Span span, InOrder.Taker<ResultGroup> action) throws IOException {
+    long early =
+        Bisection.lastTooEarly(
+            parts.size(), 1, (from, to) -> endsBefore(span.first(), (int) from, (int) to));
+    for (StoredFile part : parts.subList((int) early + 1, parts.size())) {
+      for (ResultGroup group : new ResultFile(part).groups()) {
+        if (span.last().isBefore(group.lowerBound())) {
+          return;
+        }
+        if (!group.upperBound().isBefore(span.first())) {
+          action.take(group);
+        }
+      }
+    }
+  }
+
+  /** Of the first of these parts that has rows. */
+  private boolean endsBefore(Place place, int from, int to) throws IOException {
+    for (int part = from; part < to; part++) {
+      Optional<Place> bound = upperBounds.get(part);
+      if (bound == null) {
+        bound =
+            new ResultFile(parts.get(part))
+                .groups().reversed().stream().findFirst().map(ResultGroup::upperBound);
+        upperBounds.put(part, bound);
+      }
+      if (bound.isPresent()) {
+        return bound.get().isBefore(place);
+      }
+    }
+    return false;
+  }
+
+  private static List<Printed> print(
+      ResultGroup group, List<Tested> wanted, Place.Span span, Query query) throws IOException {
+    Map<Tested, Integer> places = new HashMap<>();
+    wanted.forEach(phenotype -> places.put(phenotype, places.size()));
+    RowText text = new RowText();
+    List<Printed> rows = new ArrayList<>();
+    group.read(
+        wanted,
+        span,
+        query.maxP(),
+        row -> {
+          Bytes line = text.line(row);
+          String printed = new String(line.array(), line.offset(), line.length() - 1, ISO_8859_1);
+          if (query.admitsP(printed)) {
+            rows.add(new Printed(Objects.requireNonNull(places.get(row.phenotype())), printed));
+          }
+        });
+    return rows;
+  }
+}

@@ -1,0 +1,26 @@
+package roost.scan.results;
+
+import java.util.List;
+import roost.scan.rows.RowFilters;
+import roost.scan.text.Place;
+
+/**
+ * Which rows to read.
+ *
+ * @param spans in order, and apart
+ * @param maxP below 1, only rows whose printed P is at most that
+ */
+public record Query(List<Place.Span> spans, double maxP) {
+  public static final Query ALL = new Query(List.of(Place.Span.ALL), 1);
+
+  /** Far less than a sixth digit, and far more than the rounding of a logarithm. */
+  private static final double SLACK = 1e-10;
+
+  public Query {
+    RowFilters.checkMaxP(maxP);
+  }
+
+  boolean admitsP(String row) {
+    return maxP == 1 || PrintedRows.minusLog10P(row) >= -Math.log10(maxP) - SLACK;
+  }
+}
