@@ -82,6 +82,29 @@ class FileCommandsTest {
   }
 
   @Test
+  void catSleepsWhileANonBlockingStdoutIsFull() throws Exception {
+    Files.writeString(
+        work.resolve("reader.py"),
+        """
+        import os, re, select, subprocess, time
+        reader, writer = os.pipe()
+        os.set_blocking(writer, False)
+        cat = subprocess.Popen(["roost", "cat", "/zeros"], stdout=writer)
+        os.close(writer)
+        def writes():
+            return int(re.search(r"syscw: (\\d+)", open(f"/proc/{cat.pid}/io").read())[1])
+        select.select([reader], [], [])
+        before, start = writes(), time.monotonic()
+        while writes() < before + 200 and cat.poll() is None:
+            time.sleep(0.05)
+        per_second = (writes() - before) / (time.monotonic() - start)
+        assert open(reader, "rb").read() == bytes(3_000_000) and cat.wait() == 0
+        assert per_second < 5000, per_second
+        """);
+    run("head -c 3000000 /dev/zero | roost put - /zeros && /usr/bin/python3 reader.py", 0);
+  }
+
+  @Test
   void manyFilesFitUnderALongPath() throws Exception {
     for (int i = 0; i < 2100; i++) {
       Files.createFile(work.resolve("f" + i));

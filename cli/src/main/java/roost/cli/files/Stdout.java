@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.HexFormat;
+import java.util.concurrent.locks.LockSupport;
 import roost.cli.WatchedOutput;
 
 /**
@@ -19,6 +20,8 @@ import roost.cli.WatchedOutput;
  */
 final class Stdout implements WritableByteChannel {
   private static final int FLUSH_CHARS = 32 << 10;
+  private static final long SHORTEST_PAUSE_NANOS = 10_000;
+  private static final long LONGEST_PAUSE_NANOS = 10_000_000;
 
   interface Body<T> {
     void writeTo(T out) throws IOException;
@@ -98,8 +101,19 @@ final class Stdout implements WritableByteChannel {
         });
   }
 
+  /** Waits while a non-blocking stdout is full. Java can't select on it, so this sleeps. */
   @Override
   public int write(ByteBuffer bytes) throws IOException {
+    for (long pause = SHORTEST_PAUSE_NANOS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_NANOS)) {
+      int written = writeWhatFits(bytes);
+      if (written > 0 || !bytes.hasRemaining()) {
+        return written;
+      }
+      LockSupport.parkNanos(pause);
+    }
+  }
+
+  private int writeWhatFits(ByteBuffer bytes) throws IOException {
     try {
       return channel.write(bytes);
     } catch (IOException e) {
