@@ -34,6 +34,7 @@ import roost.wire.rpc.Addresses;
       "%nExample:",
       "  roost s3 &",
       "  eval \"$(roost s3 env)\"",
+      "  cd \"$(mktemp -d)\"    # A new folder for each query, and htslib 1.17 or later",
       "  bcftools view -r 1:1-50000 s3+http://roost/cohort/chr1.vcf.gz"
     })
 public final class S3Command implements Callable<Integer> {
