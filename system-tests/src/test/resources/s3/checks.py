@@ -95,6 +95,27 @@ def reads():
     assert "s3://roost/tree/big" in refusal(s3.get_object, Bucket="tree", Key="big")
 
 
+def empty_folders():
+    assert listed(Prefix="hollow/") == listed(Prefix="hollow/", Delimiter="/") == ["hollow/empty/"]
+    (item,) = s3.list_objects_v2(Bucket="roost", Prefix="hollow/empty/", Delimiter="/")["Contents"]
+    got = s3.get_object(Bucket="roost", Key="hollow/empty/")
+    assert (item["Key"], item["Size"], got["Body"].read()) == ("hollow/empty/", 0, b"")
+    assert (got["ETag"], got["LastModified"]) == (item["ETag"], item["LastModified"])
+    for key in "hollow/", "hollow/empty", "hollow/empty//":
+        assert refusal(s3.get_object, Bucket="roost", Key=key).startswith("NoSuchKey"), key
+
+
+def parts():
+    for key in "tree/big", "tree/odd/empty":
+        got, wanted = s3.get_object(Bucket="roost", Key=key, PartNumber=1), FILES[key].read_bytes()
+        assert got["PartsCount"] == 1 and got["Body"].read() == wanted, key
+        assert not wanted or got["ContentRange"] == f"bytes 0-{len(wanted) - 1}/{len(wanted)}"
+    assert s3.head_object(**BIG, PartNumber=1)["ContentLength"] == FILES["tree/big"].stat().st_size
+    assert refusal(s3.get_object, **BIG, PartNumber=2).startswith("InvalidPartNumber")
+    assert refusal(s3.get_object, **BIG, PartNumber=0).startswith("InvalidArgument")
+    assert refusal(s3.get_object, **BIG, PartNumber=1, Range="bytes=0-1").startswith("InvalidRequest")
+
+
 def refusals():
     for answer in (
         refusal(s3.put_object, Bucket="roost", Key="new", Body=bytes(3 << 20)),

@@ -64,6 +64,9 @@ final class KeyWalk {
     for (boolean more = true; more && !isFull(); ) {
       List<Entry> page = folders.page("/" + folder, from, pageSize);
       more = page.size() == pageSize;
+      if (page.isEmpty() && from.isEmpty() && isFolder(folder)) {
+        add(new Item(folder, Stored.emptyFolder(folder)));
+      }
       for (Entry entry : page) {
         String key = keyOf(entry);
         if (!key.startsWith(stem, folder.length())) {
@@ -100,15 +103,22 @@ final class KeyWalk {
     Deque<String> waiting = new ArrayDeque<>();
     for (int end = 1; end < reached.length(); end++) {
       String name = reached.substring(0, end);
-      if (reached.charAt(end) <= '/' && name.startsWith(stem)) {
-        for (Entry entry : folders.page("/" + folder, name, 1)) {
-          if (entry.getFolder() && keyOf(entry).equals(folder + name)) {
-            waiting.push(folder + name + "/");
-          }
-        }
+      if (reached.charAt(end) <= '/' && name.startsWith(stem) && isFolder(folder + name + "/")) {
+        waiting.push(folder + name + "/");
       }
     }
     return waiting;
+  }
+
+  private boolean isFolder(String key) throws IOException {
+    if (key.isEmpty()) {
+      return false; // The root is the bucket, which has no key.
+    }
+    int name = key.lastIndexOf('/', key.length() - 2) + 1;
+    return folders
+        .page("/" + key.substring(0, name), key.substring(name, key.length() - 1), 1)
+        .stream()
+        .anyMatch(entry -> entry.getFolder() && key.equals(keyOf(entry) + "/"));
   }
 
   private void visit(String key, @Nullable Entry file) throws IOException {

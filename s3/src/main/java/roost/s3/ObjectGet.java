@@ -22,6 +22,8 @@ import roost.wire.proto.StatReply;
 
 /** Answers GetObject and HeadObject, with HTTP's ranges and conditions. */
 final class ObjectGet {
+  private static final String PART_NUMBER = "partNumber";
+
   private final HttpFields asked;
   private final Response response;
   private final Entry file;
@@ -37,21 +39,34 @@ final class ObjectGet {
   /** Returns once the body is sent. */
   static void answer(Target target, RoostClient client, Sender sender, Response response)
       throws IOException {
-    target.allowOnly(Set.of());
-    String key = target.key();
-    StatReply found = Stored.isPath(key) ? new Namespace(client.meta()).stat("/" + key) : null;
-    if (found == null || found.getEntry().getFolder()) {
-      throw new Refusal(Code.NoSuchKey, "/" + key + " is not a file");
-    }
+    target.allowOnly(Set.of(PART_NUMBER));
+    StatReply found = find(target.key(), new Namespace(client.meta()));
     Request request = response.getRequest();
-    FileRange body = new ObjectGet(request.getHeaders(), response, found.getEntry()).writeHeaders();
+    FileRange body =
+        new ObjectGet(request.getHeaders(), response, found.getEntry()).writeHeaders(target);
     if (body != null && HttpMethod.GET.is(request.getMethod())) {
       sender.send(client, body, found.getLocationsList(), response);
     }
   }
 
+  private static StatReply find(String key, Namespace namespace) throws IOException {
+    boolean namesFolder = key.endsWith("/");
+    String path = namesFolder ? key.substring(0, key.length() - 1) : key;
+    if (Stored.isPath(path)) {
+      StatReply found = namespace.stat("/" + path);
+      boolean isFolder = found.getEntry().getFolder();
+      if (!namesFolder && !isFolder) {
+        return found;
+      }
+      if (namesFolder && isFolder && namespace.page("/" + key, "", 1).isEmpty()) {
+        return StatReply.newBuilder().setEntry(Stored.emptyFolder(key)).build();
+      }
+    }
+    throw new Refusal(Code.NoSuchKey, "/" + key + " is not a file");
+  }
+
   /** Returns the bytes that the headers describe, if any. */
-  private @Nullable FileRange writeHeaders() throws Refusal {
+  private @Nullable FileRange writeHeaders(Target target) throws Refusal {
     if (Boolean.TRUE.equals(differs(HttpHeader.IF_MATCH, HttpHeader.IF_UNMODIFIED_SINCE))) {
       throw new Refusal(Code.PreconditionFailed, file.getPath() + " is another file now");
     }
@@ -65,7 +80,10 @@ final class ObjectGet {
       return null;
     }
     FileRange body = FileRange.whole(file.getData());
-    ByteRange range = range(size);
+    ByteRange range =
+        target.query().containsKey(PART_NUMBER)
+            ? part(target.parameter(PART_NUMBER), size)
+            : range(size);
     if (range != null) {
       response.setStatus(HttpStatus.PARTIAL_CONTENT_206);
       headers.put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(size));
@@ -92,6 +110,22 @@ final class ObjectGet {
     String time = asked.get(byTime);
     long millis = time == null ? -1 : HttpDateTime.parseToEpoch(time);
     return millis < 0 ? null : Stored.modified(file).toEpochMilli() != millis;
+  }
+
+  /** Every object has one part, as its ETag says. An empty one has no range. */
+  private @Nullable ByteRange part(String number, long size) throws Refusal {
+    if (!number.matches("[1-9]\\d{0,3}|10000")) {
+      throw new Refusal(
+          Code.InvalidArgument, "partNumber must be from 1 to 10000, not '" + number + "'");
+    }
+    if (asked.contains(HttpHeader.RANGE)) {
+      throw new Refusal(Code.InvalidRequest, "Ask for a Range or a partNumber, not both");
+    }
+    if (!number.equals("1")) {
+      throw new Refusal(Code.InvalidPartNumber, file.getPath() + " has only one part");
+    }
+    response.getHeaders().put("x-amz-mp-parts-count", 1);
+    return size == 0 ? null : new ByteRange(0, size - 1);
   }
 
   /** Like S3, it sends the whole file unless there is one well-formed range. */

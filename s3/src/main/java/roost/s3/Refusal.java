@@ -9,6 +9,7 @@ final class Refusal extends IOException {
 
   enum Code {
     InvalidArgument(400),
+    InvalidRequest(400),
     AuthorizationHeaderMalformed(400),
     AccessDenied(403),
     InvalidAccessKeyId(403),
@@ -18,6 +19,7 @@ final class Refusal extends IOException {
     NoSuchKey(404),
     PreconditionFailed(412),
     InvalidRange(416),
+    InvalidPartNumber(416),
     InternalError(500),
     NotImplemented(501),
     ServiceUnavailable(503);

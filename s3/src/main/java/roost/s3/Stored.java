@@ -7,7 +7,7 @@ import java.util.Arrays;
 import roost.wire.proto.Entry;
 import roost.wire.proto.FileData;
 
-/** How files appear as objects: a key is a path without its first slash. */
+/** How files and empty folders appear as objects: a key is a path without its first slash. */
 final class Stored {
   private Stored() {}
 
@@ -16,6 +16,14 @@ final class Stored {
     return key.indexOf(0) < 0
         && Arrays.stream(key.split("/", -1))
             .noneMatch(name -> name.isEmpty() || name.equals(".") || name.equals(".."));
+  }
+
+  /**
+   * The empty object {@code dir/} that stands for an empty folder. Clients expect some key below
+   * every common prefix.
+   */
+  static Entry emptyFolder(String key) {
+    return Entry.newBuilder().setPath("/" + key).build();
   }
 
   /** S3's order, which is not {@link String}'s beyond U+FFFF. */

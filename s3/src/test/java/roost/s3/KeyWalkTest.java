@@ -34,9 +34,6 @@ class KeyWalkTest {
       grow("", 3, random);
       String prefix = random.nextBoolean() ? "" : startOfAKey(random);
       String delimiter = List.of("", "", "/", "/", "-", "a/", "/a").get(random.nextInt(7));
-      if (delimiter.length() != 0 && !delimiter.equals("/")) {
-        folders.keySet().stream().toList().forEach(folder -> add(folder.substring(1), "z", false));
-      }
       String after = random.nextBoolean() ? "" : startOfAKey(random) + name(random);
       List<String> listed = listAll(prefix, delimiter, after, 1 + random.nextInt(9));
       assertThat(listed).as("seed %d", seed).isEqualTo(expected(prefix, delimiter, after));
@@ -79,13 +76,13 @@ class KeyWalkTest {
 
   private List<String> expected(String prefix, String delimiter, String after) {
     List<String> keys = new ArrayList<>(files);
-    if (!delimiter.isEmpty()) {
-      folders.keySet().forEach(folder -> keys.add(folder.substring(1)));
-    }
+    folders.keySet().stream()
+        .filter(folder -> !folder.equals("/") && entriesOf(folder.substring(1)).isEmpty())
+        .forEach(folder -> keys.add(folder.substring(1)));
     TreeSet<String> items = new TreeSet<>(Stored::compare);
     for (String key : keys) {
       int cut = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
-      if (key.startsWith(prefix) && (cut >= 0 || files.contains(key))) {
+      if (key.startsWith(prefix)) {
         items.add(cut < 0 ? key : key.substring(0, cut + delimiter.length()));
       }
     }

@@ -65,6 +65,8 @@ class OtherToolsTest {
             touch tree/odd/empty
             for i in {1000..2099}; do echo $i > tree/many/$i; done
             roost put tree /tree
+            roost put /dev/null /hollow/empty/gone
+            roost rm /hollow/empty/gone
             roost generate cohort --shape regions --bytes 3m --files 2 --samples 300 \\
               --case-control 1 --case-rate 0.3
             bcftools view -Oz -o indexed.vcf.gz "$(find cohort/vcf -type f -printf '%s %p\\n' |
@@ -83,7 +85,7 @@ class OtherToolsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"lists", "reads", "refusals", "stalls"})
+  @ValueSource(strings = {"lists", "reads", "empty_folders", "parts", "refusals", "stalls"})
   void boto3(String check) throws Exception {
     shell(asAnn + boto3Check(check));
   }
@@ -106,6 +108,8 @@ class OtherToolsTest {
                 diff -r -x '*line' -x $'\\1' tree copied
                 rclone check "${skip[@]}" roost:roost/tree copied
                 rclone check "${skip[@]}" --download --s3-list-version 1 --fast-list roost:roost/tree copied
+                rclone copy --create-empty-src-dirs roost:roost/hollow hollow
+                test -d hollow/empty
                 ! rclone copy --retries 1 ann.conf roost:roost/new 2>&1
                 """);
     assertThat(refused).contains("AccessDenied", "roost put");
