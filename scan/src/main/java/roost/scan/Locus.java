@@ -179,17 +179,23 @@ final class Locus {
     int samples = lists.samples(first.list());
     int[] timesMissing = new int[samples];
     Piece piece = new Piece();
+    Genotypes calls = new Genotypes();
+    calls.reset(samples);
     for (Listing record : records) {
       ByteReader coded = genotypes(record);
       int uncalled = piece.open(coded, samples);
       int[] columns = new int[uncalled];
       piece.listMissing(coded, 0, columns, 0);
+      if (piece.hasHaploids()) {
+        long[] haploids = piece.haploidBits(coded);
+        for (int word = 0; word < calls.words(); word++) {
+          calls.addHaploids(word, haploids[word]);
+        }
+      }
       for (int column : columns) {
         timesMissing[column]++;
       }
     }
-    Genotypes calls = new Genotypes();
-    calls.reset(samples);
     for (int column = 0; column < samples; column++) {
       if (timesMissing[column] == records.size()) {
         calls.setMissing(column);

@@ -92,7 +92,11 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   private void emit(
       Variant variant, Genotypes genotypes, @Nullable Genotypes allAlts, Emitter<Bytes, Bytes> out)
       throws IOException {
-    out.emit(keyAt(variant, 0), value.encode(variant, genotypes, allAlts));
+    Bytes position = keyAt(variant, 0);
+    if (LocusKey.isHaploid(position)) {
+      genotypes.forgetPloidy();
+    }
+    out.emit(position, value.encode(variant, genotypes, allAlts));
     if (variant.moved() > 0) {
       out.emit(keyAt(variant, -variant.moved()), value.encodeTrace(variant));
     }

@@ -11,7 +11,8 @@ import roost.scan.text.ByteWriter;
  *
  * <p>A piece is the set of missing calls and the set of carriers, each after its size. Then, for
  * calls, comes the set of those carriers who have two copies. For dosages it is each carrier's
- * number of steps, in as few bits as the largest needs.
+ * number of steps, in as few bits as the largest needs. Last comes the set of haploid samples, if
+ * any.
  */
 public final class GenotypeEncoder {
   private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
@@ -26,12 +27,19 @@ public final class GenotypeEncoder {
   public void encode(Genotypes genotypes, ByteWriter out) {
     int missing = SetCoder.count(genotypes.missing(), genotypes.samples());
     double[] dosages = genotypes.dosages();
-    out.putVarint(2L * missing + (dosages == null ? 0 : 1));
+    long[] haploids = genotypes.haploids();
+    out.putVarint(
+        (long) missing << Piece.FLAG_BITS
+            | (dosages == null ? 0 : Piece.DOSAGES)
+            | (haploids == null ? 0 : Piece.HAPLOIDS));
     sets.write(genotypes.missing(), missing, genotypes.samples(), out);
     if (dosages == null) {
       encodeCalls(genotypes, out);
     } else {
       encodeDosages(genotypes, dosages, out);
+    }
+    if (haploids != null) {
+      writeSet(haploids, genotypes.samples(), out);
     }
   }
 

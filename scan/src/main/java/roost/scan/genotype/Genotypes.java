@@ -18,6 +18,8 @@ public final class Genotypes {
   private long[] carriers = {};
   private long[] homozygous = {};
   private long[] missing = {};
+  private long[] haploid = {};
+  private boolean hasHaploids;
   private double @Nullable [] dosages;
 
   /** Makes every sample called, with no copy of the allele. */
@@ -32,6 +34,7 @@ public final class Genotypes {
   public void resize(int samples) {
     this.samples = samples;
     dosages = null;
+    hasHaploids = false;
     if (carriers.length < words()) {
       carriers = new long[words()];
       homozygous = new long[words()];
@@ -63,6 +66,43 @@ public final class Genotypes {
 
   public long[] missing() {
     return missing;
+  }
+
+  /** The samples that have one copy of the contig, or null if none has. They may lack a call. */
+  public long @Nullable [] haploids() {
+    return hasHaploids ? haploid : null;
+  }
+
+  /** Marks some samples of one word as haploid. */
+  public void addHaploids(int word, long bits) {
+    if (!hasHaploids) {
+      haploid = haploid.length < words() ? new long[words()] : haploid;
+      Arrays.fill(haploid, 0, words(), 0);
+      hasHaploids = true;
+    }
+    haploid[word] |= bits;
+  }
+
+  public void setHaploid(int column) {
+    addHaploids(column >>> 6, 1L << column);
+  }
+
+  public boolean isHaploid(int column) {
+    return hasHaploids && bit(haploid, column) != 0;
+  }
+
+  /** Makes this another allele of the same record, of which nobody has a copy yet. */
+  public void resetLike(Genotypes other) {
+    reset(other.samples);
+    System.arraycopy(other.missing, 0, missing, 0, words());
+    for (int word = 0; other.hasHaploids && word < words(); word++) {
+      addHaploids(word, other.haploid[word]);
+    }
+  }
+
+  /** For Y and MT, where every call counts once. */
+  public void forgetPloidy() {
+    hasHaploids = false;
   }
 
   /** One word of the samples that have a call. */

@@ -4,13 +4,17 @@ import java.util.Arrays;
 import roost.scan.text.ByteReader;
 
 /**
- * Reads what {@link GenotypeEncoder} wrote, in its order: the missing calls, and then the carriers,
- * either as a list or as bits. A list is written straight to its place in the caller's array, with
- * a base added to each column. It is reused.
+ * Reads what {@link GenotypeEncoder} wrote, in its order: the missing calls, the carriers, either
+ * as a list or as bits, and then any haploid samples. A list is written straight to its place in
+ * the caller's array, with a base added to each column. It is reused.
  */
 public final class Piece {
   /** Dosages of up to four decimals are whole numbers of units, and two copies fit in a char. */
   public static final int UNITS_PER_COPY = 30_000;
+
+  static final int DOSAGES = 1;
+  static final int HAPLOIDS = 2;
+  static final int FLAG_BITS = 2;
 
   private final SetReader sets = new SetReader();
   private final SetReader twoCopies = new SetReader();
@@ -18,6 +22,7 @@ public final class Piece {
   private long[] homozygousBits = {};
   private int samples;
   private boolean dosages;
+  private boolean haploids;
 
   /** The size of the set that comes next. */
   private int count;
@@ -26,8 +31,9 @@ public final class Piece {
   public int open(ByteReader in, int samples) {
     this.samples = samples;
     int head = in.getCount();
-    dosages = (head & 1) != 0;
-    count = head >>> 1;
+    dosages = (head & DOSAGES) != 0;
+    haploids = (head & HAPLOIDS) != 0;
+    count = head >>> FLAG_BITS;
     return count;
   }
 
@@ -92,6 +98,15 @@ public final class Piece {
       at += Long.bitCount(carriers[word]);
     }
     return carriers;
+  }
+
+  public boolean hasHaploids() {
+    return haploids;
+  }
+
+  /** Reads the haploid columns, after the carriers. Some of them may have no call. */
+  public long[] haploidBits(ByteReader in) {
+    return sets.bits(in, in.getCount(), samples);
   }
 
   /** Those of the last {@link #carrierBits} that have two copies. */

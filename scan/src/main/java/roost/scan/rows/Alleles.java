@@ -8,9 +8,20 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
  * @param counted the units of the allele that the sums count
  * @param countsRef whether that is REF
  * @param halved whether a sample has one allele and not two
+ * @param haploids how many of the calls are haploid
+ * @param inHaploids their share of {@code counted}, in which each counts twice
  */
-record Alleles(int samples, long counted, boolean countsRef, boolean halved) {
+record Alleles(
+    int samples, long counted, boolean countsRef, boolean halved, int haploids, long inHaploids) {
   static final Alleles NONE = new Alleles(0, 0, false, false);
+
+  Alleles(int samples, long counted, boolean countsRef, boolean halved) {
+    this(samples, counted, countsRef, halved, halved ? samples : 0, halved ? counted : 0);
+  }
+
+  Alleles withHaploids(int count, long units) {
+    return new Alleles(samples, counted, countsRef, halved, count, units);
+  }
 
   private long all() {
     return 2L * UNITS_PER_COPY * samples;
@@ -24,8 +35,11 @@ record Alleles(int samples, long counted, boolean countsRef, boolean halved) {
     return (double) (countsRef ? all() - counted : counted) / all();
   }
 
+  /** A haploid call counts once. */
   double minorCount() {
-    return (double) minor() / (halved ? 2 * UNITS_PER_COPY : UNITS_PER_COPY);
+    long halfUnits = 2 * counted - inHaploids;
+    long allHalfUnits = 2L * UNITS_PER_COPY * (2L * samples - haploids);
+    return (double) Math.min(halfUnits, allHalfUnits - halfUnits) / (2 * UNITS_PER_COPY);
   }
 
   double minorFrequency() {

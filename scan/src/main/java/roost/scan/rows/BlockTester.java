@@ -40,6 +40,7 @@ final class BlockTester {
     }
   }
 
+  private final Study study;
   private final List<TraitGroup> groups;
   private final Design design;
   private final Map<Kind, BlockSums> sumsByKind = new EnumMap<>(Kind.class);
@@ -54,6 +55,7 @@ final class BlockTester {
   /** Takes what to call while it works, since a block may write no row for hours. */
   BlockTester(Study study, RowFilters filters, Runnable progress) {
     this.progress = progress;
+    this.study = study;
     groups = study.groups();
     design = study.design();
     Layout layout = design.layout();
@@ -124,6 +126,13 @@ final class BlockTester {
             (long) carriers[Layout.COPIES],
             subject.calls().countsRef(),
             variant.halved());
+    Haploids haploids = variant.haploids();
+    if (haploids != null && !variant.halved()) {
+      long[] usable = study.usableSlots(part.trait());
+      alleles =
+          alleles.withHaploids(
+              haploids.countAmong(usable), haploids.unitsAmong(usable, variant.calls().carriers()));
+    }
     if (part.admits(alleles)) {
       Trait trait = part.trait();
       Outcome outcome =

@@ -4,6 +4,7 @@ import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import roost.scan.genotype.Genotypes;
 import roost.scan.genotype.IndexList;
 import roost.scan.genotype.Piece;
@@ -32,6 +33,7 @@ final class CallsBuilder {
   private final IndexList sorted = new IndexList();
   private final long[] bitmap;
   private BitSet present = new BitSet();
+  private @Nullable Haploids haploids;
   private boolean listTwice;
   private boolean dosages;
   private int covered;
@@ -78,6 +80,10 @@ final class CallsBuilder {
     } else {
       missing.addColumns(list, uncalled);
       carriers.addColumns(list, listed);
+    }
+    if (piece.hasHaploids()) {
+      haploids = haploids == null ? new Haploids(lists.slots()) : haploids;
+      haploids.add(piece.haploidBits(in), lists, list);
     }
   }
 
@@ -128,6 +134,16 @@ final class CallsBuilder {
     missing.clear();
     carriers.clear();
     return calls;
+  }
+
+  /** The haploid calls of the variant that was just built, if it has any. */
+  @Nullable Haploids takeHaploids(Calls built) {
+    Haploids taken = haploids;
+    haploids = null;
+    if (taken != null) {
+      taken.remove(built.missing());
+    }
+    return taken;
   }
 
   private Listed sortMissing() {

@@ -14,6 +14,7 @@ import roost.api.TaskContext;
 import roost.scan.output.RowOutput;
 import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
+import roost.scan.sums.Calls;
 import roost.scan.table.TableOptions;
 import roost.scan.text.ByteReader;
 import roost.scan.text.RowText;
@@ -103,12 +104,13 @@ public final class RowWriter {
    * @param halved whether g counts half, as on Y and MT
    */
   public void endVariant(Bytes site, long end, boolean halved) throws IOException {
-    hold(new Variant(site(site, end), halved, false, calls.build()));
+    Calls built = calls.build();
+    hold(new Variant(site(site, end), halved, false, built, calls.takeHaploids(built)));
   }
 
   /** Adds a variant that a file repeats, and so has no pieces. */
   public void repeatedVariant(Bytes site, long end) throws IOException {
-    hold(new Variant(site(site, end), false, true, calls.build()));
+    hold(new Variant(site(site, end), false, true, calls.build(), null));
   }
 
   private static Site site(Bytes cells, long end) {
@@ -118,7 +120,7 @@ public final class RowWriter {
 
   private void hold(Variant variant) throws IOException {
     block.add(variant);
-    blockBytes += variant.site().cells().length() + variant.calls().bytes();
+    blockBytes += variant.bytes();
     if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants) {
       testBlock();
     }

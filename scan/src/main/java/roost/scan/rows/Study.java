@@ -2,8 +2,11 @@ package roost.scan.rows;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import roost.api.TaskContext;
@@ -33,6 +36,9 @@ public final class Study {
   private final List<TraitGroup> groups = new ArrayList<>();
   private final PanelStore store;
   private final AtomicLong listSumsRoom;
+  private final List<Phenotype> phenotypes;
+  private final int[] rowOfSlot;
+  private final Map<Integer, long[]> usableSlots = new ConcurrentHashMap<>();
 
   /**
    * Fits the null models.
@@ -53,7 +59,8 @@ public final class Study {
     listSumsRoom = new AtomicLong(spare / 2);
     design = slots.design(context::progress);
     covariates = new RawCovariates(design, lists, slots.columns(), budget.design(), budget.ranks());
-    List<Phenotype> phenotypes = table.phenotypes();
+    rowOfSlot = slots.rows();
+    phenotypes = table.phenotypes();
     boolean onHeap =
         (long) Double.BYTES * lists.slots() * (phenotypes.size() + Panel.MAX_WIDTH) < spare / 2;
     int width = width(onHeap ? spare : budget.panel());
@@ -113,6 +120,20 @@ public final class Study {
             design,
             store.add(residuals),
             new ListSums(lists, design.layout(), width, listSumsRoom)));
+  }
+
+  /** As bits. They are made on first use, since only haploid calls need them. */
+  long[] usableSlots(Trait trait) {
+    return usableSlots.computeIfAbsent(
+        trait.index(),
+        index -> {
+          BitSet rows = phenotypes.get(index).usable();
+          long[] slots = new long[Haploids.wordsFor(rowOfSlot.length)];
+          for (int slot = 0; slot < rowOfSlot.length; slot++) {
+            slots[slot >>> 6] |= rows.get(rowOfSlot[slot]) ? 1L << slot : 0;
+          }
+          return slots;
+        });
   }
 
   Budget budget() {

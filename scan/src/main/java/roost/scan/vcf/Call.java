@@ -83,6 +83,7 @@ final class Call {
     if (as != HalfCall.MISSING) {
       first = Math.max(first, second);
       second = as == HalfCall.HAPLOID ? first : 0;
+      ploidy = as == HalfCall.HAPLOID ? 1 : 2;
       dots = 0;
     }
   }

@@ -123,6 +123,9 @@ final class CallParser {
       firstAlt.setMissing(column);
       return;
     }
+    if (call.isHaploid()) {
+      firstAlt.setHaploid(column);
+    }
     firstAlt.setCopies(column, copies(1, call.first(), call.second()));
     if (call.first() > 1 || call.second() > 1) {
       keepForLaterAlts(column);
@@ -147,8 +150,7 @@ final class CallParser {
     if (alt == 1) {
       return firstAlt;
     }
-    laterAlt.reset(header.samples());
-    System.arraycopy(firstAlt.missing(), 0, laterAlt.missing(), 0, laterAlt.words());
+    laterAlt.resetLike(firstAlt);
     for (int i = 0; i < laterCallsEnd; i += 3) {
       laterAlt.setCopies(laterCalls[i], copies(alt, laterCalls[i + 1], laterCalls[i + 2]));
     }

@@ -101,7 +101,11 @@ final class Dosages {
       values[column] = hard.copies(column);
       if (hard.isMissing(column)) {
         result.setMissing(column);
+      } else if (hard.isHaploid(column)) {
+        result.setHaploid(column);
       }
+    } else if (general.wasHaploid()) {
+      result.setHaploid(column);
     }
   }
 

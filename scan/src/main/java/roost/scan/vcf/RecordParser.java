@@ -130,7 +130,7 @@ final class RecordParser {
 
   private Genotypes sumOfAllAlts() throws MalformedLine {
     Genotypes all = new Genotypes();
-    all.reset(header.samples());
+    all.resetLike(unfiltered(1));
     double[] sums = new double[header.samples()];
     all.setDosages(sums);
     for (int alt = 1; alt <= site.alts(); alt++) {

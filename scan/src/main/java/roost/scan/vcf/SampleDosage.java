@@ -21,6 +21,7 @@ final class SampleDosage {
   private final Call call = new Call();
   private byte[] text = {};
   private int column;
+  private boolean haploid;
 
   /** The list of values that was last located. */
   private int from;
@@ -46,6 +47,7 @@ final class SampleDosage {
     }
     int stated = ploidy(alts);
     int ploidy = stated == UNKNOWN_PLOIDY ? 2 : stated;
+    haploid = ploidy == 1;
     double copies = locate(keys.ds) == alts ? fromDs(alt, ploidy) : NONE;
     if (!Double.isNaN(copies) && stated == UNKNOWN_PLOIDY && mayBeHaploid) {
       throw new MalformedLine(
@@ -58,6 +60,11 @@ final class SampleDosage {
       copies = fromGp(alt, alts, ploidy);
     }
     return copies * 2 / ploidy;
+  }
+
+  /** Whether the last dosage that was parsed was doubled. */
+  boolean wasHaploid() {
+    return haploid;
   }
 
   /** Where nothing else tells, a lone dot is haploid, as PLINK 2 writes and reads it. */
