@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.TaskContext;
+import roost.scan.join.Batches;
 import roost.scan.table.Table;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
@@ -19,7 +20,7 @@ import roost.scan.text.Names;
 import roost.scan.vcf.VcfHeader;
 
 /** The distinct headers of a job's files, numbered, and matched with the table. Immutable. */
-final class SampleLists {
+final class SampleLists implements Batches {
   /** A header, and one file that has it. */
   record Listed(VcfHeader header, String path) {}
 
@@ -162,7 +163,8 @@ final class SampleLists {
     return slot;
   }
 
-  int numberOf(long digest) {
+  @Override
+  public int numberOf(long digest) {
     int list = slots[slotOf(digest)] - 1;
     if (list < 0) {
       throw new IllegalStateException("a record refers to a header that no map posted");
@@ -175,12 +177,13 @@ final class SampleLists {
     return matched.stream().map(list -> list.rows).toList();
   }
 
-  int samples(int list) {
+  @Override
+  public int samples(int list) {
     return matched.get(list).rows.length;
   }
 
-  /** The same for lists that have the same samples, in any order. */
-  long batch(int list) {
+  @Override
+  public long batch(int list) {
     return matched.get(list).batch;
   }
 

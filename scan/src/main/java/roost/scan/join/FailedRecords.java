@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.join;
 
 import java.util.HashMap;
 import java.util.HashSet;

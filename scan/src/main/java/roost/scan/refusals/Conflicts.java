@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.refusals;
 
 import java.io.IOException;
 import java.util.StringJoiner;
@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import roost.api.BadInputException;
 import roost.api.FileId;
 import roost.api.TaskContext;
+import roost.scan.join.Strands;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
 
@@ -14,43 +15,43 @@ import roost.scan.text.ByteWriter;
  * The faults that show only when files are joined. Reducers find them and the finisher names them,
  * so that one run names them all.
  */
-final class Conflicts {
+public final class Conflicts {
   private final FileFindings countedTwice = new FileFindings();
   private final FileFindings gvcfs = new FileFindings();
   private final Strands strands = new Strands();
 
-  Strands strands() {
+  public Strands strands() {
     return strands;
   }
 
   /** Two files hold one usable sample and variant. */
-  void addCountedTwice(FileId one, FileId other, Supplier<String> example) {
+  public void addCountedTwice(FileId one, FileId other, Supplier<String> example) {
     countedTwice.add(Stream.of(one, other), example);
   }
 
   /** A file has only a gVCF's reference calls where another batch has a variant. */
-  void addGvcf(FileId file, Supplier<String> example) {
+  public void addGvcf(FileId file, Supplier<String> example) {
     gvcfs.add(Stream.of(file), example);
   }
 
   /** Whether no fault is certain yet. The strands are judged only at the end. */
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return countedTwice.isEmpty() && gvcfs.isEmpty();
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     countedTwice.write(out);
     gvcfs.write(out);
     strands.write(out);
   }
 
-  void addWritten(ByteReader in) {
+  public void addWritten(ByteReader in) {
     countedTwice.addWritten(in);
     gvcfs.addWritten(in);
     strands.addWritten(in);
   }
 
-  void refuseAny(TaskContext context) throws IOException {
+  public void refuseAny(TaskContext context) throws IOException {
     StringJoiner faults = new StringJoiner("\n");
     if (!gvcfs.isEmpty()) {
       faults.add(
@@ -62,7 +63,8 @@ final class Conflicts {
           "Samples would be counted twice, in %s of files. Remove the sample or the variant from one file of each, or use --exclude, then scan again.%s"
               .formatted(countedTwice.count("pair"), countedTwice.lines(context)));
     }
-    FileFindings otherStrand = strands.verdict();
+    FileFindings otherStrand = new FileFindings();
+    strands.judge((file, evidence) -> otherStrand.add(Stream.of(file), () -> evidence));
     if (!otherStrand.isEmpty()) {
       faults.add(
           "A batch with provisional REF alleles (PR) seems to be on the other strand, or on another genome build. Its A/T and C/G SNPs would be joined the wrong way round. Put it on the reference's forward strand, or use --exclude, then scan again."

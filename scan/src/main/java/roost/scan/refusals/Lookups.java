@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.refusals;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -11,18 +11,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs reads of files on other machines side by side, since each mostly waits. */
-final class Lookups {
+public final class Lookups {
   private static final int THREADS = 32;
 
   /** Reads something about an item. */
-  interface Lookup<T, R> {
+  public interface Lookup<T, R> {
     R apply(T item) throws IOException;
   }
 
   private Lookups() {}
 
   /** The results, in the order of the items. */
-  static <T, R> List<R> each(List<T> items, Lookup<T, R> lookup) throws IOException {
+  public static <T, R> List<R> each(List<T> items, Lookup<T, R> lookup) throws IOException {
     List<Callable<R>> calls = new ArrayList<>();
     items.forEach(item -> calls.add(() -> lookup.apply(item)));
     try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {

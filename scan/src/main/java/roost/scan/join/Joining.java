@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.join;
 
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import roost.scan.Locus.Listing;
+import roost.scan.join.Locus.Listing;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.Origin;
 import roost.scan.text.Names;

@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.refusals;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,8 +14,8 @@ import roost.scan.shuffle.Notice;
 import roost.scan.vcf.BadFile;
 
 /** Turns the notices of bad files into one error, with the first problem of each file. */
-final class BadFiles {
-  static final int MOST_NAMED = 100;
+public final class BadFiles {
+  public static final int MOST_NAMED = 100;
 
   /** To number a line, all before its split is read again. See journal/scan-records.md. */
   private static final long MOST_BYTES_REREAD = 2L << 30;
@@ -25,7 +25,7 @@ final class BadFiles {
   private @Nullable FileId last;
   private long count;
 
-  void add(Notice.Bad notice) {
+  public void add(Notice.Bad notice) {
     if (!notice.file().equals(last) && ++count <= MOST_NAMED) {
       damaged.add(notice);
     }
@@ -33,7 +33,7 @@ final class BadFiles {
   }
 
   /** Relies on the order of a file's notices: if it lacks calls throughout, that comes first. */
-  void add(Notice.Calls notice) {
+  public void add(Notice.Calls notice) {
     if (notice.found()) {
       last = notice.file();
     } else {
@@ -43,13 +43,13 @@ final class BadFiles {
     }
   }
 
-  void add(Notice.Unread notice) {
+  public void add(Notice.Unread notice) {
     if (++count <= MOST_NAMED) {
       unread.add(notice.relativePath() + ": " + notice.problem());
     }
   }
 
-  void refuseAny(TaskContext context) throws IOException {
+  public void refuseAny(TaskContext context) throws IOException {
     if (count == 0) {
       return;
     }

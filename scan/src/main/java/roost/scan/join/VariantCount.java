@@ -1,7 +1,7 @@
-package roost.scan;
+package roost.scan.join;
 
 /** What reducers count as they join records, each under the name of a counter of the job. */
-enum VariantCount {
+public enum VariantCount {
   VARIANTS("variants"),
   OUTSIDE_REGIONS("variants left out by --region"),
   ABSENT_FROM_A_BATCH("variants absent from some batch"),
@@ -16,7 +16,7 @@ enum VariantCount {
     this.counter = counter;
   }
 
-  String counter() {
+  public String counter() {
     return counter;
   }
 }

@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.refusals;
 
 import static java.util.stream.Collectors.joining;
 

@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.join;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -17,7 +17,7 @@ import roost.scan.shuffle.RecordValue;
  * The records at a contig's POS 0, by their ID. An array may have thousands there, so their
  * genotypes wait in a file.
  */
-final class UnplacedProbes implements AutoCloseable {
+public final class UnplacedProbes implements AutoCloseable {
   private record Stored(FileId file, long headerDigest, long start, int length) {}
 
   private final Path path;
@@ -25,13 +25,13 @@ final class UnplacedProbes implements AutoCloseable {
   private final Map<String, List<Stored>> byId = new TreeMap<>();
   private long end;
 
-  UnplacedProbes(Path workFolder) throws IOException {
+  public UnplacedProbes(Path workFolder) throws IOException {
     path = workFolder.resolve("unplaced-probes");
     values = new RandomAccessFile(path.toFile(), "rw");
   }
 
   /** All are added before any is loaded. */
-  void add(Bytes value, FileId file, long headerDigest) throws IOException {
+  public void add(Bytes value, FileId file, long headerDigest) throws IOException {
     byId.computeIfAbsent(RecordValue.idOf(value), _ -> new ArrayList<>())
         .add(new Stored(file, headerDigest, end, value.length()));
     values.write(value.array(), value.offset(), value.length());
@@ -39,12 +39,12 @@ final class UnplacedProbes implements AutoCloseable {
   }
 
   /** In bytewise order. */
-  Set<String> ids() {
+  public Set<String> ids() {
     return byId.keySet();
   }
 
   /** Makes one probe's records all that a locus holds. */
-  void load(String id, Locus into) throws IOException {
+  public void load(String id, Locus into) throws IOException {
     into.clear();
     for (Stored record : byId.getOrDefault(id, List.of())) {
       byte[] value = new byte[record.length()];

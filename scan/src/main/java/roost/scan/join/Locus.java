@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.join;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,14 +26,14 @@ import roost.scan.text.ByteWriter;
 import roost.scan.text.Counts;
 
 /** Puts the records at one position together into variants. It is reused for the next position. */
-final class Locus {
+public final class Locus {
   /**
    * One file's share of a variant.
    *
    * @param start where its value is stored
    * @param flipped whether its REF is the variant's ALT
    */
-  record Listing(
+  public record Listing(
       FileId file, int list, long batch, int start, RecordValue.Layout layout, boolean flipped) {
     Listing turnedRound() {
       return new Listing(file, list, batch, start, layout, !flipped);
@@ -56,9 +56,9 @@ final class Locus {
   }
 
   /** A file's record of a gVCF's "any other allele". */
-  record AnyOther(FileId file, int list, Alleles alleles) {}
+  public record AnyOther(FileId file, int list, Alleles alleles) {}
 
-  private final SampleLists lists;
+  private final Batches lists;
   private final NavigableMap<Alleles, List<Listing>> variants = new TreeMap<>();
 
   /** Records without ALT that start before this position and cover it, by their origin. */
@@ -81,11 +81,11 @@ final class Locus {
   private boolean hasProvisional;
   private Joining.Outcome joined = Joining.Outcome.NONE;
 
-  Locus(SampleLists lists) {
+  public Locus(Batches lists) {
     this.lists = lists;
   }
 
-  void clear() {
+  public void clear() {
     variants.clear();
     stored.clear();
     latest = List.of();
@@ -97,7 +97,7 @@ final class Locus {
     hasProvisional = false;
   }
 
-  void add(Bytes value, FileId file, long headerDigest) {
+  public void add(Bytes value, FileId file, long headerDigest) {
     long trace = RecordValue.decodeTrace(value, in);
     if (trace != Origin.NONE) {
       traces.add(trace);
@@ -152,14 +152,14 @@ final class Locus {
   }
 
   /** Call it before {@link #join}. */
-  void compareStrands(Strands strands, Function<Alleles, String> shown) {
+  public void compareStrands(Strands strands, Function<Alleles, String> shown) {
     if (hasProvisional) {
       strands.compare(variants, shown);
     }
   }
 
   /** The variants in output order, each with the records that count for it. Call it once. */
-  NavigableMap<Alleles, List<Listing>> join() {
+  public NavigableMap<Alleles, List<Listing>> join() {
     joined = Joining.Outcome.NONE;
     if (variants.size() > 1
         || !echoes.isEmpty()
@@ -212,7 +212,7 @@ final class Locus {
    * The records, failed or not, whose batch has only a gVCF's "any other allele" here. They say
    * that their samples have REF, and count for no variant. Call it after {@link #join}.
    */
-  List<AnyOther> onlyReference() {
+  public List<AnyOther> onlyReference() {
     if (failedAnyOthers.isEmpty()
         && (variants.size() < 2 || variants.keySet().stream().noneMatch(Alleles::isAnyOther))) {
       return List.of();
@@ -234,7 +234,7 @@ final class Locus {
   }
 
   /** Counts what {@link #join} did and found. */
-  void count(Counts<VariantCount> counts) {
+  public void count(Counts<VariantCount> counts) {
     counts.add(VariantCount.TURNED_ROUND, joined.turnedRound());
     counts.add(VariantCount.DOUBTFUL_INDELS, joined.doubtful());
     counts.add(VariantCount.REF_DISAGREEMENTS, disagreesOnRef() ? 1 : 0);
@@ -252,14 +252,14 @@ final class Locus {
   }
 
   /** Valid until the next call. */
-  ByteReader genotypes(Listing listing) {
+  public ByteReader genotypes(Listing listing) {
     RecordValue.Layout layout = listing.layout();
     int at = listing.start() + (listing.flipped() ? layout.turnedAt() : layout.genotypesAt());
     return in.open(stored.view().array(), at);
   }
 
   /** The ID that a variant is printed with, as a raw string. */
-  String idOf(List<Listing> listings) {
+  public String idOf(List<Listing> listings) {
     String id = VariantId.NONE;
     RecordValue.Layout last = null;
     for (Listing listing : listings) {

@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.join;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import roost.scan.Locus.Listing;
+import roost.scan.join.Locus.Listing;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.VariantId;
 

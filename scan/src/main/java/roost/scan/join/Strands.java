@@ -1,14 +1,15 @@
-package roost.scan;
+package roost.scan.join;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.FileId;
-import roost.scan.Locus.Listing;
+import roost.scan.join.Locus.Listing;
 import roost.scan.shuffle.Alleles;
 import roost.scan.text.ByteReader;
 import roost.scan.text.ByteWriter;
@@ -18,7 +19,7 @@ import roost.scan.text.ByteWriter;
  * swapped and be turned round, so the other SNPs are the evidence. Reducers count it and the
  * finisher judges the sums, so the verdict doesn't depend on how the keys are shared out.
  */
-final class Strands {
+public final class Strands {
   /** Batches share this many tallies by their hash, which bounds a reducer's note. */
   private static final int BATCH_SLOTS = 512;
 
@@ -95,7 +96,7 @@ final class Strands {
     return tallies.computeIfAbsent(number, _ -> new Tally());
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.putVarint(tallies.size());
     tallies.forEach(
         (number, tally) -> {
@@ -107,7 +108,7 @@ final class Strands {
         });
   }
 
-  void addWritten(ByteReader in) {
+  public void addWritten(ByteReader in) {
     for (int left = in.getCount(); left > 0; left--) {
       Tally tally = tally(in.getCount());
       tally.compared += in.getVarint();
@@ -121,19 +122,16 @@ final class Strands {
     }
   }
 
-  /** A file of each batch that is on the other strand. */
-  FileFindings verdict() {
-    FileFindings findings = new FileFindings();
+  /** Names a file of each batch that is on the other strand, with the evidence. */
+  public void judge(BiConsumer<FileId, String> findings) {
     for (Tally tally : tallies.values()) {
       Example first = tally.first;
       if (first != null && tally.isMany()) {
-        findings.add(
-            Stream.of(first.file()),
-            () ->
-                "%d of %d SNPs are the complements of another batch's, such as %s"
-                    .formatted(tally.complements, tally.compared, first.variant()));
+        findings.accept(
+            first.file(),
+            "%d of %d SNPs are the complements of another batch's, such as %s"
+                .formatted(tally.complements, tally.compared, first.variant()));
       }
     }
-    return findings;
   }
 }

@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.refusals;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,21 +14,21 @@ import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.Sighting;
 
 /** Refuses a cohort for what its files show together, though each is sound by itself. */
-final class CohortSightings {
+public final class CohortSightings {
   /** A counter that leaves the verdict to the finisher, which knows whether a batch has gaps. */
-  static final String ONLY_CARRIERS = "cohorts without any 0/0 call";
+  public static final String ONLY_CARRIERS = "cohorts without any 0/0 call";
 
-  static final String NOT_JOINT_CALLED =
+  public static final String NOT_JOINT_CALLED =
       "The files have carriers and gaps, but no 0/0 call anywhere, as when each lists only one person's variants. Samples without a variant would count as missing. First joint-call the samples, then scan again.";
 
   /** The least file that shows each. */
   private final Map<Sighting, FileId> examples = new EnumMap<>(Sighting.class);
 
-  void add(Set<Sighting> sightings, FileId file) {
+  public void add(Set<Sighting> sightings, FileId file) {
     sightings.forEach(seen -> examples.merge(seen, file, (a, b) -> a.compareTo(b) < 0 ? a : b));
   }
 
-  void refuseAny(TaskContext context, DecodeOptions options) throws IOException {
+  public void refuseAny(TaskContext context, DecodeOptions options) throws IOException {
     List<String> faults = new ArrayList<>();
     List<String> assemblies = assemblies(context);
     if (assemblies.size() > 1) {
