@@ -77,3 +77,6 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 - [The sample weighs output, not input](weighted-sample.md)
 - [Parts that are cut after the maps, and a cheaper way from runs to reducers](parts-after-maps.md)
 - [An S3 endpoint, and exported tables](s3.md)
+- [When the summary calls a phenotype skewed](skewed-phenotypes.md)
+- [Checking a streamed command's pipelines](stream-stages.md)
+- [Refusing cohorts whose files don't fit together](unsound-cohorts.md)

@@ -23,6 +23,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A copy that couldn't be opened was never replaced](bad-inode-never-repaired.md)
 - [A covariate without a name was dropped silently](nameless-covariate-dropped.md)
 - [A deposed leader could make the next one see a loss that never was](deposed-leader-tells-later-index.md)
+- [A disease of one sex was refused or skipped](disease-of-one-sex.md)
 - [A disk that hung under a reference's copy stopped its whole worker](hung-disk-never-lost.md)
 - [A drain let go of a worker that kept a block's second copy](drain-lets-late-worker-go.md)
 - [A drain let the only holders go before the resume, in two more ways](held-drain-ends-early.md)
@@ -32,6 +33,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A failed record without ALT let a PLINK record be turned round](failed-no-alt-turns-indel.md)
 - [A failover just after a lossy recovery left jobs retrying for ever](failover-spares-lost-jobs.md)
 - [A file that vanished before its repair came back in part, and counted as whole](vanished-file-mended-in-part.md)
+- [A filter did nothing or too much, and a `.bed` batch was skipped](filters-and-bed-dropped-silently.md)
 - [A filtered data frame's index was taken for the ids](row-numbers-taken-as-ids.md)
 - [A flipped bit in the leader's plan file failed a running job](plan-file-fails-job.md)
 - [A former holder kept purged bytes for 30 minutes after a resume](former-holder-slept-through-resume.md)
@@ -68,6 +70,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A map that fitted on half of the workers never tried them](job-fails-beside-roomy-workers.md)
 - [A mapper that kept reading was killed for "no progress"](stream-reader-timed-out.md)
 - [A metadata follower that got no entries passed for caught up](starved-follower-counts.md)
+- [A metadata node applied log entries of a newer format](newer-entries-applied.md)
 - [A metadata node with a damaged table stayed ready](damaged-database.md)
 - [A metadata node without room for a snapshot was sent one for ever](snapshot-never-fits.md)
 - [A misspelt `scan --exclude` let a withdrawn batch in](misspelt-exclude.md)
@@ -110,6 +113,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [A stopped attempt made later jobs fail](failed-initialiser-spoils-runner.md)
 - [A stopped worker's sweeper could still write](sweeper-outlives-close.md)
 - [A stray full stop made a level, and full-width digits a contig](near-twin-names.md)
+- [A streamed job succeeded with half of its output, or with other output than bash gives](stream-traps.md)
 - [A streamed job succeeded with lines missing](stream-pipelines.md)
 - [A tab that ends each line hid a lost column](ending-tab-taken-for-call.md)
 - [A table's first sample became its header](table-without-header.md)
@@ -152,14 +156,18 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [An excluded file came in through a second mount of its folder](excluded-file-in-second-mount.md)
 - [An idle metadata node with a hung disk counted as ready](idle-metadata-disk-hung.md)
 - [An import ran for ever on a name that was listed twice](import-never-ends.md)
+- [An indel with `PR` joined the wrong variant](indel-of-unknown-direction.md)
 - [An interrupted call hid that it may have taken effect](interrupt-hides-a-change.md)
 - [An unmounted disk went unnoticed, and blocks landed on its mount point](leftover-identity-hides-unmount.md)
 - [An unrelated job kept purged bytes](purge-held-by-other-job.md)
 - [Another file system's "no space" purged the trash of well-filled disks](other-disk-empties-trash.md)
 - [Any process's file on a hung disk stalled streamed commands](stream-hung-stranger.md)
 - [At a full start, the node with the best log exited and said to empty its folder](full-start-kills-best-log.md)
+- [Batches that cancel each other were scanned with exit 0](unsound-cohorts-scanned.md)
 - [Blocks landed on a bare mount point once their worker was forgotten](bare-mount-point.md)
+- [Case/control BETA and SE gave false hits when pooled](pooled-firth-effects.md)
 - [Case/control rows missed their accuracy](case-control-shortcuts.md)
+- [Codes for missing were fitted as numbers](codes-for-missing.md)
 - [Commands lost their result on a full disk](results-to-full-disk.md)
 - [Compressed bytes, archives and UTF-16 passed for lines of text](packed-bytes-as-text.md)
 - [Copies that nobody could reach counted as healthy](cut-off-copies-counted.md)
@@ -206,6 +214,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [One machine's power loss hung other machines' writes for five minutes](lost-peers-hold-buffers.md)
 - [One missing block kept its group's other files at two copies](missing-block-stops-repair.md)
 - [One slow disk kept five metadata nodes from electing a leader](slow-disk-stops-restart.md)
+- [One variant got two rows of half the samples, or two variants one row](one-variant-two-rows.md)
 - [One worker whose runners didn't start failed a job during a drain](broken-holder-during-a-drain.md)
 - [One worker without runners failed a job that ran on the others](one-bad-worker-fails-job.md)
 - [P depended on where a fit without an end had stopped](certain-samples-in-tails.md)
@@ -260,6 +269,7 @@ Who found each, how it showed, its cause, the fix, its test and its cost. The te
 - [`import` stored a new mount as an empty folder](import-misses-new-mount.md)
 - [`job wait` returned while its job ran](job-wait-gives-up.md)
 - [`meta resume --anyway` freed files that were saved while it ran](resume-drops-new-files.md)
+- [`put --resume` and `import` passed over an older replacement](older-replacement-unseen.md)
 - [`put -` with a closed stdin saved the JDK's modules](closed-stdin.md)
 - [`put` saved a file that was rewritten meanwhile](torn-in-tree.md)
 - [`rm --purge` exited 0, and the file lived on](purge-misses.md)
