@@ -15,4 +15,4 @@ At first a worker that a new leader never heard passed as drained, which an inde
 
 **Tests.** `RelocationTest.aLateWorkerIsNotLetGoUntilThreeOthersServeWhatItKeeps`, `GroupStateTest.aJoinerReportsWhatItWouldKeepOutsideTheGroup`.
 
-**Left.** A worker whose disks take over five seconds to list can pass for drained until they have been.
+**Left.** A worker whose disks took over five seconds to list could pass for drained. [That was fixed later](slow-disks-pass-for-drained.md).

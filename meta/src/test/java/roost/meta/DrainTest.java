@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import roost.meta.blocks.Drains;
 import roost.meta.liveness.Forgetting;
 import roost.meta.stored.GroupRecord;
 import roost.wire.proto.Drain;
@@ -20,7 +19,6 @@ import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.Upkeep;
-import roost.wire.proto.WorkerList;
 import roost.wire.proto.WorkerState;
 
 /** Taking workers out of a cluster, for a moment or for good. */
@@ -59,28 +57,31 @@ class DrainTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void noWorkerIsLetGoBetweenLostChangesAndTheResume(boolean silent) {
-    WorkerList.Builder workers = WorkerList.newBuilder();
-    workers.addWorkersBuilder().getDrainBuilder().setDone(true);
-    workers.getWorkersBuilder(0).getWorkerBuilder().setSilent(silent);
-    workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
+  void noWorkerIsLetGoBetweenLostChangesAndTheResume(boolean silent) throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    cluster.setDraining(true, "r1w1");
+    cluster.workers.get("r1w1").up = !silent;
+    cluster.run(6);
+    assertThat(drain(cluster, "r1w1").getDone()).isTrue();
 
-    Drain drain = Drains.heldUpBy(Long.MAX_VALUE, false, workers.build()).getWorkers(0).getDrain();
+    cluster.log.upkeep(Upkeep.newBuilder().setChangesLost(true));
 
-    assertThat(drain.getDone()).isFalse();
-    assertThat(drain.getBlocker()).contains("meta resume");
+    assertThat(drain(cluster, "r1w1").getDone()).isFalse();
+    assertThat(drain(cluster, "r1w1").getBlocker()).contains("meta resume");
   }
 
   @Test
-  void theResumeIsNamedBeforeAnyOtherWaitOfAnEmptyWorker() {
-    WorkerList.Builder workers = WorkerList.newBuilder();
-    workers.addWorkersBuilder().getDrainBuilder().setBlocker("too few other copies");
-    workers.addWorkersBuilder();
+  void theResumeIsNamedBeforeAnyOtherWaitOfAnEmptyWorker() throws IOException {
+    TestCluster cluster = new TestCluster(2, 3, 1);
+    cluster.workers.get("r1w1").hasListed = false;
+    cluster.start("r1w1");
+    cluster.setDraining(true, "r1w1");
+    assertThat(drain(cluster, "r1w1").getBlocker()).contains("list its disks");
 
-    WorkerList held = Drains.heldUpBy(Long.MAX_VALUE, true, workers.build());
+    cluster.log.upkeep(Upkeep.newBuilder().setChangesLost(true));
 
-    assertThat(held.getWorkers(0).getDrain().getBlocker()).contains("meta resume");
-    assertThat(held.getWorkers(1).hasDrain()).isFalse();
+    assertThat(drain(cluster, "r1w1").getBlocker()).contains("meta resume");
+    assertThat(cluster.status().getWorkers(1).hasDrain()).isFalse();
   }
 
   @Test
@@ -99,7 +100,7 @@ class DrainTest {
     cluster.copying = false;
     cluster.setDraining(true, "r1w1");
     cluster.run(2);
-    assertThat(cluster.leader.workers().getDraining()).isPositive();
+    assertThat(cluster.status().getDraining()).isPositive();
 
     cluster.setDraining(false, "r1w1");
     cluster.run(2);
@@ -248,13 +249,13 @@ class DrainTest {
   }
 
   private static List<String> names(TestCluster cluster) {
-    return cluster.leader.workers().getWorkersList().stream()
+    return cluster.status().getWorkersList().stream()
         .map(state -> state.getWorker().getName())
         .toList();
   }
 
   private static Drain drain(TestCluster cluster, String name) {
-    return cluster.leader.workers().getWorkersList().stream()
+    return cluster.status().getWorkersList().stream()
         .filter(state -> state.getWorker().getName().equals(name))
         .map(WorkerState::getDrain)
         .findAny()

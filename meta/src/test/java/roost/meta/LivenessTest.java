@@ -47,7 +47,7 @@ class LivenessTest {
     cluster.workers.get("r1w2").copies.clear();
     cluster.start("r1w2");
     assertThat(cluster.health()).isEqualTo(health(1, 1, 0));
-    assertThat(cluster.leader.workers().getWorkersList())
+    assertThat(cluster.status().getWorkersList())
         .extracting(WorkerState::getCaughtUp)
         .containsExactly(true, false, true);
 
@@ -59,12 +59,12 @@ class LivenessTest {
 
   @Test
   void watchersHearOfAFullClusterWhenWritersDo() throws IOException {
-    assertThat(cluster.leader.workers().getWriteObstacle()).isEmpty();
+    assertThat(cluster.status().getWriteObstacle()).isEmpty();
     cluster.workers.get("r1w3").freeBytes = TestCluster.BLOCK_BYTES * 3 / 2;
     cluster.run(1);
     assertThatThrownBy(() -> cluster.write("r1w1"))
         .hasMessageContaining("it needs 3 machines")
-        .hasMessage(cluster.leader.workers().getWriteObstacle());
+        .hasMessage(cluster.status().getWriteObstacle());
     assertThat(cluster.leader.peers().getWorkersList())
         .extracting(WorkerState::getFull)
         .containsExactly(false, false, true);
@@ -77,7 +77,7 @@ class LivenessTest {
     cluster.run(1);
     assertThatThrownBy(() -> cluster.write("r1w1"))
         .hasMessageContaining("a second rack")
-        .hasMessage(cluster.leader.workers().getWriteObstacle());
+        .hasMessage(cluster.status().getWriteObstacle());
   }
 
   @Test

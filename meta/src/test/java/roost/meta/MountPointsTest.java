@@ -25,18 +25,18 @@ class MountPointsTest {
     assertRefused(ErrorCode.INVALID, "Nothing is mounted", () -> register("/data/roost", "/"));
 
     cluster.failOver();
-    assertThat(cluster.leader.workers().getWorkersList()).hasSize(3);
+    assertThat(cluster.status().getWorkersList()).hasSize(3);
     assertRefused(ErrorCode.INVALID, "Nothing is mounted", () -> register("/data/roost", "/"));
 
     register("/data/roost", "/data");
-    assertThat(cluster.leader.workers().getWorkersList()).hasSize(4);
+    assertThat(cluster.status().getWorkersList()).hasSize(4);
   }
 
   @Test
   void anEntryOfAnEarlierReleaseKeepsNothing() throws IOException {
     cluster.log.upkeep(Upkeep.newBuilder().putForgetWorkers("w", cluster.log.incarnation("w")));
     register("/data/roost", "/");
-    assertThat(cluster.leader.workers().getWorkersList()).hasSize(4);
+    assertThat(cluster.status().getWorkersList()).hasSize(4);
   }
 
   @Test

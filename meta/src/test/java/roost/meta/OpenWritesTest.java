@@ -214,7 +214,7 @@ class OpenWritesTest {
   }
 
   private List<Drain> drains() {
-    return cluster.leader.workers().getWorkersList().stream()
+    return cluster.status().getWorkersList().stream()
         .filter(WorkerState::hasDrain)
         .map(WorkerState::getDrain)
         .toList();

@@ -70,7 +70,7 @@ class RebalancingTest {
     List<String> added = add(cluster, newRack, first, count);
     cluster.run(REPAIR_SECONDS - 2);
     assertThat(cluster.steps).isEmpty();
-    assertThat(cluster.leader.workers().getUnevenBytes()).isPositive();
+    assertThat(cluster.status().getUnevenBytes()).isPositive();
 
     long overfull =
         cluster.workers.keySet().stream().filter(name -> cluster.blocksOn(name) > 3 * 16).count();
@@ -87,7 +87,7 @@ class RebalancingTest {
         .allMatch(name -> cluster.partnersOf(name) >= leastPartners);
     long needed = added.stream().mapToLong(name -> cluster.groupsOf(name).size()).sum();
     assertThat(swaps(cluster)).hasSizeLessThanOrEqualTo((int) (needed + Math.max(2, overfull)));
-    assertThat(cluster.leader.workers().getUnevenBytes()).isZero();
+    assertThat(cluster.status().getUnevenBytes()).isZero();
     cluster.steps.clear();
     cluster.failOver();
     cluster.run(3 * REPAIR_SECONDS);
@@ -135,7 +135,7 @@ class RebalancingTest {
     cluster.run(3 * REPAIR_SECONDS);
 
     assertThat(cluster.steps).isEmpty();
-    assertThat(cluster.leader.workers().getUnevenBytes()).isZero();
+    assertThat(cluster.status().getUnevenBytes()).isZero();
   }
 
   @Test
@@ -200,7 +200,7 @@ class RebalancingTest {
     cluster.runWhole(3 * REPAIR_SECONDS + 5);
 
     assertThat(cluster.steps).isEmpty();
-    assertThat(cluster.leader.workers().getUnevenBytes()).isZero();
+    assertThat(cluster.status().getUnevenBytes()).isZero();
   }
 
   @Test
@@ -209,11 +209,11 @@ class RebalancingTest {
     add(cluster, 5, 1, 3);
     cluster.copying = false;
     cluster.run(REPAIR_SECONDS + 2);
-    assertThat(cluster.leader.workers().getRebalancing()).isEqualTo(12);
+    assertThat(cluster.status().getRebalancing()).isEqualTo(12);
 
     cluster.stop("r1w1");
     cluster.run(REPAIR_SECONDS + 2);
-    assertThat(cluster.leader.workers().getRebalancing()).isZero();
+    assertThat(cluster.status().getRebalancing()).isZero();
     assertThat(cluster.groupsOf("r1w1")).allMatch(group -> !group.getJoining().isEmpty());
 
     cluster.copying = true;

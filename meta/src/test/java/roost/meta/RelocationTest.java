@@ -224,8 +224,10 @@ class RelocationTest {
         Relocate.newBuilder().setResume(true).addInventories(hasBlock("r1w1", group, 1, 10)));
     assertThat(isDrained(cluster, "r1w4")).as("it keeps nothing").isTrue();
 
+    cluster.workers.get("r1w4").hasListed = false;
     cluster.start("r1w4");
     assertThat(isDrained(cluster, "r1w4")).as("it has yet to look at its disks").isFalse();
+    cluster.workers.get("r1w4").hasListed = true;
     cluster.workers.get("r1w4").strays.add(Frames.blockId(group.getId(), 1));
     cluster.run(6);
     assertThat(isDrained(cluster, "r1w4")).as("it has the second copy").isFalse();
@@ -243,6 +245,36 @@ class RelocationTest {
     assertThat(cluster.log.state.topology().findWorker("r1w4")).as("nor forgotten").isNotNull();
 
     cluster.start("r1w3");
+    assertThat(isDrained(cluster, "r1w4")).isTrue();
+  }
+
+  @Test
+  void onlyAListingOfAllItsDisksEndsTheDrainOfALateWorker() throws RoostException {
+    TestCluster cluster = new TestCluster(1, 3, 1);
+    GroupRecord group = cluster.write("r1w1");
+    cluster.stop("r1w2", "r1w3");
+    resumeAfterLostChanges(
+        cluster,
+        Relocate.newBuilder().setResume(true).addInventories(hasBlock("r1w1", group, 1, 10)));
+    TestCluster.Worker late = cluster.workers.computeIfAbsent("r1w4", TestCluster.Worker::new);
+    late.hasListed = false;
+    cluster.start("r1w4");
+    cluster.setDraining(true, "r1w4");
+
+    cluster.run(TestCluster.REPAIR_SECONDS);
+    assertThat(isDrained(cluster, "r1w4")).as("its disks are slow").isFalse();
+    late.up = false;
+    cluster.run(2 * TestCluster.REPAIR_SECONDS);
+    assertThat(isDrained(cluster, "r1w4")).as("it is paused after its first reports").isFalse();
+    assertThat(cluster.log.state.topology().findWorker("r1w4")).as("nor forgotten").isNotNull();
+    late.up = true;
+    late.hasListed = true;
+    late.lostDisks.add("/disk2: not mounted");
+    cluster.run(TestCluster.REPAIR_SECONDS);
+    assertThat(isDrained(cluster, "r1w4")).as("one disk is not in its listing").isFalse();
+
+    late.lostDisks.clear();
+    cluster.start("r1w4");
     assertThat(isDrained(cluster, "r1w4")).isTrue();
   }
 
@@ -270,14 +302,13 @@ class RelocationTest {
   }
 
   private static boolean isDrained(TestCluster cluster, String name) {
-    long resumedIndex = Restoration.resumedIndex(cluster.log.store);
-    return cluster.leader.workers(resumedIndex).getWorkersList().stream()
+    return cluster.status().getWorkersList().stream()
         .anyMatch(state -> state.getWorker().getName().equals(name) && state.getDrain().getDone());
   }
 
   private static boolean isScarce(TestCluster cluster, long block) {
     long resumedIndex = Restoration.resumedIndex(cluster.log.store);
-    return cluster.leader.scarce(Frames.group(block), resumedIndex).test(block);
+    return cluster.leader.copiesOf(Frames.group(block)).isScarce(block, resumedIndex);
   }
 
   private static void resumeAfterLostChanges(TestCluster cluster, Relocate.Builder relocate)

@@ -224,8 +224,7 @@ class RepairTest {
   void aSlowStartOrTheLeadersOwnPauseMovesNothing() throws IOException {
     TestCluster cluster = loaded(4, 3, 8);
     cluster.nowMillis += 600_000;
-    assertThat(cluster.leader.workers().getWorkersList())
-        .noneMatch(state -> state.getWorker().getSilent());
+    assertThat(cluster.status().getWorkersList()).noneMatch(state -> state.getWorker().getSilent());
     cluster.stop(cluster.workers.keySet().toArray(String[]::new));
     cluster.failOver();
     for (String worker : cluster.workers.keySet()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,10 +16,13 @@ import java.util.function.BiPredicate;
 import roost.meta.blocks.Catalog;
 import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
+import roost.meta.liveness.CopyCounts;
+import roost.meta.liveness.LogFacts;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
+import roost.wire.proto.BlockState;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupCopy;
 import roost.wire.proto.GroupStep;
@@ -27,6 +31,7 @@ import roost.wire.proto.Heartbeat;
 import roost.wire.proto.HeartbeatReply;
 import roost.wire.proto.OpenBlock;
 import roost.wire.proto.SetDraining;
+import roost.wire.proto.WorkerList;
 
 /** A leader's controller on a hand-driven clock, with workers that only report and copy. */
 final class TestCluster {
@@ -44,7 +49,13 @@ final class TestCluster {
     final Set<Long> strays = new TreeSet<>();
     final Set<Long> open = new TreeSet<>();
     final Set<String> lost = new TreeSet<>();
+    final List<String> lostDisks = new ArrayList<>();
     boolean up = true;
+    boolean hasListed = true;
+
+    /** Each block that it copies takes from {@link #freeBytes}, and it stops where they end. */
+    boolean fillsUp;
+
     boolean hung;
 
     /** Each try to fetch what it lacks fails. */
@@ -53,6 +64,7 @@ final class TestCluster {
     long failures;
     long gainedBytes;
     long keptInUseBytes;
+    long garbageBytes;
     long freeBytes = 1L << 40;
     long freeAgeMillis;
 
@@ -160,7 +172,7 @@ final class TestCluster {
       for (long left = 1000; left > 0; left -= Controller.TICK.toMillis()) {
         nowMillis += Controller.TICK.toMillis();
         leader
-            .upkeep(Restoration.awaitsResume(log.store, 0))
+            .upkeep(logFacts())
             .ifPresent(
                 upkeep -> {
                   steps.addAll(upkeep.getStepsList());
@@ -184,7 +196,15 @@ final class TestCluster {
             .addAllOpenBlocks(worker.open)
             .addAllOutOfReach(worker.lost)
             .addAllStrayBlocks(worker.strays)
+            .addAllLostDisks(worker.lostDisks)
             .addAllDamagedBlocks(worker.damaged);
+    worker.damaged.forEach(block -> beat.putDamagedBytes(block, BLOCK_BYTES));
+    if (worker.hasListed) {
+      beat.setGarbageBytes(worker.garbageBytes)
+          .getListingBuilder()
+          .addAllGroups(worker.copies.keySet())
+          .addAllGroups(worker.strays.stream().map(Frames::group).toList());
+    }
     worker.copies.forEach(
         (id, epoch) ->
             beat.addComplete(
@@ -205,12 +225,46 @@ final class TestCluster {
     worker.copies.keySet().retainAll(assignments.stream().map(Assignment::getGroup).toList());
     for (Assignment assignment : assignments) {
       int id = assignment.getGroup();
-      if (worker.copies.containsKey(id)
+      if (worker.fillsUp) {
+        copyWhatFits(worker, id);
+      }
+      if (worker.fillsUp
+          || worker.copies.containsKey(id)
           || (copying && !worker.failing && worker.freeBytes > 0 && hasSource(id))) {
         worker.copies.put(id, assignment.getEpoch());
       }
     }
     return assignments;
+  }
+
+  private void copyWhatFits(Worker worker, int id) throws RoostException {
+    CopyCounts counts = leader.copiesOf(id);
+    List<Long> lacking =
+        log.manifest(id).getBlocksList().stream()
+            .filter(state -> state.getLiveCount() > 0)
+            .map(BlockState::getBlock)
+            .filter(block -> !worker.copies.containsKey(id) || worker.damaged.contains(block))
+            .sorted(Comparator.comparingInt(counts::of))
+            .toList();
+    boolean allFit = worker.freeBytes >= (lacking.size() + 1L) * BLOCK_BYTES;
+    worker.damaged.removeIf(block -> Frames.group(block) == id);
+    for (long block : lacking) {
+      long reserve = counts.of(block) > 1 ? BLOCK_BYTES : 0;
+      if (worker.freeBytes - BLOCK_BYTES >= reserve && (allFit || counts.of(block) < 3)) {
+        worker.freeBytes -= BLOCK_BYTES;
+      } else {
+        worker.damaged.add(block);
+        worker.failures++;
+      }
+    }
+  }
+
+  LogFacts logFacts() {
+    return LogFacts.of(log.store, 0, false);
+  }
+
+  WorkerList status() {
+    return leader.workers(logFacts());
   }
 
   private static long bytes(GroupRecord group) {

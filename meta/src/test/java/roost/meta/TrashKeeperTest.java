@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
 import roost.scheduler.core.Room;
-import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -134,21 +133,6 @@ class TrashKeeperTest {
     assertThat(lackingWithFull(false, "r1w1", "r1w2", "r2w1", "r2w2")).isPositive();
     assertThat(lackingWithFull(false, "r2w1", "r2w2", "r2w3")).isPositive();
     assertThat(lackingWithFull(true, "r1w1", "r1w2", "r2w1", "r2w2")).isZero();
-  }
-
-  @Test
-  @KnownBug("A repair needs room for a whole group, which can be more than a low worker has")
-  void orIfARepairFitsNowhere() throws IOException {
-    TestCluster cluster = new TestCluster(2, 2, 1);
-    cluster.run(2);
-    for (int i = 0; i < 100; i++) {
-      cluster.write("r1w1");
-    }
-    cluster.workers.values().forEach(worker -> worker.freeBytes = 10 * TestCluster.BLOCK_BYTES);
-    cluster.stop("r1w1");
-    cluster.run(3 * TestCluster.REPAIR_SECONDS);
-
-    assertThat(cluster.isHealthy() || cluster.leader.shortage().bytes() > 0).isTrue();
   }
 
   @ParameterizedTest

@@ -106,7 +106,7 @@ class UnreadableCopiesTest {
     long asked = cluster.leader.nowMillis();
     cluster.log.register("r1w1", "r1", "r1w1");
 
-    assertThat(cluster.leader.workers().getWriteObstacle()).isNotEmpty();
+    assertThat(cluster.status().getWriteObstacle()).isNotEmpty();
     assertThat(cluster.leader.hasHeardSince(asked)).isTrue();
   }
 
@@ -155,7 +155,7 @@ class UnreadableCopiesTest {
   }
 
   private WorkerState state() {
-    return cluster.leader.workers().getWorkers(0);
+    return cluster.status().getWorkers(0);
   }
 
   private void assertReplaced() {

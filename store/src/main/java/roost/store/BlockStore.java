@@ -3,6 +3,7 @@ package roost.store;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -68,8 +69,12 @@ public final class BlockStore implements AutoCloseable {
 
   private volatile LongSupplier evictableBytes = () -> 0;
   private volatile LongSupplier keptInUse = () -> 0;
+  private volatile LongSupplier otherGarbage = () -> 0;
   private volatile long keptInUseBytes;
   private volatile long freeBytes;
+  private volatile long scatteredBytes;
+  private volatile OptionalLong garbageBytes = OptionalLong.empty();
+  private volatile HeartbeatReply lastReply = HeartbeatReply.getDefaultInstance();
   private volatile long measuredAt;
   private volatile long capacityBytes;
   private final AwakeClock awake =
@@ -89,7 +94,13 @@ public final class BlockStore implements AutoCloseable {
     heartbeats = new Heartbeats(meta, this::report, this::obey);
     reconciler =
         new Reconciler(
-            localWorker, registration.getClusterId(), meta, holders, heartbeats::hurry, loops);
+            localWorker,
+            registration.getClusterId(),
+            meta,
+            holders,
+            () -> freeBytes,
+            heartbeats::hurry,
+            loops);
     writes = new WriteService(localWorker, meta, incarnation, ids, reconciler::written);
     reads = new ReadService(localWorker, reconciler::suspect);
     fetches = new FetchService(localWorker, meta, reads, holders);
@@ -131,6 +142,13 @@ public final class BlockStore implements AutoCloseable {
   /** Reports these bytes of kept output, which running jobs use and which give way afterwards. */
   public void countAsKeptInUse(LongSupplier bytes) {
     keptInUse = bytes;
+  }
+
+  /**
+   * Reports these bytes as about to be freed, so that nothing is purged for the sake of their room.
+   */
+  public void countAsGarbage(LongSupplier bytes) {
+    otherGarbage = bytes;
   }
 
   /**
@@ -199,17 +217,22 @@ public final class BlockStore implements AutoCloseable {
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, this::measureFreeSpace);
     repeat(Duration.ZERO, CHORE_INTERVAL, ids::refresh);
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, () -> writes.endSessionsOfLostMembers(CHORE_INTERVAL));
-    repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::trimCache);
+    repeat(CHORE_INTERVAL, CHORE_INTERVAL, () -> fetches.trimCache(lastReply.getRoomWanted()));
     repeat(CHORE_INTERVAL, CHORE_INTERVAL, fetches::sweepCache);
     repeat(FIRST_SCRUB, BETWEEN_SCRUBS, this::scrub);
   }
 
   private void measureFreeSpace() throws IOException {
     long start = System.nanoTime();
+    // First, so that bytes which are being freed count twice rather than not at all.
+    OptionalLong garbage =
+        reconciler.garbageBytes().stream().map(own -> own + otherGarbage.getAsLong()).findAny();
     Space.Room room = localWorker.disk().call(localWorker.space()::measure);
     capacityBytes = room.totalBytes();
     freeBytes = room.freeBytes() + evictableBytes.getAsLong();
     keptInUseBytes = keptInUse.getAsLong();
+    scatteredBytes = room.scatteredBytes(lastReply.getRepairReserveBytes());
+    garbageBytes = garbage;
     measuredAt = start;
   }
 
@@ -226,9 +249,11 @@ public final class BlockStore implements AutoCloseable {
             .setFreeBytes(hung ? 0 : freeBytes)
             .setHung(hung)
             .setKeptInUseBytes(keptInUseBytes)
+            .setScatteredBytes(scatteredBytes)
             .setCapacityBytes(capacityBytes)
             .addAllLostDisks(disks.lost())
             .addAllOpenBlocks(writes.openBlocks());
+    garbageBytes.ifPresent(heartbeat::setGarbageBytes);
     reconciler.report(heartbeat);
     ids.report(heartbeat);
     return heartbeat.build();
@@ -248,6 +273,7 @@ public final class BlockStore implements AutoCloseable {
       fenced().complete(clash);
       return;
     }
+    lastReply = reply;
     reconciler.assign(reply.getAssignmentsList(), reply.getRepairReserveBytes());
     writes.retireSealed(reply.getSealedBlocksList());
   }

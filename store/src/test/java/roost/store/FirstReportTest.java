@@ -21,4 +21,21 @@ class FirstReportTest {
       assertThat(cluster.meta.lastBeat("b2").getFreeBytes()).isGreaterThan(MORE_THAN_ANY_DISK);
     }
   }
+
+  @Test
+  void theFirstListingHasAGroupThatTheMetadataDoesNotGiveTheWorker(@TempDir Path root)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(root, "a1", "a2", "b1", "b2")) {
+      cluster.write(1000);
+      cluster.stop("b1");
+      cluster.meta.edit(group -> group.setDeletionHeld(true));
+      cluster.meta.place("a1", "a2", "b2");
+
+      cluster.start("b1");
+
+      TestCluster.await("it has listed", () -> cluster.meta.lastBeat("b1").hasListing());
+      assertThat(cluster.meta.lastBeat("b1").getListing().getGroupsList())
+          .containsExactly(FakeMeta.GROUP);
+    }
+  }
 }

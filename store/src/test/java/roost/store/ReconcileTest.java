@@ -234,6 +234,32 @@ class ReconcileTest {
   }
 
   @Test
+  void garbageIsReportedUntilItIsFreed() throws Exception {
+    cluster.meta.edit(group -> group.setDeleteDelayMillis(Duration.ofDays(1).toMillis()));
+    cluster.meta.keepOnly(block, first, last);
+    long bytes = Frames.storedLength(middle.getLength());
+    await("it is reported", () -> cluster.meta.lastBeat("a1").getGarbageBytes() == bytes);
+
+    cluster.meta.edit(group -> group.setDeleteDelayMillis(0));
+
+    await("it is gone", () -> cluster.meta.lastBeat("a1").getGarbageBytes() == 0);
+  }
+
+  @Test
+  void aJoinerWithoutRoomForTheGroupTakesOnlyBlocksThatLackACopy() throws Exception {
+    cluster.keptBytes = Long.MIN_VALUE / 2;
+    await("it seems full", () -> cluster.meta.lastBeat("b2").getFreeBytes() < 0);
+    cluster.meta.edit(group -> group.setJoining("b2").getBlocksBuilder(0).setCopies(3));
+    await("it declines", () -> cluster.meta.lastBeat("b2").containsDamagedBytes(block));
+    assertThat(cluster.meta.lastBeat("b2").getDamagedBytesOrThrow(block)).isEqualTo(whole.length);
+    assertThat(cluster.node("b2").disk().bytesWritten).hasValue(0);
+
+    cluster.meta.edit(group -> group.getBlocksBuilder(0).setCopies(2));
+
+    awaitWhole("b2");
+  }
+
+  @Test
   void anInventoryCountsOnlyTheBytesThatTheMetadataNames() throws Exception {
     cluster.meta.edit(group -> group.setDeleteDelayMillis(Duration.ofDays(1).toMillis()));
     cluster.meta.keepOnly(block, middle);

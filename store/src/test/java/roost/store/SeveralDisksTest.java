@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
@@ -182,7 +181,7 @@ class SeveralDisksTest {
   }
 
   private void holdDeletions() {
-    cluster.meta.edit(group -> group.setDeleteDelayMillis(Duration.ofDays(36_500).toMillis()));
+    cluster.meta.edit(group -> group.setDeletionHeld(true));
   }
 
   private void awaitAllReadable() throws Exception {

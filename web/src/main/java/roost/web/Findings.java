@@ -25,6 +25,9 @@ final class Findings {
     if (!overview.getWorkers().getWriteObstacle().isEmpty()) {
       overview.addProblems(overview.getWorkers().getWriteObstacle() + ".");
     }
+    if (!overview.getWorkers().getRepairObstacle().isEmpty()) {
+      overview.addWarnings(overview.getWorkers().getRepairObstacle() + ".");
+    }
     if (!overview.getWorkers().getDeletionObstacle().isEmpty()) {
       overview.addWarnings(overview.getWorkers().getDeletionObstacle() + ".");
     }

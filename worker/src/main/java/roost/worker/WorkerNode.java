@@ -118,6 +118,7 @@ public final class WorkerNode implements AutoCloseable {
             self.getName().hashCode(),
             throttle,
             shuffle::makeRoom);
+    store.countAsGarbage(cache::unusedBytes);
     RoostClient client = RoostClient.onWorker(meta, self, folder, throttle);
     RunnerProcesses runners =
         new RunnerProcesses(

@@ -85,11 +85,15 @@ public final class FsckCommand implements Callable<Integer> {
     }
     return "Unhealthy: of %d blocks, %d have too few live copies and %d have none. %s"
         .formatted(
-            health.getBlocks(),
-            health.getUnderReplicated(),
-            health.getMissing(),
-            health.getMissing() == 0
-                ? "Repair runs by itself while three machines are live."
-                : "Bring back the workers that are down. `roost fsck --files` names the files.");
+            health.getBlocks(), health.getUnderReplicated(), health.getMissing(), advice(health));
+  }
+
+  private static String advice(Health health) {
+    if (health.getMissing() > 0) {
+      return "Bring back the workers that are down. `roost fsck --files` names the files.";
+    }
+    return health.getRepairObstacle().isEmpty()
+        ? "Repair runs by itself while three machines are live."
+        : Terminal.printable(health.getRepairObstacle()) + ".";
   }
 }

@@ -105,6 +105,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (!workers.getDeletionObstacle().isEmpty()) {
       parts.add(workers.getDeletionObstacle());
     }
+    if (!workers.getRepairObstacle().isEmpty()) {
+      parts.add(workers.getRepairObstacle());
+    }
     if (workers.getRepairing() > 0) {
       parts.add("repairing: " + workers.getRepairing() + " groups on the move");
     }

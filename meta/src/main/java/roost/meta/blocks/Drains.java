@@ -4,13 +4,10 @@ import java.util.List;
 import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
 import roost.wire.RoostException;
-import roost.wire.proto.Drain;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.SetDraining;
 import roost.wire.proto.WorkerInfo;
-import roost.wire.proto.WorkerList;
-import roost.wire.proto.WorkerState;
 
 /**
  * Applies an operator's order to drain workers, or to put them back in service. From the entry on,
@@ -36,33 +33,6 @@ public final class Drains {
     if (draining) {
       requireEnoughLeft(order.getWorkersList(), topology);
     }
-  }
-
-  /**
-   * A job that began before a drain may keep map output and reducers on the worker, so the drain is
-   * not done until that job ends. Later jobs never use the worker. Nor is it done before a resume,
-   * since the worker may hold copies that the log has lost track of.
-   */
-  public static WorkerList heldUpBy(long oldestJob, boolean frozen, WorkerList workers) {
-    WorkerList.Builder list = workers.toBuilder();
-    for (WorkerState.Builder state : list.getWorkersBuilderList()) {
-      Drain drain = state.getDrain();
-      if (!state.hasDrain() || drain.getGroupsLeft() > 0) {
-        continue;
-      }
-      if (frozen || !workers.getDeletionObstacle().isEmpty()) {
-        holdUp(state, "it may have the only copies of moved data. Run `roost meta resume`");
-      } else if (drain.getDone()
-          && oldestJob < drain.getSince()
-          && !state.getWorker().getSilent()) {
-        holdUp(state, "job " + oldestJob + " began before the drain, and may have work here");
-      }
-    }
-    return list.build();
-  }
-
-  private static void holdUp(WorkerState.Builder worker, String blocker) {
-    worker.getDrainBuilder().setDone(false).setBlocker(blocker);
   }
 
   private static void adjust(GroupRecord group, String worker, boolean draining, Groups groups) {

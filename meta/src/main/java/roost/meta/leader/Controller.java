@@ -19,21 +19,24 @@ import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
+import roost.meta.liveness.CopyCounts;
+import roost.meta.liveness.Departures;
 import roost.meta.liveness.Forgetting;
 import roost.meta.liveness.Leases;
 import roost.meta.liveness.LinkChecks;
+import roost.meta.liveness.LogFacts;
 import roost.meta.liveness.OpenWrites;
 import roost.meta.liveness.Roster;
 import roost.meta.liveness.Roster.Status;
 import roost.meta.liveness.StopCheck;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Moves;
+import roost.meta.repair.RoomNeeds;
 import roost.meta.stored.GroupRecord;
 import roost.scheduler.core.Room;
 import roost.wire.Frames;
 import roost.wire.RoostException;
 import roost.wire.proto.Assignment;
-import roost.wire.proto.Drain;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.Health;
@@ -104,7 +107,9 @@ public final class Controller {
     List<GroupRecord> groups = topology.groupsOf(beat.getWorker());
     roster.hear(beat, groups);
     HeartbeatReply.Builder reply =
-        HeartbeatReply.newBuilder().setRepairReserveBytes(roster.repairReserveBytes());
+        HeartbeatReply.newBuilder()
+            .setRepairReserveBytes(roster.repairReserveBytes())
+            .setRoomWanted(moves.wantsRoomOn(beat.getWorker()));
     for (GroupRecord group : groups) {
       reply.addAssignments(
           Assignment.newBuilder()
@@ -195,12 +200,7 @@ public final class Controller {
   }
 
   /** The seals and moves that are due, if any. */
-  public Optional<Upkeep> upkeep() {
-    return upkeep(false);
-  }
-
-  /** Until a resume no worker is forgotten: it may hold groups that the log has lost track of. */
-  public Optional<Upkeep> upkeep(boolean awaitsResume) {
+  public Optional<Upkeep> upkeep(LogFacts log) {
     readClock();
     roster.findCuts();
     writes.look();
@@ -208,10 +208,7 @@ public final class Controller {
     Upkeep.Builder upkeep = Upkeep.newBuilder();
     leases.expire(roster.nowMillis(), upkeep);
     moves.plan().stream().filter(step -> !writes.holdUp(step)).forEach(upkeep::addSteps);
-    Forgetting.plan(topology, roster, settings.repairDelay, upkeep);
-    if (awaitsResume) {
-      upkeep.clearForgetWorkers().clearKeepMounts();
-    }
+    Forgetting.plan(topology, roster, departures(log), settings.repairDelay, upkeep);
     return Optional.of(upkeep.build()).filter(work -> work.getSerializedSize() > 0);
   }
 
@@ -224,6 +221,17 @@ public final class Controller {
   /** The same while a job that holds so much is stuck for lack of space. */
   public Shortage shortageOfJob(long heldBytes) {
     return shortage().withStuckJob(topology, roster, heldBytes);
+  }
+
+  /** What stuck repairs lack. Empty if none does, or if it is too early to tell. */
+  public Optional<RoomNeeds> roomNeeds() {
+    readClock();
+    return moves.roomNeeds();
+  }
+
+  /** After this, what an abandoned write has left counts as garbage. */
+  public Duration timeToSettle() {
+    return leases.timeToSettle();
   }
 
   public Room room(Room.Trash trash) {
@@ -275,7 +283,10 @@ public final class Controller {
   /** Empty while bad news may only mean that this leader is new. */
   public Optional<Health> health(LongPredicate hasLiveBytes) {
     boolean settled = nowMillis() >= Roster.FIRST_CONTACT_MILLIS;
-    return Optional.of(copies.health(hasLiveBytes))
+    return Optional.of(
+            copies.health(hasLiveBytes).toBuilder()
+                .setRepairObstacle(moves.repairObstacle())
+                .build())
         .filter(health -> settled || health.getUnderReplicated() + health.getMissing() == 0);
   }
 
@@ -294,13 +305,9 @@ public final class Controller {
     return list.build();
   }
 
-  public WorkerList workers() {
-    return workers(0);
-  }
-
-  /** {@code resumedIndex} is as for {@link Copies#scarce}. */
-  public WorkerList workers(long resumedIndex) {
+  public WorkerList workers(LogFacts log) {
     readClock();
+    Departures departures = departures(log);
     WorkerList.Builder list = moves.summary().setBlockSize(settings.blockSize);
     if (!roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
       placement.obstacle().ifPresent(list::setWriteObstacle);
@@ -316,19 +323,16 @@ public final class Controller {
               .addAllLostDisks(roster.lostDisks(name))
               .setUsedBytes(roster.usedBytes(name))
               .setFreeBytes(roster.freeBytes(name));
-      list.addWorkers(worker.getDraining() ? state.setDrain(drainOf(name, resumedIndex)) : state);
+      if (worker.getDraining()) {
+        state.setDrain(departures.judge(name, moves.drainOf(name)));
+      }
+      list.addWorkers(state);
     }
     return list.build();
   }
 
-  private Drain drainOf(String worker, long resumedIndex) {
-    Drain drain = writes.holdUp(worker, moves.drainOf(worker));
-    return drain.getDone() && copies.mayKeepScarceBlock(worker, resumedIndex)
-        ? drain.toBuilder()
-            .setDone(false)
-            .setBlocker("it may have blocks with too few other copies")
-            .build()
-        : drain;
+  private Departures departures(LogFacts log) {
+    return new Departures(topology, roster, writes, log);
   }
 
   /** Why these workers should not stop now. As for {@link #health}, reports must be fresh. */
@@ -354,11 +358,10 @@ public final class Controller {
     return hinted.build();
   }
 
-  /** See {@link Copies#scarce}. The answer doesn't change, and any thread may ask it. */
-  public LongPredicate scarce(int id, long resumedIndex) {
+  public CopyCounts copiesOf(int id) {
     readClock();
     GroupRecord group = topology.findGroup(id);
-    return group == null ? _ -> false : copies.scarce(group, resumedIndex);
+    return group == null ? CopyCounts.NONE : copies.counts(group);
   }
 
   /** See {@link Copies#hasStrayOfMissingBlock}. */

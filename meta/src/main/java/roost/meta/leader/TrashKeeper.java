@@ -31,7 +31,7 @@ public final class TrashKeeper {
   /** How long it stays true that the trash has nothing to give. A stuck job asks each second. */
   private static final long SPENT_MILLIS = 3000;
 
-  private static final int LOOKED_AT_PER_ENTRY = 200;
+  public static final int LOOKED_AT_PER_ENTRY = 200;
 
   /**
    * Nothing older is left. A look from the start would cross the tombstones of all that has gone.

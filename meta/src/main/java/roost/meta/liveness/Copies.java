@@ -1,13 +1,13 @@
 package roost.meta.liveness;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
@@ -58,44 +58,15 @@ public final class Copies {
     if (areWhole(group.getHoldersList(), group)) {
       return machines(group.getHoldersList()) <= 1;
     }
-    List<String> holders = serving(group);
-    return machines(holders) <= 1
-        || damaged(holders, group).stream().anyMatch(block -> of(block, holders, group) <= 1);
+    return counts(group).fewest() <= 1;
   }
 
-  /**
-   * The blocks that a worker outside the group must keep at this moment: those with no good copy in
-   * it, or with fewer than three if the group is older than the last resume. A worker that missed
-   * the resume may be one of the real holders, and then its copy is no spare one.
-   */
-  public LongPredicate scarce(GroupRecord group, long resumedIndex) {
-    int enough = group.getFormed() < resumedIndex ? Groups.COPIES : 1;
+  /** The good copies that the group's blocks have at this moment. */
+  public CopyCounts counts(GroupRecord group) {
     List<String> holders = serving(group);
-    if (machines(holders) < enough) {
-      return _ -> true;
-    }
-    Set<Long> blocks = damaged(holders, group);
-    blocks.removeIf(block -> of(block, holders, group) >= enough);
-    return blocks::contains;
-  }
-
-  /** Whether a worker keeps a block that is still {@link #scarce}, or may be about to say so. */
-  public boolean mayKeepScarceBlock(String worker, long resumedIndex) {
-    if (roster.isNew(worker)
-        && topology.groups().stream()
-            .filter(group -> group.getFormed() < resumedIndex && group.getLiveBlocks() > 0)
-            .anyMatch(group -> !areWhole(group.getHoldersList(), group))) {
-      return true;
-    }
-    Map<Integer, List<Long>> byGroup =
-        roster.strayBlocks(worker).stream().collect(Collectors.groupingBy(Frames::group));
-    return byGroup.entrySet().stream()
-        .anyMatch(
-            kept -> {
-              GroupRecord group = topology.findGroup(kept.getKey());
-              return group != null
-                  && kept.getValue().stream().anyMatch(scarce(group, resumedIndex)::test);
-            });
+    Map<Long, Integer> damaged = new HashMap<>();
+    damaged(holders, group).forEach(block -> damaged.put(block, (int) of(block, holders, group)));
+    return new CopyCounts(group.getFormed(), (int) machines(holders), damaged);
   }
 
   /** Whether a worker has a missing block of a group that it is not in. */
@@ -180,7 +151,8 @@ public final class Copies {
     }
   }
 
-  private List<String> serving(GroupRecord group) {
+  /** The sources that bytes of the group can be read from now. */
+  public List<String> serving(GroupRecord group) {
     return Topology.sources(group).stream().filter(name -> roster.serves(name, group)).toList();
   }
 

@@ -17,7 +17,11 @@ public final class Forgetting {
   private Forgetting() {}
 
   public static void plan(
-      Topology topology, Roster roster, Duration repairDelay, Upkeep.Builder upkeep) {
+      Topology topology,
+      Roster roster,
+      Departures departures,
+      Duration repairDelay,
+      Upkeep.Builder upkeep) {
     topology.groups().stream()
         .filter(Groups::isEmpty)
         .limit(MOST_GROUPS_PER_ENTRY)
@@ -31,8 +35,7 @@ public final class Forgetting {
       if (roster.status(name) == Roster.Status.SILENT
           && roster.quietMillis(name) >= delays * repairDelay.toMillis()
           && topology.groupsOf(name).isEmpty()
-          // As if every group had been resumed. Its drain would end with it.
-          && !new Copies(topology, roster).mayKeepScarceBlock(name, Long.MAX_VALUE)) {
+          && departures.whyNeeded(name).isEmpty()) {
         upkeep.putForgetWorkers(name, incarnation).setKeepMounts(true);
       }
     }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
-import roost.wire.proto.Drain;
 import roost.wire.proto.GroupStep;
 import roost.wire.proto.KeepBlocks;
 
@@ -87,18 +86,6 @@ public final class OpenWrites {
         && group != null
         && !group.getRelieving().isEmpty()
         && areIn(group);
-  }
-
-  /** A worker's drain, which is not done while an open write needs the worker. */
-  public Drain holdUp(String worker, Drain drain) {
-    if (!drain.getBlocker().isEmpty()
-        || topology.groupsOf(worker).stream().noneMatch(this::areIn)) {
-      return drain;
-    }
-    return drain.toBuilder()
-        .setDone(false)
-        .setBlocker("waits for open writes to move their bytes to other workers")
-        .build();
   }
 
   private Use use(long block) {

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
@@ -67,19 +69,11 @@ public final class Roster {
     boolean restarted;
 
     long awaitedUntilMillis;
-    long firstMillis;
     long lastMillis;
     long lastAnswerMillis;
     long backSinceMillis = -SETTLING_MILLIS;
-    List<String> outOfReach = List.of();
-    long usedBytes;
-    long freeBytes;
     long measuredMillis;
-    long keptInUseBytes;
-    long capacityBytes;
-    boolean hung;
-    List<String> lostDisks = List.of();
-    List<Long> strayBlocks = List.of();
+    Heartbeat last = Heartbeat.getDefaultInstance();
     Map<Integer, GroupCopy> complete = Map.of();
     Map<Integer, TreeSet<Long>> damagedByGroup = Map.of();
 
@@ -138,20 +132,10 @@ public final class Roster {
     if (!beat.getHung()) {
       contact.absence.serve(nowMillis);
     }
-    if (!contact.reported) {
-      contact.firstMillis = nowMillis;
-    }
     contact.reported = true;
     contact.lastMillis = nowMillis;
-    contact.outOfReach = beat.getOutOfReachList();
-    contact.usedBytes = beat.getUsedBytes();
-    contact.freeBytes = beat.getFreeBytes();
+    contact.last = beat;
     contact.measuredMillis = nowMillis - beat.getFreeAgeMillis();
-    contact.keptInUseBytes = beat.getKeptInUseBytes();
-    contact.capacityBytes = beat.getCapacityBytes();
-    contact.hung = beat.getHung();
-    contact.lostDisks = beat.getLostDisksList();
-    contact.strayBlocks = beat.getStrayBlocksList();
     Map<Integer, GroupCopy> complete = HashMap.newHashMap(beat.getCompleteCount());
     beat.getCompleteList().forEach(copy -> complete.put(copy.getGroup(), copy));
     contact.complete = complete;
@@ -201,7 +185,7 @@ public final class Roster {
     }
     Map<String, List<String>> lost = new HashMap<>();
     for (String worker : liveByAddress.values()) {
-      List<String> addresses = contact(worker).outOfReach;
+      List<String> addresses = contact(worker).last.getOutOfReachList();
       lost.put(
           worker,
           addresses.stream().filter(liveByAddress::containsKey).map(liveByAddress::get).toList());
@@ -259,7 +243,7 @@ public final class Roster {
   }
 
   private boolean isWorking(Contact contact) {
-    return status(contact) == Status.LIVE && !contact.hung;
+    return status(contact) == Status.LIVE && !contact.last.getHung();
   }
 
   /** The time since the worker last worked steadily, whatever it has done since. */
@@ -295,7 +279,9 @@ public final class Roster {
   /** Whether it has failed so for the repair delay, or has failed and is short of room. */
   public boolean isStuck(String member, GroupRecord group) {
     return contact(member).stalls.hasStalled(group.getId())
-        || (isFailing(member, group) && isWorking(member) && !hasRoom(member));
+        || (isFailing(member, group)
+            && isWorking(member)
+            && (!hasRoom(member) || lacksRoomForRest(member, group)));
   }
 
   /** The time since the worker's last report, or since this leader began to expect one. */
@@ -332,16 +318,16 @@ public final class Roster {
   }
 
   public long usedBytes(String worker) {
-    return contact(worker).usedBytes;
+    return contact(worker).last.getUsedBytes();
   }
 
   /** Kept output that will count as free once the jobs that use it have ended. */
   public long keptInUseBytes(String worker) {
-    return contact(worker).keptInUseBytes;
+    return contact(worker).last.getKeptInUseBytes();
   }
 
   public long freeBytes(String worker) {
-    return contact(worker).freeBytes;
+    return contact(worker).last.getFreeBytes();
   }
 
   /** When the worker measured its {@link #freeBytes}. */
@@ -351,37 +337,84 @@ public final class Roster {
 
   /** Empty unless the worker is live. */
   public List<String> lostDisks(String worker) {
-    return isLive(worker) ? contact(worker).lostDisks : List.of();
+    return isLive(worker) ? contact(worker).last.getLostDisksList() : List.of();
   }
 
   /** What a worker kept, at its last report, of groups that it was no holder of. */
   public List<Long> strayBlocks(String worker) {
-    return contact(worker).strayBlocks;
+    return contact(worker).last.getStrayBlocksList();
   }
 
-  /** Whether it is too early to tell those. A worker reports before it has looked at its groups. */
-  public boolean isNew(String worker) {
-    Contact contact = contact(worker);
-    return !contact.reported || nowMillis - contact.firstMillis < FIRST_CONTACT_MILLIS;
+  /**
+   * Whether this process of the worker has told this leader what lies on the disks that it uses.
+   */
+  boolean hasListed(String worker) {
+    return contact(worker).last.hasListing();
+  }
+
+  /**
+   * All groups of which a worker may have files. Empty unless it has listed every one of its disks.
+   */
+  Optional<List<Integer>> groupsOnDisks(String worker) {
+    return Optional.of(contact(worker).last)
+        .filter(beat -> beat.hasListing() && beat.getLostDisksCount() == 0)
+        .map(beat -> beat.getListing().getGroupsList());
+  }
+
+  /** The room that a worker is about to free. Empty while it can't tell. */
+  public OptionalLong garbageBytes(String worker) {
+    Heartbeat last = contact(worker).last;
+    return last.hasGarbageBytes() ? OptionalLong.of(last.getGarbageBytes()) : OptionalLong.empty();
+  }
+
+  /** What repair may write to a worker. It is negative if the worker lacks even the reserve. */
+  public long repairRoom(String worker, boolean lastCopy) {
+    long reserve = repairReserveBytes() + contact(worker).last.getScatteredBytes();
+    return freeBytes(worker) - (lastCopy ? 0 : reserve);
+  }
+
+  /** The live bytes of each block of the group of which a member lacks a good copy. */
+  public Map<Long, Long> damagedSizes(String member, GroupRecord group) {
+    Heartbeat last = contact(member).last;
+    return damagedBlocks(member, group).stream()
+        .collect(
+            Collectors.toMap(block -> block, block -> last.getDamagedBytesOrDefault(block, 0)));
+  }
+
+  public long damagedBytes(String member, GroupRecord group) {
+    return damagedSizes(member, group).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Whether a member lacks more of the group than it has room for. */
+  public boolean lacksRoomForRest(String member, GroupRecord group) {
+    return damagedBytes(member, group) > Math.max(0, repairRoom(member, false));
   }
 
   /** If so, its free bytes say nothing of its space. */
   public boolean isHung(String worker) {
-    return contact(worker).hung;
+    return contact(worker).last.getHung();
   }
 
   public long capacityBytes(String worker) {
-    return contact(worker).capacityBytes;
+    return contact(worker).last.getCapacityBytes();
   }
 
-  /** A group's live bytes, by its holders' reports. They lag behind open blocks. */
+  /**
+   * A group's live bytes, by its sources' reports. They lag behind open blocks. A source that isn't
+   * working misses purges, so its report counts only if there is no other.
+   */
   public long bytes(GroupRecord group) {
-    long bytes = 0;
-    for (String holder : group.getHoldersList()) {
-      GroupCopy copy = contact(holder).complete.get(group.getId());
-      bytes = Math.max(bytes, copy == null ? 0 : copy.getBytes());
+    long current = -1;
+    long any = 0;
+    for (String source : Topology.sources(group)) {
+      Contact contact = contact(source);
+      GroupCopy copy = contact.complete.get(group.getId());
+      if (copy != null) {
+        any = Math.max(any, copy.getBytes());
+        current = isWorking(contact) ? Math.max(current, copy.getBytes()) : current;
+      }
     }
-    return bytes;
+    return current < 0 ? any : current;
   }
 
   /** Whether all the group's bytes can be read from a holder now, outside its damaged blocks. */
@@ -411,7 +444,7 @@ public final class Roster {
 
   private boolean isCaughtUp(String worker, List<GroupRecord> groups) {
     Contact contact = contact(worker);
-    if (contact.hung || isUnsteady(worker)) {
+    if (contact.last.getHung() || isUnsteady(worker)) {
       return false;
     }
     for (GroupRecord group : groups) {

@@ -2,11 +2,15 @@ package roost.meta.namespace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import roost.consensus.View;
 import roost.meta.stored.Link;
 import roost.meta.stored.Removal;
 import roost.wire.RoostException;
+import roost.wire.proto.Extent;
 import roost.wire.proto.Removed;
 import roost.wire.proto.RemovedPage;
 import roost.wire.proto.RemovedPart;
@@ -33,6 +37,15 @@ public final class TrashListing {
         .map(Removed::getPart)
         .filter(part -> part.getPath().equals(known.getPath()))
         .reduce(known, (_, later) -> later);
+  }
+
+  /** Visits the extents of every file of a whole removal. */
+  public static void forEachExtent(View view, long id, Consumer<Extent> action) throws IOException {
+    Tree.current(view, Trash.FOLDER)
+        .walk(
+            new FilePath(List.of(Trash.name(id))),
+            true,
+            (_, link) -> link.getFile().getExtentsList().forEach(action));
   }
 
   /** The work for a page is bounded, so one may be empty though more follow. */

@@ -3,18 +3,20 @@ package roost.meta.node;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongPredicate;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
 import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
 import roost.meta.leader.Controller;
+import roost.meta.liveness.CopyCounts;
+import roost.meta.liveness.LogFacts;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
 import roost.wire.access.Role;
 import roost.wire.methods.MetaMethods;
+import roost.wire.proto.BlockState;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Heartbeat;
@@ -33,7 +35,6 @@ import roost.wire.rpc.RpcServer;
 final class LeaderService {
   private static final int COMMAND_ID_BYTES = 16;
 
-  private static final Duration NEVER = Duration.ofDays(36_500);
   private static final int FEW_FILES = 16;
 
   /**
@@ -183,22 +184,22 @@ final class LeaderService {
     boolean unlogged = current.ids().hasLossToLog();
     try (View.Snapshot snapshot = log.readLatest()) {
       Manifest.Builder manifest = new Catalog(snapshot).manifest(request.getGroup());
-      boolean keepsAll = unlogged || Restoration.awaitsResume(snapshot, log.lastRecovery());
-      if (keepsAll && manifest.getLocation().getHoldersCount() == 0) {
+      LogFacts facts = LogFacts.of(snapshot, log.lastRecovery(), unlogged);
+      if (facts.awaitsResume() && manifest.getLocation().getHoldersCount() == 0) {
         // No heartbeat will tell of a resume in this group, so its worker must keep asking.
         throw new RoostException(
             ErrorCode.NOT_FOUND, "There is no placement group " + request.getGroup());
       }
-      long resumedIndex = Restoration.resumedIndex(snapshot);
-      LongPredicate scarce =
-          current.call(leader -> leader.scarce(request.getGroup(), resumedIndex));
-      manifest
-          .getBlocksBuilderList()
-          .forEach(block -> block.setScarce(scarce.test(block.getBlock())));
+      CopyCounts copies = current.call(leader -> leader.copiesOf(request.getGroup()));
+      for (BlockState.Builder state : manifest.getBlocksBuilderList()) {
+        long block = state.getBlock();
+        state.setCopies(copies.of(block)).setScarce(copies.isScarce(block, facts.resumedIndex()));
+      }
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))
           .setLocation(leadership.withHints(manifest.getLocation()))
-          .setDeleteDelayMillis((keepsAll ? NEVER : deleteDelay).toMillis())
+          .setDeleteDelayMillis(deleteDelay.toMillis())
+          .setDeletionHeld(facts.awaitsResume())
           .build();
     }
   }

@@ -2,11 +2,9 @@ package roost.meta.node;
 
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
-import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
-import roost.meta.blocks.Drains;
-import roost.meta.jobs.JobRecords;
+import roost.meta.leader.Controller;
 import roost.meta.namespace.TrashListing;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -18,7 +16,7 @@ import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.RpcServer;
 
 /** What the leader tells operators of the workers and of their copies. */
-record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) {
+record StatusService(Leadership leadership, ReplicatedLog log) {
   void serveOn(RpcServer server) {
     server.handle(MetaMethods.WORKERS, _ -> workers());
     server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
@@ -29,20 +27,15 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
   private WorkerList workers() throws RoostException {
     Term current = leadership.term();
     try (View.Snapshot snapshot = log.readLocal()) {
-      long resumedIndex = Restoration.resumedIndex(snapshot);
-      WorkerList.Builder workers = current.call(leader -> leader.workers(resumedIndex)).toBuilder();
+      WorkerList.Builder workers = current.callWithLog(Controller::workers).toBuilder();
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
       if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
         workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);
       }
-      boolean frozen = Restoration.isFrozen(snapshot);
-      if (frozen) {
+      if (Restoration.isFrozen(snapshot)) {
         workers.setWriteObstacle(Restoration.WHY_FROZEN);
       }
-      WorkerList list = workers.build();
-      return state.topology().draining().isEmpty()
-          ? list
-          : Drains.heldUpBy(new JobRecords(snapshot).oldestRunning(), frozen, list);
+      return workers.build();
     }
   }
 

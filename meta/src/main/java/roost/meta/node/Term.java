@@ -1,6 +1,8 @@
 package roost.meta.node;
 
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -9,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +23,13 @@ import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Catalog;
 import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
+import roost.meta.leader.RepairPurges;
 import roost.meta.leader.Shortage;
+import roost.meta.liveness.LogFacts;
 import roost.meta.liveness.Roster;
 import roost.meta.namespace.FolderTotals;
 import roost.meta.namespace.WalkMemory;
+import roost.meta.repair.RoomNeeds;
 import roost.scheduler.core.Room;
 import roost.wire.RoostException;
 import roost.wire.proto.AppliedIndex;
@@ -34,6 +40,7 @@ import roost.wire.proto.GroupStep;
 import roost.wire.proto.Health;
 import roost.wire.proto.IdFloor;
 import roost.wire.proto.JobState;
+import roost.wire.proto.RemovedPart;
 import roost.wire.proto.RoomReply;
 import roost.wire.proto.RoomRequest;
 import roost.wire.proto.Upkeep;
@@ -61,7 +68,7 @@ final class Term implements AutoCloseable {
 
   private interface Chore {
     /** Returns whether there is more to do at once. */
-    boolean run() throws RoostException, InterruptedException;
+    boolean run() throws IOException, InterruptedException;
   }
 
   private final Controller controller;
@@ -71,6 +78,7 @@ final class Term implements AutoCloseable {
   private final Rpc rpc;
   private final Witnesses witnesses;
   private final TrashCollector trash;
+  private final RepairPurges repairPurges;
   private final WalkMemory walks = new WalkMemory(Runtime.getRuntime().maxMemory() / 4);
   private final ReentrantLock lock = new ReentrantLock();
   private final CountDownLatch over = new CountDownLatch(1);
@@ -89,12 +97,14 @@ final class Term implements AutoCloseable {
     this.controller = controller;
     this.proposer = proposer;
     this.trash = new TrashCollector(proposer);
+    repairPurges = new RepairPurges(controller.timeToSettle());
   }
 
   void start() {
     Thread.ofPlatform().daemon().name("meta-upkeep").start(() -> repeat(this::upkeep));
     Thread.ofPlatform().daemon().name("meta-reaper").start(() -> repeat(this::reap));
     Thread.ofPlatform().daemon().name("meta-trash").start(() -> repeat(this::collectTrash));
+    Thread.ofPlatform().daemon().name("meta-repair-room").start(() -> repeat(this::purgeForRepair));
     Thread.ofPlatform().daemon().name("meta-pings").start(() -> repeat(this::ping));
   }
 
@@ -121,6 +131,11 @@ final class Term implements AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Reads the log under the lock, so that no report counts before the loss that it has shown. */
+  <R> R callWithLog(BiFunction<Controller, LogFacts, R> call) throws RoostException {
+    return call(leader -> call.apply(leader, logFacts()));
   }
 
   /** Returns false if the time is up, or the term is over, before the condition holds. */
@@ -234,8 +249,7 @@ final class Term implements AutoCloseable {
     askForResumeIfOneWasMissed();
     onTick.run();
     Set<String> before = cutOff();
-    boolean awaitsResume = awaitsResume();
-    Optional<Upkeep> work = call(leader -> leader.upkeep(awaitsResume));
+    Optional<Upkeep> work = callWithLog(Controller::upkeep);
     if (!cutOff().equals(before)) {
       LOG.info("Workers that have lost their links to others: {}", new TreeSet<>(cutOff()));
     }
@@ -261,10 +275,10 @@ final class Term implements AutoCloseable {
     }
   }
 
-  private boolean awaitsResume() throws RoostException {
+  private LogFacts logFacts() throws RoostException {
     boolean unlogged = ids.hasLossToLog();
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
-      return unlogged || Restoration.awaitsResume(snapshot, proposer.log().lastRecovery());
+      return LogFacts.of(snapshot, proposer.log().lastRecovery(), unlogged);
     }
   }
 
@@ -332,6 +346,23 @@ final class Term implements AutoCloseable {
     return more;
   }
 
+  /** A look reads the whole trash, so this has a thread of its own. */
+  private boolean purgeForRepair() throws IOException, InterruptedException {
+    long now = call(Controller::nowMillis);
+    Optional<RoomNeeds> needs =
+        repairPurges.isLookDue(logFacts(), now) ? call(Controller::roomNeeds) : Optional.empty();
+    if (needs.isPresent()) {
+      List<RemovedPart> removals;
+      try (View.Snapshot snapshot = proposer.log().readLatest()) {
+        removals = repairPurges.look(snapshot, needs.get(), now);
+      }
+      if (call(Controller::roomNeeds).filter(later -> later.include(needs.get())).isPresent()) {
+        trash.purgeForRepair(removals);
+      }
+    }
+    return false;
+  }
+
   private void repeat(Chore chore) {
     try {
       boolean more = false;
@@ -341,7 +372,7 @@ final class Term implements AutoCloseable {
           more = chore.run();
         } catch (RoostException e) {
           LOG.debug("Background work was not logged: {}", e.getMessage());
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
           LOG.error("Background work failed, and will be tried again", e);
         }
       }

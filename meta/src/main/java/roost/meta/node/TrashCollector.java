@@ -1,11 +1,14 @@
 package roost.meta.node;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.consensus.View;
 import roost.meta.Restoration;
+import roost.meta.leader.RepairPurges;
 import roost.meta.leader.Shortage;
 import roost.meta.leader.TrashKeeper;
 import roost.scheduler.core.Room;
@@ -15,7 +18,7 @@ import roost.wire.proto.Purge;
 import roost.wire.proto.RemovedPart;
 import roost.wire.proto.Upkeep;
 
-/** Logs what the {@link TrashKeeper} chooses, for one term. Thread-safe. */
+/** Logs what the {@link TrashKeeper} and {@link RepairPurges} choose, for one term. Thread-safe. */
 final class TrashCollector {
   private static final Logger LOG = LoggerFactory.getLogger(TrashCollector.class);
 
@@ -54,9 +57,7 @@ final class TrashCollector {
     if (handover.isPresent()) {
       proposer.await(Command.newBuilder().setUpkeep(handover.get()));
     }
-    for (RemovedPart part : forSpace.getPartsList()) {
-      LOG.info("Purging the removed {} before its day is over: space is short", part.getPath());
-    }
+    announce(forSpace.getPartsList(), "space is short");
     Purge purge = expired.toBuilder().mergeFrom(forSpace).build();
     if (purge.getPartsCount() > 0) {
       proposer.await(Command.newBuilder().setPurge(purge));
@@ -66,6 +67,21 @@ final class TrashCollector {
       proposer.await(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setTrashMillis(tick)));
     }
     return purge.getPartsCount() > 0 || keeper.isTaking();
+  }
+
+  void purgeForRepair(List<RemovedPart> removals) throws RoostException, InterruptedException {
+    for (List<RemovedPart> parts :
+        removals.stream().gather(Gatherers.windowFixed(TrashKeeper.LOOKED_AT_PER_ENTRY)).toList()) {
+      announce(parts, "a repair needs its room");
+      proposer.await(
+          Command.newBuilder().setPurge(Purge.newBuilder().setRecursive(true).addAllParts(parts)));
+    }
+  }
+
+  private static void announce(List<RemovedPart> parts, String why) {
+    for (RemovedPart part : parts) {
+      LOG.info("Purging the removed {} before its day is over: {}", part.getPath(), why);
+    }
   }
 
   synchronized Room.Trash outlook(long monotonicMillis) {

@@ -3,6 +3,7 @@ package roost.meta.repair;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Comeback;
@@ -25,6 +26,7 @@ public final class Moves {
   private final Roster roster;
   private final Copies copies;
   private final long delayMillis;
+  private final long blockSize;
   private final RandomGenerator random;
   private final Comeback comeback;
   private final Rebalancing rebalancing;
@@ -39,6 +41,7 @@ public final class Moves {
     this.topology = topology;
     this.roster = roster;
     this.random = random;
+    this.blockSize = blockSize;
     copies = new Copies(topology, roster);
     delayMillis = delay.toMillis();
     comeback = new Comeback(topology, roster, delayMillis);
@@ -84,11 +87,26 @@ public final class Moves {
         .setRepairing(last.repairing)
         .setDraining(last.draining)
         .setRebalancing(last.rebalancing)
-        .setUnevenBytes(rebalancing.unevenBytes());
+        .setUnevenBytes(rebalancing.unevenBytes())
+        .setRepairObstacle(repairObstacle());
   }
 
-  /** How far a draining worker's data has gone. Jobs may still need the worker. */
-  public Drain drainOf(String worker) {
+  /** Why some repair found no target in the last round. Empty if all did. */
+  public String repairObstacle() {
+    return last.stuck.describe();
+  }
+
+  public boolean wantsRoomOn(String worker) {
+    return last.stuck.workers().contains(worker);
+  }
+
+  /** See {@link RoomNeeds#of}. */
+  public Optional<RoomNeeds> roomNeeds() {
+    return RoomNeeds.of(last, blockSize);
+  }
+
+  /** How far a draining worker's data has gone. */
+  public Drain.Builder drainOf(String worker) {
     List<GroupRecord> left =
         topology.groupsOf(worker).stream().filter(group -> group.getLiveBlocks() > 0).toList();
     String blocker =
@@ -99,8 +117,6 @@ public final class Moves {
         .setSince(topology.worker(worker).getDrainingSince())
         .setGroupsLeft(left.size())
         .setBytesLeft(left.stream().mapToLong(roster::bytes).sum())
-        .setBlocker(left.isEmpty() ? "" : blocker)
-        .setDone(left.isEmpty())
-        .build();
+        .setBlocker(left.isEmpty() ? "" : blocker);
   }
 }

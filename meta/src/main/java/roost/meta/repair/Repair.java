@@ -50,7 +50,14 @@ public final class Repair {
   private final Roster roster;
   private final Copies copies;
   private final RepairLoad load;
+  private final Spreading spreading;
+
+  /** The workers that repair may use, if they have room. */
+  private final Candidates usable;
+
+  /** Those of them that take new data. */
   private final Candidates targets;
+
   private final boolean hasSecondRack;
   private final Set<String> vanishedRacks;
   private final Map<String, Integer> groupsByTarget = new HashMap<>();
@@ -61,10 +68,13 @@ public final class Repair {
     roster = round.roster;
     copies = round.copies;
     load = new RepairLoad(topology, roster);
-    targets =
-        new Candidates(roster.workersTakingData())
+    spreading = new Spreading(round, load);
+    usable =
+        new Candidates(List.copyOf(topology.workers()))
+            .require(worker -> roster.isWorking(worker.getName()) && !worker.getDraining())
             .require(worker -> !roster.isUnsteady(worker.getName()))
             .prefer(worker -> !roster.cutOff().contains(worker.getName()));
+    targets = usable.require(worker -> roster.hasRoom(worker.getName()));
     hasSecondRack = targets.workers().stream().map(WorkerInfo::getRack).distinct().count() > 1;
     vanishedRacks =
         topology.workers().stream()
@@ -170,7 +180,8 @@ public final class Repair {
     if (group.getLiveBlocks() == 0 || (areSound(holders, group) && !isBunched(holders))) {
       round.cancel(group);
     } else if (!round.swapIfJoined(group, () -> leaver(group, List.of(joiner)))
-        && !swapsWithoutLostBlocks(group)) {
+        && !swapsWithoutLostBlocks(group)
+        && !swapsWithWhatFits(group)) {
       if (!roster.isWorking(joiner) || round.givesUpJoiner(group)) {
         return false;
       }
@@ -185,7 +196,17 @@ public final class Repair {
       return false;
     }
     String leaver = leaver(group, List.of(group.getJoining()));
-    return isLost(leaver, group, false) && round.swapIfNoMoreIsLeft(group, leaver);
+    return isLost(leaver, group, false)
+        && round.swapInPartIf(copies::joinerHasAllThatIsLeft, group, leaver);
+  }
+
+  /** The blocks that a full joiner has got count as copies only once it is a source. */
+  private boolean swapsWithWhatFits(GroupRecord group) {
+    String joiner = group.getJoining();
+    return roster.lacksRoomForRest(joiner, group)
+        && Shortfall.worstOf(group, round).isPresent()
+        && round.swapInPartIf(
+            moving -> roster.hasChecked(joiner, moving), group, leaver(group, List.of(joiner)));
   }
 
   /** A move that waits for bytes which no live holder has must not keep others waiting. */
@@ -219,60 +240,76 @@ public final class Repair {
 
   private void start(GroupRecord group, boolean urgent) {
     int cap = urgent ? 2 * MOVES_PER_TARGET : MOVES_PER_TARGET;
-    Optional<WorkerInfo> target =
-        targetsFor(group, urgent, worker -> round.movesTo(worker) < cap)
-            .least(
-                load.leastBusyFirst(group)
-                    .thenComparingInt(round::movesTo)
-                    .thenComparingInt(this::groups),
-                round.random);
+    Optional<WorkerInfo> target = targetFor(group, urgent, worker -> round.movesTo(worker) < cap);
     if (target.isPresent()) {
       round.countRepair(group, target.get().getName());
       load.add(group, target.get().getName());
       round.start(group, target.get().getName(), "");
-    } else if (!group.getJoining().isEmpty() && !roster.takesData(group.getJoining())) {
+    } else if (!group.getJoining().isEmpty() && !mayGetThrough(group.getJoining(), group)) {
       // One that only stalls stays until there is a better, and may yet get through.
       round.cancel(group);
     }
+  }
+
+  private boolean mayGetThrough(String joiner, GroupRecord group) {
+    return roster.takesData(joiner) && !roster.lacksRoomForRest(joiner, group);
+  }
+
+  private boolean fits(GroupRecord group, WorkerInfo target, boolean urgent) {
+    String name = target.getName();
+    long bytes = round.bytesToCopy(group, name);
+    boolean hasItAll = bytes == 0 && group.getStandbysList().contains(name);
+    return (hasItAll || roster.repairRoom(name, urgent) - load.writesOf(target) >= bytes)
+        && round.mayTryAgain(target);
   }
 
   /**
    * Of the workers that the group fits on, and that have not failed lately: keeps two racks, then
    * copies inside a rack. Only a last copy won't wait for such a target.
    */
-  private Candidates targetsFor(GroupRecord group, boolean urgent, Predicate<WorkerInfo> hasSlot) {
+  private Optional<WorkerInfo> targetFor(
+      GroupRecord group, boolean urgent, Predicate<WorkerInfo> hasSlot) {
     List<String> holders = group.getHoldersList();
     String leaving = leaver(group, List.of());
     List<WorkerInfo> staying =
         holders.stream().filter(name -> !name.equals(leaving)).map(topology::info).toList();
     List<WorkerInfo> sources =
         staying.stream().filter(worker -> roster.isWorking(worker.getName())).toList();
-    long reserve = urgent ? 0 : roster.repairReserveBytes();
     Candidates roomy =
-        targets.require(
+        usable.require(
             worker ->
                 !holders.contains(worker.getName())
                     && !worker.getName().equals(group.getJoining())
-                    && roster.freeBytes(worker.getName()) - load.writesOf(worker)
-                        >= round.bytesToCopy(group, worker.getName()) + reserve);
+                    && fits(group, worker, urgent));
     Candidates choice = roomy.onOtherMachinesThan(staying);
     if (choice.workers().isEmpty()) {
       // The machine of a holder that is down is better than none. That holder then leaves.
       choice = roomy.onOtherMachinesThan(sources);
     }
-    if (urgent) {
-      choice = choice.require(hasSlot);
-    }
     boolean inOneRack =
         sources.size() == 2 && sources.getFirst().getRack().equals(sources.getLast().getRack());
     Predicate<WorkerInfo> wellPlaced = inOneRack ? inRackOf(sources).negate() : inRackOf(sources);
+    if (choice.workers().isEmpty() && group.getJoining().isEmpty()) {
+      return spreading.nextTarget(group, usable, wellPlaced);
+    }
+    if (urgent) {
+      choice = choice.require(hasSlot);
+    }
     if (inOneRack
         && areSound(List.of(leaving), group)
         && copies.machines(holders) == Groups.COPIES) {
       // The move is only for the sake of a second rack.
       choice = choice.require(wellPlaced);
     }
-    return choice.greatest(round::millisSinceFailure).prefer(wellPlaced).require(hasSlot);
+    return choice
+        .greatest(round::millisSinceFailure)
+        .prefer(wellPlaced)
+        .require(hasSlot)
+        .least(
+            load.leastBusyFirst(group)
+                .thenComparingInt(round::movesTo)
+                .thenComparingInt(this::groups),
+            round.random);
   }
 
   private int groups(WorkerInfo target) {

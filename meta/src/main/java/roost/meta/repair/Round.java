@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -28,6 +29,8 @@ final class Round {
 
   /** Each names the epoch that it saw, so a stale one is skipped. */
   final List<GroupStep> steps = new ArrayList<>();
+
+  final StuckRepairs stuck = new StuckRepairs();
 
   int repairing;
   int draining;
@@ -84,10 +87,10 @@ final class Round {
     return true;
   }
 
-  /** Ends a move that can get no further. The leaver may have the rest, so it stands by. */
-  boolean swapIfNoMoreIsLeft(GroupRecord group, String leaver) {
+  /** Ends a move if it can get no further. The leaver may have the rest, so it stands by. */
+  boolean swapInPartIf(Predicate<GroupRecord> getsNoFurther, GroupRecord group, String leaver) {
     long incarnation = roster.incarnation(group.getJoining());
-    if (!copies.joinerHasAllThatIsLeft(group)) {
+    if (!getsNoFurther.test(group)) {
       return false;
     }
     take(group, swap(group, leaver, incarnation).setKeepLeaver(true));
@@ -126,11 +129,17 @@ final class Round {
     movesByTarget.merge(joiner, 1, Integer::sum);
   }
 
-  /**
-   * The group's bytes, less the share of its blocks that the worker keeps: it frees those only once
-   * the repair is over. If that share is too hopeful, the joiner stops before its disk is full.
-   */
   long bytesToCopy(GroupRecord group, String target) {
+    return group.getStandbysList().contains(target) && roster.serves(target, group)
+        ? roster.damagedBytes(target, group)
+        : roster.bytes(group) - bytesKept(group, target);
+  }
+
+  /**
+   * The share of the group's bytes that a worker outside it keeps: it frees those only once the
+   * repair is over. If that share is too hopeful, the joiner stops before its disk is full.
+   */
+  long bytesKept(GroupRecord group, String target) {
     long kept =
         straysByGroup
             .computeIfAbsent(
@@ -139,9 +148,8 @@ final class Round {
                     roster.strayBlocks(name).stream()
                         .collect(Collectors.groupingBy(Frames::group, Collectors.counting())))
             .getOrDefault(group.getId(), 0L);
-    long bytes = roster.bytes(group);
     long blocks = Math.max(1, group.getLiveBlocks());
-    return bytes - bytes / blocks * Math.min(kept, blocks);
+    return kept == 0 ? 0 : roster.bytes(group) / blocks * Math.min(kept, blocks);
   }
 
   int movesTo(WorkerInfo target) {
@@ -154,7 +162,16 @@ final class Round {
     return movesTo(target) < Repair.MOVES_PER_TARGET
         && !busyWithRepair.contains(name)
         && !roster.isUnsteady(name)
-        && !failedTargets.isResting(name, roster.nowMillis());
+        && !isResting(name);
+  }
+
+  /** A nearly full joiner is dropped at its first failure, and must not come straight back. */
+  boolean mayTryAgain(WorkerInfo target) {
+    return roster.hasRoom(target.getName()) || !isResting(target.getName());
+  }
+
+  private boolean isResting(String target) {
+    return failedTargets.isResting(target, roster.nowMillis());
   }
 
   /** Whether the group's joiner gets nowhere. If so, later moves avoid it for a while. */

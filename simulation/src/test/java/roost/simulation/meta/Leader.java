@@ -10,9 +10,8 @@ import java.util.function.Supplier;
 import roost.meta.MetaState;
 import roost.meta.blocks.Blocks;
 import roost.meta.blocks.Catalog;
-import roost.meta.blocks.Drains;
-import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
+import roost.meta.liveness.LogFacts;
 import roost.simulation.world.Node;
 import roost.wire.RoostException;
 import roost.wire.proto.Command;
@@ -55,7 +54,7 @@ public final class Leader {
             () -> nanoTime() / MILLI,
             node.world.random.split());
     scheduler = new SchedulerShell(this);
-    repeat(() -> meter.time(Meter.Work.CONTROLLER, controller::upkeep));
+    repeat(() -> meter.time(Meter.Work.CONTROLLER, () -> controller.upkeep(logFacts())));
     repeat(this::reaping);
   }
 
@@ -178,8 +177,11 @@ public final class Leader {
   }
 
   public WorkerList workers() {
-    return Drains.heldUpBy(
-        new JobRecords(replica.view()).oldestRunning(), false, controller.workers());
+    return controller.workers(logFacts());
+  }
+
+  private LogFacts logFacts() {
+    return LogFacts.of(replica.view(), 0, false);
   }
 
   /** Says, once every worker has reported or is silent, whether this one may stop. */

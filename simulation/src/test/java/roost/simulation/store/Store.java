@@ -96,6 +96,7 @@ final class Store {
             .setCapacityBytes(machines.rebalances ? FREE_BYTES : 0)
             .addAllOpenBlocks(pipelines.openBlocks());
     keepers.values().forEach(keeper -> keeper.state.report(report));
+    report.getListingBuilder().addAllGroups(keepers.keySet());
     meta.<Optional<HeartbeatReply>>call(
         (leader, reply) -> leader.heartbeat(report.build(), reply), this::answered);
   }

@@ -73,7 +73,9 @@ public final class FetchService {
         });
   }
 
-  public void trimCache() {
+  /** While a repair wants room, the cache keeps nothing on disk. */
+  public void trimCache(boolean roomWanted) {
+    cache.setUsesDisk(!roomWanted);
     cache.trim(System.nanoTime());
   }
 

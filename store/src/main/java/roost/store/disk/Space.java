@@ -7,6 +7,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,20 @@ import roost.wire.Frames;
 /** The room on a worker's disks, and which of them takes the next block. Thread-safe. */
 public final class Space {
   /** Of all disks. Folders that share a file system count once. */
-  public record Room(long freeBytes, long totalBytes) {}
+  public record Room(List<Long> freeByDisk, long totalBytes) {
+    public long freeBytes() {
+      return freeByDisk.stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** The free bytes that a reserve on each disk takes, apart from the emptiest disk's. */
+    public long scatteredBytes(long reserve) {
+      return freeByDisk.stream()
+          .sorted(Comparator.reverseOrder())
+          .skip(1)
+          .mapToLong(free -> Math.min(free, reserve))
+          .sum();
+    }
+  }
 
   private final WorkerFolder folder;
   private final Map<Path, FileStore> volumes = new HashMap<>();
@@ -46,7 +60,7 @@ public final class Space {
               .filter(disk -> free.getOrDefault(volumes.get(disk), 0L) >= least)
               .toList();
     }
-    return new Room(free.values().stream().mapToLong(Long::longValue).sum(), total);
+    return new Room(List.copyOf(free.values()), total);
   }
 
   /** The disk that has the block, or else the one whose turn it is. Asks the disks. */

@@ -30,7 +30,7 @@ record GroupInventory(ReconcileContext context) {
     StoredGroup.Builder stored =
         StoredGroup.newBuilder().setGroup(group).setLastBlock(copies.lastKey());
     for (BlockState block : blocksOf(group)) {
-      long length = copies.getOrDefault(block.getBlock(), new Copy(0, false)).length();
+      long length = copies.getOrDefault(block.getBlock(), Copy.NONE).length();
       long bytes = Range.bytes(Range.common(Range.live(block), List.of(new Range(0, length))));
       if (bytes > 0) {
         stored.addBlocks(block.getBlock()).addBlockBytes(bytes).setBytes(stored.getBytes() + bytes);

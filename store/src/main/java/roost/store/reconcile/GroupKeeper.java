@@ -6,8 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +68,10 @@ final class GroupKeeper {
     state.report(heartbeat);
   }
 
+  OptionalLong garbageBytes() {
+    return state.garbageBytes();
+  }
+
   /** Waits for a reason to, and reconciles once. Returns false if nothing is left to look after. */
   boolean runRound() throws InterruptedException {
     awaitWork();
@@ -86,8 +93,8 @@ final class GroupKeeper {
     SortedMap<Long, Copy> copies = list();
     Plan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
-    returnSpace(plan);
-    if (!mendAll(plan.mends(), manifest)) {
+    returnSpace(plan, copies);
+    if (!mendAll(withoutSurplus(plan.mends(), copies), manifest)) {
       state.abandon(System.nanoTime());
       return true;
     }
@@ -99,6 +106,22 @@ final class GroupKeeper {
       folder.removeIfEmpty();
     }
     return needed;
+  }
+
+  /**
+   * A worker that has no room for the whole group takes no block that has its three copies, since
+   * other groups may need that room.
+   */
+  private List<Mend> withoutSurplus(List<Mend> mends, Map<Long, Copy> copies) {
+    ToLongFunction<Mend> growth =
+        mend -> mend.bytesBeyond(copies.getOrDefault(mend.block(), Copy.NONE).length());
+    if (context.room().mayFit(mends.stream().mapToLong(growth).sum())) {
+      return mends;
+    }
+    Predicate<Mend> surplus =
+        mend -> mend.copies() >= GroupPlanner.HOLDERS && growth.applyAsLong(mend) > 0;
+    mends.stream().filter(surplus).map(Mend::block).forEach(state::mendFailed);
+    return mends.stream().filter(surplus.negate()).toList();
   }
 
   /** Returns false if the group's machines have changed. */
@@ -133,7 +156,8 @@ final class GroupKeeper {
     try {
       Manifest latest = context.manifest(group);
       if (latest.getEpoch() == planned.getEpoch()) {
-        returnSpace(state.planMidway(latest, folder.list(), askedAt, System.nanoTime()));
+        SortedMap<Long, Copy> copies = folder.list();
+        returnSpace(state.planMidway(latest, copies, askedAt, System.nanoTime()), copies);
         return Optional.of(latest);
       }
     } catch (IOException | UncheckedIOException e) {
@@ -152,7 +176,7 @@ final class GroupKeeper {
     }
   }
 
-  private void returnSpace(Plan plan) {
+  private void returnSpace(Plan plan, Map<Long, Copy> copies) {
     for (long block : plan.deletes()) {
       returnSpace(block, () -> folder.delete(block));
     }
@@ -164,6 +188,7 @@ final class GroupKeeper {
             state.punched(punch);
           });
     }
+    state.spaceReturned(copies);
   }
 
   /** One file that resists holds up no other. */
@@ -182,7 +207,8 @@ final class GroupKeeper {
       return;
     }
     try {
-      Traffic traffic = state.isUrgent() ? Traffic.URGENT_REPAIR : Traffic.REPAIR;
+      Traffic traffic =
+          state.isUrgent() && mend.copies() <= 1 ? Traffic.URGENT_REPAIR : Traffic.REPAIR;
       context
           .mender()
           .mend(mend, manifest, traffic, () -> markDamaged(mend.block()), state::gained);

@@ -2,6 +2,7 @@ package roost.store.reconcile;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,15 +37,16 @@ public final class GroupPlanner {
   static final long ANYWHERE = -1;
 
   private static final List<Range> WHOLE_FILE = List.of(new Range(0, Long.MAX_VALUE));
-  private static final Copy NO_COPY = new Copy(0, false);
-  private static final int HOLDERS = 3;
+  static final int HOLDERS = 3;
 
   /**
    * A block's file.
    *
    * @param unfinished whether a repair has begun to write to it, so that its length proves nothing
    */
-  public record Copy(long length, boolean unfinished) {}
+  public record Copy(long length, boolean unfinished) {
+    static final Copy NONE = new Copy(0, false);
+  }
 
   private record Sighting(List<Range> garbage, long since) {}
 
@@ -119,6 +121,8 @@ public final class GroupPlanner {
     Set<Long> kept = Set.copyOf(keptForOthers);
 
     long delay = Duration.ofMillis(manifest.getDeleteDelayMillis()).toNanos();
+    boolean onHold = manifest.getDeletionHeld();
+    long seenBy = onHold ? Long.MIN_VALUE : askedAt - delay;
     List<Long> deletes = new ArrayList<>();
     List<Punch> punches = new ArrayList<>();
     copies.forEach(
@@ -127,18 +131,19 @@ public final class GroupPlanner {
               member || kept.contains(block)
                   ? garbage(block, copy, listed.get(block), manifest)
                   : WHOLE_FILE;
-          List<Range> due = confirm(block, garbage, askedAt - delay, now);
+          List<Range> due = confirm(block, garbage, seenBy, now);
           if (due.equals(WHOLE_FILE)) {
             deletes.add(block);
           } else if (!due.isEmpty()) {
             punches.add(new Punch(block, due));
           }
         });
-    boolean held =
-        !member && (!kept.isEmpty() || (!sightings.isEmpty() && delay > QUIET_PERIOD.toNanos()));
+    boolean held = !member && (!kept.isEmpty() || (onHold && !sightings.isEmpty()));
     long lookAgainAt = now + (held ? WHILE_HELD : QUIET_PERIOD).toNanos();
-    for (Sighting sighting : sightings.values()) {
-      lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
+    if (!onHold) {
+      for (Sighting sighting : sightings.values()) {
+        lookAgainAt = Math.min(lookAgainAt, sighting.since() + delay);
+      }
     }
     return new Plan(member, deletes, punches, List.of(), lookAgainAt);
   }
@@ -165,6 +170,17 @@ public final class GroupPlanner {
     return keptForOthers;
   }
 
+  /** The garbage in these files that waits for the delete delay. */
+  long bytesAwaitingDeletion(Map<Long, Copy> copies) {
+    long bytes = 0;
+    for (Map.Entry<Long, Sighting> seen : sightings.entrySet()) {
+      Range file = new Range(0, copies.getOrDefault(seen.getKey(), Copy.NONE).length());
+      long garbage = Range.bytes(Range.common(seen.getValue().garbage(), List.of(file)));
+      bytes += Math.max(0, garbage - punchedBytes.getOrDefault(seen.getKey(), 0L));
+    }
+    return bytes;
+  }
+
   long bytesPunched() {
     return punchedBytes.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -188,7 +204,8 @@ public final class GroupPlanner {
   private static List<Long> scarceAmong(Map<Long, Copy> copies, Manifest manifest) {
     return manifest.getBlocksList().stream()
         .filter(state -> state.getScarce() && state.getLiveCount() > 0)
-        .filter(state -> copies.getOrDefault(state.getBlock(), NO_COPY).length() > state.getLive(0))
+        .filter(
+            state -> copies.getOrDefault(state.getBlock(), Copy.NONE).length() > state.getLive(0))
         .map(BlockState::getBlock)
         .toList();
   }
@@ -227,8 +244,10 @@ public final class GroupPlanner {
   private List<Mend> mends(
       Manifest manifest, Map<Long, Copy> copies, Map<Long, Set<Long>> suspects) {
     List<Mend> mends = new ArrayList<>();
-    for (BlockState state : manifest.getBlocksList()) {
-      Copy copy = copies.getOrDefault(state.getBlock(), NO_COPY);
+    List<BlockState> fewestCopiesFirst = new ArrayList<>(manifest.getBlocksList());
+    fewestCopiesFirst.sort(Comparator.comparingInt(BlockState::getCopies));
+    for (BlockState state : fewestCopiesFirst) {
+      Copy copy = copies.getOrDefault(state.getBlock(), Copy.NONE);
       Set<Long> offsets = suspects.getOrDefault(state.getBlock(), Set.of());
       boolean unproven = proving && !verified.contains(state.getBlock());
       List<Range> doubtful = new ArrayList<>();
@@ -245,7 +264,8 @@ public final class GroupPlanner {
         }
       }
       if (!doubtful.isEmpty()) {
-        mends.add(new Mend(state.getBlock(), doubtful, state.getSealed(), trustedEnd));
+        mends.add(
+            new Mend(state.getBlock(), doubtful, state.getSealed(), trustedEnd, state.getCopies()));
       }
     }
     return mends;

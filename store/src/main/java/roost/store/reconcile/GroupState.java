@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -39,6 +40,8 @@ public final class GroupState {
   private @Nullable Assignment assignment;
   private @Nullable GroupCopy complete;
   private List<Long> keptForOthers = List.of();
+  private Map<Long, Long> liveBytesByBlock = Map.of();
+  private OptionalLong garbageBytes = OptionalLong.empty();
   private long usedBytes;
   private long liveBytes;
   private long gainedBytes;
@@ -89,6 +92,8 @@ public final class GroupState {
   public synchronized void report(Heartbeat.Builder heartbeat) {
     if (complete != null) {
       heartbeat.addComplete(complete.toBuilder().setBytes(liveBytes)).addAllDamagedBlocks(damaged);
+      damaged.forEach(
+          block -> heartbeat.putDamagedBytes(block, liveBytesByBlock.getOrDefault(block, 0L)));
     }
     if (gainedBytes + failures > 0) {
       heartbeat
@@ -99,6 +104,11 @@ public final class GroupState {
     }
     heartbeat.addAllStrayBlocks(keptForOthers);
     heartbeat.setUsedBytes(heartbeat.getUsedBytes() + usedBytes);
+  }
+
+  /** The room that is about to return. Empty until a round has got so far, or has failed. */
+  synchronized OptionalLong garbageBytes() {
+    return garbageBytes;
   }
 
   public synchronized boolean isUrgent() {
@@ -127,11 +137,14 @@ public final class GroupState {
   public Plan plan(Manifest manifest, SortedMap<Long, Copy> copies, long askedAt, long now)
       throws RoostException {
     Plan plan = planner.plan(manifest, copies, unsettled, askedAt, now);
-    adopt(plan, copies);
+    Map<Long, Long> sizes = new HashMap<>();
+    Range.liveByBlock(manifest).forEach((block, live) -> sizes.put(block, Range.bytes(live)));
+    adopt(plan, copies, sizes);
     return plan;
   }
 
-  private synchronized void adopt(Plan plan, SortedMap<Long, Copy> copies) {
+  private synchronized void adopt(Plan plan, SortedMap<Long, Copy> copies, Map<Long, Long> sizes) {
+    liveBytesByBlock = sizes;
     lookAgainAt = plan.lookAgainAt();
     keptForOthers = planner.keptForOthers();
     Set<Long> toMend = new HashSet<>(plan.mends().stream().map(Mend::block).toList());
@@ -172,6 +185,11 @@ public final class GroupState {
 
   public void punched(Punch punch) {
     planner.punched(punch);
+  }
+
+  /** The deletes and punches of the plan for these files have been tried. */
+  synchronized void spaceReturned(Map<Long, Copy> copies) {
+    garbageBytes = OptionalLong.of(planner.bytesAwaitingDeletion(copies));
   }
 
   /** Garbage could not be removed. That holds up no repair. */
@@ -215,7 +233,7 @@ public final class GroupState {
   public synchronized void finish(
       Manifest manifest, Plan plan, SortedMap<Long, Copy> left, long now) {
     usedBytes = left.values().stream().mapToLong(Copy::length).sum() - planner.bytesPunched();
-    liveBytes = Range.liveByBlock(manifest).values().stream().mapToLong(Range::bytes).sum();
+    liveBytes = liveBytesByBlock.values().stream().mapToLong(Long::longValue).sum();
     boolean conclusive = planner.finish(manifest);
     changed |= !conclusive;
     if (plan.member()) {
@@ -244,6 +262,7 @@ public final class GroupState {
   /** Ends a round that an error broke off. */
   public synchronized void fail(long now) {
     failures++;
+    garbageBytes = OptionalLong.of(garbageBytes.orElse(0));
     abandon(now);
   }
 

@@ -48,9 +48,6 @@ final class Mender {
   /** Repair is in no hurry to cross racks because a rack mate is slow. */
   private static final Duration HEDGE_AFTER = Duration.ofSeconds(5);
 
-  /** The delete delay of a manifest after a restore or lost changes, until an operator resumes. */
-  private static final Duration ON_HOLD = Duration.ofDays(36_500);
-
   private final LocalWorker localWorker;
   private final HolderReader holders;
   private final Verifier verifier;
@@ -81,7 +78,7 @@ final class Mender {
     GroupFolder folder = new GroupFolder(localWorker, Frames.group(mend.block()));
     GroupLocation others = localWorker.withoutSelf(manifest.getLocation());
     boolean urgent = traffic == Traffic.URGENT_REPAIR;
-    boolean keepsAll = manifest.getDeleteDelayMillis() >= ON_HOLD.toMillis();
+    boolean keepsAll = manifest.getDeletionHeld();
     try (RepairRoom.Place place = room.find(mend, folder, urgent, keepsAll);
         Repair repair = new Repair(mend, folder, place.file, others, traffic, onDamage)) {
       repair.run(onGain, keepsAll);

@@ -19,10 +19,16 @@ public record Plan(
    *
    * @param sealed whether the block's live ranges can no longer grow
    * @param trustedEnd where the last live range ends that it leaves out as good, or 0
+   * @param copies how many machines have a good copy of the block
    */
-  public record Mend(long block, List<Range> ranges, boolean sealed, long trustedEnd) {
+  public record Mend(long block, List<Range> ranges, boolean sealed, long trustedEnd, int copies) {
     Mend within(List<Range> live) {
-      return new Mend(block, Range.common(ranges, live), sealed, trustedEnd);
+      return new Mend(block, Range.common(ranges, live), sealed, trustedEnd, copies);
+    }
+
+    /** By how much it makes a file of this length grow. */
+    long bytesBeyond(long length) {
+      return Range.bytes(Range.common(ranges, List.of(new Range(length, Long.MAX_VALUE))));
     }
   }
 }

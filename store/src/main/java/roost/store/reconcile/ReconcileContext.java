@@ -20,6 +20,7 @@ record ReconcileContext(
     MetaClient meta,
     Semaphore lookups,
     Mender mender,
+    RepairRoom room,
     RepairSlots slots,
     Runnable onNews) {
 

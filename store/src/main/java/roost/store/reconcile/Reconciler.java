@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import roost.client.read.HolderReader;
 import roost.store.disk.LocalWorker;
 import roost.wire.Frames;
@@ -34,23 +36,27 @@ public final class Reconciler implements AutoCloseable {
   private final Map<Integer, GroupKeeper> keepers = new TreeMap<>();
   private final ExecutorService threads;
 
+  /** From then on, every group with a file on the disks has a keeper. */
+  private volatile boolean listed;
+
   /** {@code onNews} runs when {@link #report} has something new to say. */
   public Reconciler(
       LocalWorker localWorker,
       String clusterId,
       MetaClient meta,
       HolderReader holders,
+      LongSupplier freeBytes,
       Runnable onNews,
       ThreadFactory keeperThreads) {
     threads = Executors.newThreadPerTaskExecutor(keeperThreads);
     Verifier verifier = new Verifier(localWorker);
     finder = new FrameFinder(localWorker, meta.rpc());
-    room = new RepairRoom(localWorker);
+    room = new RepairRoom(localWorker, freeBytes);
     Mender mender = new Mender(localWorker, holders, verifier, finder, room);
     Semaphore lookups = new Semaphore(CONCURRENT_LOOKUPS, true);
     context =
         new ReconcileContext(
-            localWorker, clusterId, meta, lookups, mender, new RepairSlots(), onNews);
+            localWorker, clusterId, meta, lookups, mender, room, new RepairSlots(), onNews);
     scrubber = new Scrubber(context, verifier, this::suspect);
   }
 
@@ -68,6 +74,8 @@ public final class Reconciler implements AutoCloseable {
   /** Looks after the folders on disk too, which may be of groups that this worker has left. */
   public void adoptFolders() throws IOException {
     GroupFolder.groupsIn(context.localWorker()).forEach(this::ensureKeeper);
+    listed = true;
+    context.onNews().run();
   }
 
   /** Takes a heartbeat's answer. */
@@ -104,6 +112,17 @@ public final class Reconciler implements AutoCloseable {
 
   public synchronized void report(Heartbeat.Builder heartbeat) {
     keepers.values().forEach(keeper -> keeper.report(heartbeat));
+    if (listed) {
+      heartbeat.getListingBuilder().addAllGroups(keepers.keySet());
+    }
+  }
+
+  /** The room that is about to return. Empty until every group has been looked at. */
+  public synchronized OptionalLong garbageBytes() {
+    List<OptionalLong> each = keepers.values().stream().map(GroupKeeper::garbageBytes).toList();
+    return listed && each.stream().allMatch(OptionalLong::isPresent)
+        ? OptionalLong.of(each.stream().mapToLong(OptionalLong::orElseThrow).sum())
+        : OptionalLong.empty();
   }
 
   /** Takes long, at the scrubber's pace. */

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import roost.folders.WorkerFolder;
 import roost.store.disk.LocalWorker;
 import roost.store.reconcile.Plan.Mend;
@@ -36,10 +36,12 @@ final class RepairRoom {
   }
 
   private final LocalWorker localWorker;
+  private final LongSupplier freeBytes;
   private final Map<Path, Long> setAside = new HashMap<>();
   private volatile long reserveBytes;
 
-  RepairRoom(LocalWorker localWorker) {
+  RepairRoom(LocalWorker localWorker, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     this.localWorker = localWorker;
   }
 
@@ -47,9 +49,14 @@ final class RepairRoom {
     reserveBytes = bytes;
   }
 
+  /** Whether the disks together have so much room, once kept output has given way. */
+  boolean mayFit(long bytes) {
+    return freeBytes.getAsLong() - bytes >= reserveBytes;
+  }
+
   /**
    * The disk that has the block, or whose turn it is. If the rest doesn't fit there, the emptiest.
-   * Fails if it fits nowhere, unless it is {@code urgent}.
+   * Fails if it fits nowhere. Only an {@code urgent} one may use the reserve.
    *
    * @param keepsAll whether the old file stays after a move. The longest is read, so the block then
    *     moves only to grow.
@@ -59,24 +66,22 @@ final class RepairRoom {
     Path own = localWorker.disk().call(() -> localWorker.space().diskFor(block));
     Path file = WorkerFolder.block(own, block);
     long length = localWorker.disk().call(() -> length(file.toFile()));
-    long growth =
-        Range.bytes(
-            Range.common(mend.ranges(), List.of(new Range(Math.max(0, length), Long.MAX_VALUE))));
+    long growth = mend.bytesBeyond(Math.max(0, length));
     long whole = Range.bytes(mend.ranges());
     // The old file will go, so the mend must cover every live range. That of an unfinished one
     // does.
     boolean mayMove =
         length < 0 || (mend.sealed() && folder.isUnfinished(file) && (growth > 0 || !keepsAll));
     Map<Path, Long> free = localWorker.disk().call(this::measure);
+    long reserve = urgent ? 0 : reserveBytes;
     synchronized (this) {
       setAside.forEach((disk, bytes) -> free.merge(disk, -bytes, Long::sum));
       Path emptiest = Collections.max(free.entrySet(), Map.Entry.comparingByValue()).getKey();
       boolean fits = free.getOrDefault(own, 0L) - growth >= reserveBytes;
-      long reserve = urgent ? 0 : reserveBytes;
       if (!fits && mayMove && free.getOrDefault(emptiest, 0L) - whole >= reserve) {
         return new Place(emptiest, block, whole);
       }
-      if (fits || growth == 0 || urgent) {
+      if (growth == 0 || free.getOrDefault(own, 0L) - growth >= reserve) {
         return new Place(own, block, growth);
       }
     }
@@ -85,7 +90,7 @@ final class RepairRoom {
     }
     throw new IOException(
         "No space left on %s for %,d more bytes, beside the %,d that repair leaves free"
-            .formatted(own, growth, reserveBytes));
+            .formatted(own, growth, reserve));
   }
 
   /** -1 if there is no such file. */

@@ -183,6 +183,19 @@ class ChunkCacheTest {
     assertThat(goodBytes(entry)).isZero();
   }
 
+  @Test
+  void theDiskIsGivenBackWhenARepairWantsItsRoom() {
+    get(0);
+    trimAfter(Duration.ofMinutes(1));
+    assertThat(cache.onDisk()).hasSize(1);
+
+    cache.setUsesDisk(false);
+    get(1);
+    trimAfter(Duration.ofMinutes(1));
+
+    assertThat(cache.onDisk()).isEmpty();
+  }
+
   private void trimAfter(Duration idle) {
     cache.trim(System.nanoTime() + idle.toNanos());
   }

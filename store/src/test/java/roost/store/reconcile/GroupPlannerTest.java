@@ -3,7 +3,6 @@ package roost.store.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +111,28 @@ class GroupPlannerTest {
 
   @Test
   void aFormerMemberSoonLearnsThatDeletionHasResumed() throws RoostException {
-    manifest.setLocation(heldBy("other")).setDeleteDelayMillis(Duration.ofDays(365).toMillis());
+    manifest.setLocation(heldBy("other")).setDeletionHeld(true);
     assertThat(plan(0).lookAgainAt()).isEqualTo(GroupPlanner.WHILE_HELD.toNanos());
+  }
+
+  @Test
+  void aHoldOutlastsTheDelay() throws RoostException {
+    manifest.setDeletionHeld(true);
+    plan(0);
+    Plan held = plan(2 * DELAY);
+    assertThat(held.deletes()).isEmpty();
+    assertThat(held.lookAgainAt()).isGreaterThan(2 * DELAY);
+
+    manifest.setDeletionHeld(false);
+    assertThat(plan(3 * DELAY).deletes()).containsExactly(BLOCK);
+  }
+
+  @Test
+  void theBlocksWithTheFewestCopiesComeFirst() throws RoostException {
+    live(0, 100);
+    manifest.addBlocks(manifest.getBlocks(0).toBuilder().setBlock(BLOCK + 1).setCopies(2));
+    manifest.addBlocks(manifest.getBlocks(0).toBuilder().setBlock(BLOCK + 2).setCopies(1));
+    assertThat(plan(0).mends()).extracting(Mend::block).containsExactly(BLOCK + 2, BLOCK + 1);
   }
 
   @Test
@@ -134,7 +153,7 @@ class GroupPlannerTest {
     suspects.put(BLOCK, Set.of(200L, 300L));
     assertThat(plan(0).mends())
         .containsExactly(
-            new Mend(BLOCK, List.of(new Range(300, 400), new Range(900, 1100)), true, 100));
+            new Mend(BLOCK, List.of(new Range(300, 400), new Range(900, 1100)), true, 100, 0));
   }
 
   @Test
@@ -142,7 +161,7 @@ class GroupPlannerTest {
     live(0, 1000);
     copies.put(BLOCK, new Copy(1000, true));
     assertThat(plan(0).mends())
-        .containsExactly(new Mend(BLOCK, List.of(new Range(0, 1000)), true, 0));
+        .containsExactly(new Mend(BLOCK, List.of(new Range(0, 1000)), true, 0, 0));
   }
 
   private void live(long... bounds) {

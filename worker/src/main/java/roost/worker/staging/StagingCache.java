@@ -178,6 +178,14 @@ public final class StagingCache {
     remove(evict(UNUSED_SECONDS));
   }
 
+  /** The room of the copies that no job uses, which {@link #tick} will soon return. */
+  public synchronized long unusedBytes() {
+    return entries.values().stream()
+        .filter(entry -> entry.pins == 0)
+        .mapToLong(entry -> entry.key.data.getSize())
+        .sum();
+  }
+
   private static void remove(List<Entry> evicted) throws IOException {
     IOConsumer.forAll(Entry::remove, evicted);
   }
