@@ -22,3 +22,15 @@ It also gave partitions to the very worker that was dying, as it was the empties
 a worker with under half its share. Reduces that wait at a full home go to idle workers anyway.
 
 **The id** is a hash of the job's id and its time of submission, so the core needs no source of randomness, and a repeated command gives the same one.
+
+## A crowded partition is no reason to start again
+
+Second nights on twelve workers sometimes reused nothing. The third test was the cause: it compared a partition with an even share, and never asked what starting again would cost.
+
+Thirteen generated `night` cohorts of 150 to 400 MB did not show it, and nor did a compressed panel that was loaded last, probably because the glance at the sample misses the last blocks. This did, on twelve workers: 78 MB of
+batches, and then 32 MB of a panel whose sites lie in one partition. The release decoded all 110 MB again.
+
+The fullest partition may now be as large as one worker's share of the input that the shuffle covers, since reading that is what a new shuffle costs. A scan's output is 2 to 9% of its
+input, so twelve workers almost never start again, and 600 do when a partition has 11 to 50 times its share.
+
+Splitting the crowded partition would be better than either. But a shuffle's partitions are fixed in its sources' logs, so that needs homes which take a range of a partition.

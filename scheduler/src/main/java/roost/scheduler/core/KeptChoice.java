@@ -33,8 +33,9 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
   record Candidate(KeptLayout layout, long coveredBytes, long sharedBytes) {}
 
   /** Takes a kept shuffle, or begins one with the ranges that the job's sample gave. */
-  KeptLayout choose(List<ByteString> sampled) {
-    return best(sampled).orElse(KeptLayout.newBuilder().setId(newId).addAllKeys(sampled).build());
+  KeptLayout choose(List<ByteString> sampled, double outputPerByte) {
+    return best(sampled, outputPerByte)
+        .orElse(KeptLayout.newBuilder().setId(newId).addAllKeys(sampled).build());
   }
 
   /** Whether one may have three quarters of the input, as on a later night. */
@@ -42,23 +43,27 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
     return candidates.stream().anyMatch(each -> each.sharedBytes >= inputBytes / 4 * 3);
   }
 
-  Optional<KeptLayout> best(List<ByteString> sampled) {
+  Optional<KeptLayout> best(List<ByteString> sampled, double outputPerByte) {
     Boundaries parts = Boundaries.newBuilder().addAllKeys(sampled).build();
     return candidates.stream()
         .filter(each -> each.sharedBytes > 0)
         .filter(each -> each.coveredBytes / MOST_COVERED_PER_INPUT <= inputBytes)
-        .filter(each -> spreads(each.layout, parts))
+        .filter(each -> spreads(each, parts, outputPerByte * inputBytes))
         .max(
             Comparator.comparingLong(Candidate::sharedBytes)
                 .thenComparingLong(each -> -each.coveredBytes))
         .map(Candidate::layout);
   }
 
-  /** Whether its homes' disks would share the job's reading. */
-  private boolean spreads(KeptLayout kept, Boundaries parts) {
+  /**
+   * Whether its homes' disks would share the job's reading, or its fullest partition would at least
+   * be read before all workers could have mapped its input again.
+   */
+  private boolean spreads(Candidate kept, Boundaries parts, double outputBytes) {
     int reduces = parts.getKeysCount() + 1;
     long busy = Math.min(reduces, workers);
-    JobRecord job = JobRecord.newBuilder().setBoundaries(parts.toBuilder().setKept(kept)).build();
+    JobRecord job =
+        JobRecord.newBuilder().setBoundaries(parts.toBuilder().setKept(kept.layout)).build();
     Layout layout = new Layout(job, reduces);
     int[] partsWithin = new int[layout.notices()];
     for (int reduce = 0; reduce < reduces; reduce++) {
@@ -68,6 +73,8 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
       }
     }
     int most = Arrays.stream(partsWithin).max().orElseThrow();
-    return 2L * layout.notices() >= busy && most * busy <= (long) MOST_CROWDING * reduces;
+    boolean even = most * busy <= (long) MOST_CROWDING * reduces;
+    boolean quicker = outputBytes * most / reduces <= (double) kept.sharedBytes / workers;
+    return 2L * layout.notices() >= busy && (even || quicker);
   }
 }

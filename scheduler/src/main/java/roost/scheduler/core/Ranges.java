@@ -64,7 +64,7 @@ final class Ranges {
       return () -> Boundaries.newBuilder().addAllKeys(keys.get()).build();
     }
     KeptChoice choice = kept.choice(plan);
-    return () -> uncut(choice.choose(keys.get()));
+    return () -> uncut(choice.choose(keys.get(), Sample.outputPerByte(results)));
   }
 
   /** The first sample task runs the job's check, which maps wait for in any case. */
@@ -84,7 +84,10 @@ final class Ranges {
     if (choice.coversMostOfTheInput()) {
       List<TaskResult> results =
           samples.tasks.stream().map(task -> task.result).filter(Objects::nonNull).toList();
-      suiting = choice.best(Sample.weighSome(results).cut(reduces())).orElse(null);
+      suiting =
+          choice
+              .best(Sample.weighSome(results).cut(reduces()), Sample.outputPerByte(results))
+              .orElse(null);
     }
     for (Task task : samples.tasks) {
       if (!needs(task)) {

@@ -75,6 +75,15 @@ public record Sample(List<PlannedTask> tasks, List<Integer> hits) {
     return weigh(results, Stream.generate(() -> 1).iterator());
   }
 
+  /** About how many bytes of map output a byte of the input gives. */
+  public static double outputPerByte(List<TaskResult> results) {
+    return results.stream()
+        .flatMap(result -> result.getOutputPerByteList().stream())
+        .mapToDouble(Float::doubleValue)
+        .average()
+        .orElse(1);
+  }
+
   private static WeightedKeys weigh(List<TaskResult> results, Iterator<Integer> hits) {
     WeightedKeys weighted = new WeightedKeys();
     for (TaskResult result : results) {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script.Run;
@@ -218,7 +219,28 @@ class KeptShuffleTest {
     var candidates =
         List.of(new KeptChoice.Candidate(wide, 9, 9), new KeptChoice.Candidate(close, 5, 5));
 
-    assertThat(new KeptChoice(candidates, 10, 12, 3).choose(parts)).isEqualTo(close);
+    assertThat(new KeptChoice(candidates, 10, 12, 3).choose(parts, 1)).isEqualTo(close);
+  }
+
+  /** Half of the output lies in one partition, as after an unlucky first sample. */
+  @ParameterizedTest
+  @CsvSource({"0.05, true", "1, false"})
+  void aCrowdedShuffleIsTakenIfThatIsQuickerThanMappingAgain(float outputPerByte, boolean taken) {
+    List<String> more = IntStream.rangeClosed(1, 8).mapToObj(i -> "c" + i).toList();
+    more.forEach(name -> script.attach(hello(name)));
+    KeptLayout layout = layout(1, "b", "c", "d", "e", "f", "g", "h");
+    source("a1", layout, GIB / 100 * 98);
+    job = script.submit(kept(12));
+    Stream.concat(WORKERS.stream(), more.stream()).forEach(this::answer);
+
+    List<ByteString> keys = keys("a b c d e f m1 m2 m3 m4 m5 m6".split(" "));
+    while (!script.running(SAMPLE).isEmpty()) {
+      Run run = script.running(SAMPLE).getFirst();
+      TaskResult.Builder found = Script.resultOf(run).addAllSampledKeys(keys);
+      script.finish(run, found.addKeysPerSplit(keys.size()).addOutputPerByte(outputPerByte));
+    }
+
+    assertThat(log().getKept().equals(layout)).isEqualTo(taken);
   }
 
   @Test
