@@ -1,6 +1,7 @@
 package roost.api;
 
 import java.io.IOException;
+import java.util.List;
 
 /** Turns parts of files into records. */
 @FunctionalInterface
@@ -22,6 +23,22 @@ public interface InputFormat<R> {
   default boolean accepts(String relativePath) {
     String path = "/" + relativePath;
     return !path.contains("/.") && !path.contains("/_");
+  }
+
+  /**
+   * For a format that reads a file in one of several ways, chosen by its name: which way. {@link
+   * Pipeline#keep Kept} output is not used once a file has a name of another kind.
+   */
+  default String kind(String name) {
+    return "";
+  }
+
+  /**
+   * The names of the {@link TaskContext#sideFile side files} that may be read with a file of this
+   * name. {@link Pipeline#keep Kept} output is not used once one is added, removed or replaced.
+   */
+  default List<String> sideFiles(String name) {
+    return List.of();
   }
 
   /** Takes records. A record need only stay valid until the call returns. */

@@ -75,10 +75,11 @@ public record Pipeline<R, K, V>(
    * no combiner.
    *
    * <p>The input is then read in splits that are the same in every job. What the format and the
-   * mapper emit, post and count for a split must depend only on the file's bytes, the split's range
-   * and {@code version}: not on its path, on references, or on other splits. {@link Mapper#finish}
-   * may emit nothing, and {@link Emitter#partitionOf} and {@link Emitter#emitTo} are refused. A
-   * key's values come in the order of their {@link TaskContext#source files} and then of emission.
+   * mapper emit, post and count for a split must depend only on the file's bytes, its {@link
+   * InputFormat#kind kind} and {@link InputFormat#sideFiles side files}, the split's range and
+   * {@code version}: not on its path, on references, or on other splits. {@link Mapper#finish} may
+   * emit nothing, and {@link Emitter#partitionOf} and {@link Emitter#emitTo} are refused. A key's
+   * values come in the order of their {@link TaskContext#source files} and then of emission.
    *
    * @param version must change with any argument that changes what is emitted, posted or counted.
    *     New code in a job's jar needs no new version.

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** What Roost offers a running attempt. */
 public interface TaskContext {
@@ -43,6 +44,14 @@ public interface TaskContext {
 
   /** One of the job's input files, whole. Each call asks the scheduler, and any thread may call. */
   Split inputFile(FileId file) throws IOException;
+
+  /**
+   * The file of this name in the same folder as an input file, whole, as it was when the job was
+   * submitted. A kept pipeline's format must {@link InputFormat#sideFiles list} it.
+   */
+  default Optional<Split> sideFile(Split file, String name) throws IOException {
+    throw new UnsupportedOperationException("This context has no side files");
+  }
 
   /**
    * In a mapper, the file that is being read. In a {@link Pipeline#keep kept} pipeline's reducer,

@@ -13,6 +13,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.NotePage;
 import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Reply;
@@ -40,6 +41,9 @@ public interface JobLedger {
 
   /** Walks a running job's input as it was at submission, depth first in bytewise name order. */
   void walkInput(JobRecord job, FileSink files) throws IOException;
+
+  /** The file that had this path when a running job was submitted. Else fails with NOT_FOUND. */
+  NamedFile pinnedFile(long job, String path) throws IOException;
 
   /** A group's holders now. Does no I/O. */
   GroupLocation locate(int group);

@@ -25,6 +25,7 @@ import roost.wire.proto.JobReportsRequest;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.JobStatusRequest;
+import roost.wire.proto.NamedFile;
 
 /**
  * Answers users' and tasks' questions about jobs, from the log's records and the core's live
@@ -119,6 +120,9 @@ final class JobQueries {
   }
 
   FoundInputFile findInputFile(FindInputFile request, CoreLoop loop) throws IOException {
+    if (!request.getPath().isEmpty()) {
+      return located(ledger.pinnedFile(request.getJob(), request.getPath())).build();
+    }
     Plan plan = loop.plans.of(request.getJob());
     if (plan == null && ledger.job(request.getJob()).getState() == JobState.RUNNING) {
       // The caller tries again, as it did during the failover.
@@ -132,13 +136,16 @@ final class JobQueries {
               .formatted(
                   request.getJob(), request.getOffset(), Frames.blockName(request.getBlock())));
     }
-    FoundInputFile.Builder found =
-        FoundInputFile.newBuilder().setFile(split.getFile()).setFileIndex(split.getFileIndex());
-    split.getFile().getData().getExtentsList().stream()
+    return located(split.getFile()).setFileIndex(split.getFileIndex()).build();
+  }
+
+  private FoundInputFile.Builder located(NamedFile file) {
+    FoundInputFile.Builder found = FoundInputFile.newBuilder().setFile(file);
+    file.getData().getExtentsList().stream()
         .map(extent -> Frames.group(extent.getBlock()))
         .distinct()
         .forEach(group -> found.addLocations(ledger.locate(group)));
-    return found.build();
+    return found;
   }
 
   private static @Nullable InputSplit findFile(Plan plan, FindInputFile request, CoreLoop loop)

@@ -127,6 +127,10 @@ class SchedulerHostTest {
     assertThatThrownBy(
             () -> meta.call(SchedulerMethods.FIND_INPUT_FILE, request.setOffset(1).build()))
         .hasMessageContaining("no input file at byte 1");
+    assertThat(
+            meta.call(SchedulerMethods.FIND_INPUT_FILE, request.setPath("/side").build())
+                .getLocationsList())
+        .containsExactly(ledger.locate(1));
   }
 
   @Test
@@ -299,6 +303,11 @@ class SchedulerHostTest {
     @Override
     public NotePage notes(NotesRequest request) {
       return NotePage.getDefaultInstance();
+    }
+
+    @Override
+    public NamedFile pinnedFile(long job, String path) {
+      return INPUT.toBuilder().setPath(path).build();
     }
 
     @Override

@@ -17,6 +17,7 @@ import roost.meta.namespace.FileScan;
 import roost.meta.namespace.Tree;
 import roost.meta.namespace.WalkMemory;
 import roost.meta.stored.JobIndex;
+import roost.meta.stored.Link;
 import roost.meta.stored.RunningJob;
 import roost.meta.tables.Table;
 import roost.meta.tables.Values;
@@ -26,6 +27,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.JobProgress;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.NotePage;
 import roost.wire.proto.NotesRequest;
 import roost.wire.proto.RemovedPart;
@@ -131,6 +133,16 @@ public final class JobRecords {
     for (String input : JobInputs.of(job.getSpec())) {
       FileScan.run(Tree.pinned(view, job.getId()), FilePath.parse(input), readers, memory, files);
     }
+  }
+
+  /** The file that had this path when a running job was submitted. */
+  public NamedFile pinnedFile(long job, String path) throws RoostException {
+    requireRunning(job);
+    Link link = Tree.pinned(view, job).get(FilePath.parse(path));
+    if (!link.hasFile()) {
+      throw new RoostException(ErrorCode.NOT_FOUND, path + " is a folder, not a file");
+    }
+    return NamedFile.newBuilder().setPath(path).setData(link.getFile()).build();
   }
 
   /**

@@ -20,6 +20,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.GroupLocation;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.NotePage;
 import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Reply;
@@ -74,6 +75,13 @@ record Ledger(Proposer proposer, MetaState state, Leadership leadership, Rpc rpc
   public void walkInput(JobRecord job, FileSink files) throws IOException {
     try (View.Snapshot snapshot = proposer.log().readLocal()) {
       new JobRecords(snapshot).walkInput(job, READERS, leadership.term().walks(), files);
+    }
+  }
+
+  @Override
+  public NamedFile pinnedFile(long job, String path) throws IOException {
+    try (View.Snapshot snapshot = proposer.log().readLatest()) {
+      return new JobRecords(snapshot).pinnedFile(job, path);
     }
   }
 

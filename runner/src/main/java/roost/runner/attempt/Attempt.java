@@ -284,6 +284,10 @@ public final class Attempt {
     return context;
   }
 
+  public InputFiles inputFiles() {
+    return context.inputFiles;
+  }
+
   public ClusterFaults faults() {
     return faults;
   }

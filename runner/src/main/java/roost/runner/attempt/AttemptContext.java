@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,14 @@ import roost.wire.proto.RunnerJob;
 final class AttemptContext implements TaskContext {
   private static final int MOST_NOTE_BYTES = 1 << 20;
 
+  /** Every map of a larger file reads its side files, so they go through the rack's cache. */
+  private static final long MANY_MAPS_BYTES = 1 << 30;
+
   final Attempt attempt;
   final Counters counters = new Counters();
   final ReadMeter openedBytes = new ReadMeter();
   final AtomicLong opens = new AtomicLong();
+  final InputFiles inputFiles = new InputFiles(this::find);
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
   volatile boolean referencesWithheld;
@@ -129,19 +134,30 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public Split inputFile(FileId file) throws IOException {
+    return whole(inputFiles.withId(file), false);
+  }
+
+  @Override
+  public Optional<Split> sideFile(Split file, String name) throws IOException {
+    return inputFiles
+        .beside(file.path(), name)
+        .map(found -> whole(found, file.fileSize() > MANY_MAPS_BYTES));
+  }
+
+  private FoundInputFile find(FindInputFile.Builder request) throws IOException {
     opens.incrementAndGet();
-    FindInputFile request =
-        FindInputFile.newBuilder()
-            .setJob(attempt.id().getJob())
-            .setBlock(file.block())
-            .setOffset(file.offset())
-            .build();
-    FoundInputFile found;
+    attempt.progress().advance();
     try {
-      found = attempt.machine().meta().call(SchedulerMethods.FIND_INPUT_FILE, request);
+      return attempt
+          .machine()
+          .meta()
+          .call(SchedulerMethods.FIND_INPUT_FILE, request.setJob(attempt.id().getJob()).build());
     } catch (IOException e) {
       throw missingOrFault(e);
     }
+  }
+
+  private Split whole(FoundInputFile found, boolean shared) {
     FileData data = found.getFile().getData();
     InputSplit whole =
         InputSplit.newBuilder()
@@ -150,7 +166,7 @@ final class AttemptContext implements TaskContext {
             .setEnd(data.getSize())
             .build();
     FileReader reader =
-        attempt.machine().client().reader(data, found.getLocationsList(), openedBytes, false);
+        attempt.machine().client().reader(data, found.getLocationsList(), openedBytes, shared);
     return new StoredSplit(
         whole, reader::read, attempt.faults(), (_, _) -> attempt.progress().step());
   }

@@ -44,9 +44,9 @@ public final class Adoption {
   /** Each night adds an output, which every home has to know of for as long as a map adopts it. */
   private static final int MOST_OUTPUTS = 40;
 
-  private record Address(long block, long offset, int check, long bytes) {
+  private record Address(long block, long offset, int check, long bytes, long reading) {
     static Address of(Cell cell) {
-      return new Address(cell.block(), cell.offset(), cell.check(), cell.bytes());
+      return new Address(cell.block(), cell.offset(), cell.check(), cell.bytes(), cell.reading());
     }
   }
 
@@ -78,7 +78,12 @@ public final class Adoption {
       }
       for (KeptCell cell : kept.getCellsList()) {
         found.put(
-            new Address(cell.getBlock(), cell.getOffset(), cell.getCheck(), cell.getBytes()),
+            new Address(
+                cell.getBlock(),
+                cell.getOffset(),
+                cell.getCheck(),
+                cell.getBytes(),
+                cell.getReading()),
             new Earlier(output, cell));
       }
     }

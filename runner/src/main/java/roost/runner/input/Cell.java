@@ -13,13 +13,22 @@ import roost.wire.proto.InputSplit;
  *
  * @param block the block in which it starts
  * @param offset the frame at which it does
+ * @param reading see {@link roost.runner.attempt.InputFiles#reading}
  */
-public record Cell(InputSplit split, long block, long offset) {
+public record Cell(InputSplit split, long block, long offset, long reading) {
   /** The block of an empty file. */
   static final long NO_BLOCK = 0;
 
   /** Large enough to hide what a format spends on finding its first record. */
   static final long BYTES = 4 << 20;
+
+  private Cell(InputSplit split, long block, long offset) {
+    this(split, block, offset, 0);
+  }
+
+  public Cell withReading(long digest) {
+    return new Cell(split, block, offset, digest);
+  }
 
   public static List<Cell> ofAll(List<InputSplit> splits, boolean splittable) {
     return splits.stream().flatMap(split -> of(split, splittable).stream()).toList();

@@ -52,6 +52,7 @@ public final class CellLedger {
               .setBlock(cell.block())
               .setOffset(cell.offset())
               .setCheck(cell.check())
+              .setReading(cell.reading())
               .setBytes(cell.bytes())
               .setNumber(nextNumber()));
     }

@@ -2,6 +2,7 @@ package roost.runner.task;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -63,7 +64,11 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   }
 
   private void run() throws IOException {
-    List<Cell> cells = Cell.ofAll(attempt.splits(), pipeline.input().splittable());
+    List<Cell> cells = new ArrayList<>();
+    for (Cell cell : Cell.ofAll(attempt.splits(), pipeline.input().splittable())) {
+      String path = cell.split().getFile().getPath();
+      cells.add(cell.withReading(attempt.inputFiles().reading(path, pipeline.input())));
+    }
     Adoption adoption = Adoption.find(attempt, cells);
     map(adoption.adopt(attempt, cells, this::repeat));
     sendNotes();
