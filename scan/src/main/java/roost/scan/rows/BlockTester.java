@@ -22,6 +22,7 @@ import roost.scan.sums.Panel;
 import roost.scan.sums.SharedBlock;
 import roost.scan.sums.Summers;
 import roost.scan.sums.WeightedBlock;
+import roost.scan.text.DoubleStore;
 
 /** Tests blocks of variants against a study's panels. Not thread-safe. */
 final class BlockTester {
@@ -76,7 +77,7 @@ final class BlockTester {
   }
 
   /** Hands each row to its phenotype's part. */
-  void test(List<Variant> block, PanelStore.Buffer buffer, List<Part> parts) throws IOException {
+  void test(List<Variant> block, DoubleStore.Buffer buffer, List<Part> parts) throws IOException {
     Block lists = Block.of(block.stream().map(Variant::calls).toList());
     sumsByKind.values().forEach(sums -> sums.take(lists));
     for (TraitGroup group : groups) {

@@ -17,6 +17,7 @@ import roost.scan.sums.BlockSums;
 import roost.scan.sums.Calls;
 import roost.scan.table.TableOptions;
 import roost.scan.text.ByteReader;
+import roost.scan.text.DoubleStore;
 import roost.scan.text.RowText;
 import roost.scan.text.Site;
 
@@ -39,7 +40,7 @@ public final class RowWriter {
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
   private final BlockTester tester;
-  private final PanelStore.Buffer buffer = new PanelStore.Buffer();
+  private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
   private final int maxBlockVariants;

@@ -20,6 +20,7 @@ import roost.scan.sums.SampleLists;
 import roost.scan.table.Phenotype;
 import roost.scan.table.Table;
 import roost.scan.table.TableRoom;
+import roost.scan.text.DoubleStore;
 
 /** The genotyped samples' covariates and null models, which a machine's reducers share. */
 public final class Study {
@@ -34,7 +35,7 @@ public final class Study {
   private final Design design;
   private final RawCovariates covariates;
   private final List<TraitGroup> groups = new ArrayList<>();
-  private final PanelStore store;
+  private final DoubleStore store;
   private final AtomicLong listSumsRoom;
   private final List<Phenotype> phenotypes;
   private final int[] rowOfSlot;
@@ -55,7 +56,7 @@ public final class Study {
     lists = slots.lists();
     long spare =
         budget.phenotypes() - table.phenotypes().size() * TableRoom.bytesPerPhenotype(table.rows());
-    store = new PanelStore(context, spare / 2);
+    store = new DoubleStore(context.workFolder(), spare / 2);
     listSumsRoom = new AtomicLong(spare / 2);
     design = slots.design(context::progress);
     covariates = new RawCovariates(design, lists, slots.columns(), budget.design(), budget.ranks());

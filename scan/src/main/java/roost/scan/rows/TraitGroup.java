@@ -5,20 +5,21 @@ import roost.scan.stats.Trait;
 import roost.scan.sums.Design;
 import roost.scan.sums.ListSums;
 import roost.scan.sums.Panel;
+import roost.scan.text.DoubleStore;
 
 /** The phenotypes that share a panel, in the order of its lanes. */
 record TraitGroup(
     List<Trait> traits,
     Method method,
     Design design,
-    PanelStore.Stored residuals,
+    DoubleStore.Stored residuals,
     ListSums listSums) {
   int width() {
     return Panel.widthFor(traits.size());
   }
 
   /** Valid until the buffer's next use. */
-  Panel panel(PanelStore.Buffer buffer) {
+  Panel panel(DoubleStore.Buffer buffer) {
     return new Panel(design, width(), residuals.fetch(buffer));
   }
 }

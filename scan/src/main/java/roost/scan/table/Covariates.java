@@ -26,8 +26,7 @@ public final class Covariates {
    */
   record Covariate(String name, List<String> levels, Values values, int firstColumn) {
     int[] levelsOf(int[] rows) {
-      return Arrays.stream(rows)
-          .mapToDouble(values::get)
+      return Arrays.stream(values.get(rows))
           .mapToInt(level -> Double.isNaN(level) ? NO_LEVEL : (int) level)
           .toArray();
     }
@@ -115,11 +114,10 @@ public final class Covariates {
   /** A new array with the values of some rows. */
   public double[] column(int column, int[] chosenRows) {
     Term term = terms.get(column);
-    double[] result = new double[chosenRows.length];
-    for (int i = 0; i < result.length; i++) {
-      double value = term.covariate().values().get(chosenRows[i]);
-      boolean asItIs = term.level() == NO_LEVEL || Double.isNaN(value);
-      result[i] = asItIs ? value : value == term.level() ? 1 : 0;
+    double[] result = term.covariate().values().get(chosenRows);
+    if (term.level() != NO_LEVEL) {
+      Arrays.setAll(
+          result, i -> Double.isNaN(result[i]) ? Double.NaN : result[i] == term.level() ? 1 : 0);
     }
     return result;
   }
@@ -163,8 +161,7 @@ public final class Covariates {
         continue;
       }
       int[] counts = new int[covariate.levels().size()];
-      for (int row = 0; row < rows; row++) {
-        double level = covariate.values().get(row);
+      for (double level : covariate.values().toArray()) {
         if (!Double.isNaN(level)) {
           counts[(int) level]++;
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.DoublePredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import roost.api.BadInputException;
@@ -163,7 +164,10 @@ public final class Phenotype {
 
   /** NaN if it is missing. A case is 1 and a control 0. */
   public double value(int row) {
-    double value = values.get(row);
+    return coded(values.get(row));
+  }
+
+  private double coded(double value) {
     if (kind == Kind.LINEAR || Double.isNaN(value)) {
       return value;
     }
@@ -172,7 +176,14 @@ public final class Phenotype {
 
   /** A new array with the values of some rows. */
   public double[] values(int[] rows) {
-    return Arrays.stream(rows).mapToDouble(this::value).toArray();
+    return coded(values.get(rows));
+  }
+
+  private double[] coded(double[] all) {
+    for (int i = 0; kind == Kind.CASE_CONTROL && i < all.length; i++) {
+      all[i] = coded(all[i]);
+    }
+    return all;
   }
 
   /** The rows that have a value and every covariate. Not to be changed. */
@@ -182,18 +193,19 @@ public final class Phenotype {
 
   /** A new set of the rows that have a value. */
   public BitSet present() {
-    return zeroIsMissing ? rowsWhere(row -> !Double.isNaN(value(row))) : column.values().present();
+    return zeroIsMissing ? rowsWhere(value -> !Double.isNaN(value)) : column.values().present();
   }
 
   /** A new set of the cases among the rows that have a value. Empty for a linear phenotype. */
   public BitSet cases() {
-    return kind == Kind.LINEAR ? new BitSet() : rowsWhere(row -> value(row) == 1);
+    return kind == Kind.LINEAR ? new BitSet() : rowsWhere(value -> value == 1);
   }
 
-  private BitSet rowsWhere(IntPredicate test) {
+  private BitSet rowsWhere(DoublePredicate test) {
+    double[] all = coded(values.toArray());
     long[] words = new long[Math.ceilDiv(values.size(), Long.SIZE)];
     for (int row = 0; row < values.size(); row++) {
-      words[row / Long.SIZE] |= test.test(row) ? 1L << row : 0;
+      words[row / Long.SIZE] |= test.test(all[row]) ? 1L << row : 0;
     }
     return BitSet.valueOf(words);
   }

@@ -23,8 +23,8 @@ import roost.scan.text.CheckedBytes;
 final class ValueStore implements Closeable {
   private static final int SLAB_BYTES = 4_000_000;
 
-  /** Small, since rows are read in any order. No value straddles two. */
-  private static final int BLOCK_BYTES = 64;
+  /** Small, since rows are read in any order. What is added fills whole blocks. */
+  static final int BLOCK_BYTES = 256;
 
   /** It may move to the file, once. Nobody reads it while columns are filled. */
   private static final class Slab {
@@ -43,6 +43,17 @@ final class ValueStore implements Closeable {
       byte[] block = new byte[BLOCK_BYTES];
       moved.read(offset / BLOCK_BYTES, block);
       return get(ByteBuffer.wrap(block), offset % BLOCK_BYTES, width);
+    }
+
+    void read(int offset, int length, ByteBuffer into, byte[] block) {
+      if (moved == null) {
+        into.put(0, bytes, offset, length);
+        return;
+      }
+      for (int done = 0; done < length; done += BLOCK_BYTES) {
+        moved.read((offset + done) / BLOCK_BYTES, block);
+        into.put(done, block);
+      }
     }
 
     private static long get(ByteBuffer bytes, int offset, int width) {
@@ -85,6 +96,11 @@ final class ValueStore implements Closeable {
   /** See {@link Slab#get(int, int)}. */
   long get(long place, int width) {
     return slabs.get((int) (place >> Integer.SIZE)).get((int) place, width);
+  }
+
+  /** Copies what one call of {@link #add} stored. It needs an array of a block's size. */
+  void read(long place, int length, ByteBuffer into, byte[] block) {
+    slabs.get((int) (place >> Integer.SIZE)).read((int) place, length, into, block);
   }
 
   synchronized long heapLeft() {

@@ -16,7 +16,10 @@ import java.util.function.IntPredicate;
  */
 final class Values {
   /** Short, since every column has one on the heap while the table is read. */
-  private static final int RUN_ROWS = 256;
+  private static final int RUN_ROWS = ValueStore.BLOCK_BYTES;
+
+  /** Reading a value by itself costs about as much as reading so many in order. */
+  private static final int COST_ALONE = 16;
 
   private static final double[] SCALES = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
   private static final int FIELD_BITS = 4;
@@ -71,46 +74,123 @@ final class Values {
     return size;
   }
 
+  private static long place(long run) {
+    return run >> (2 * FIELD_BITS);
+  }
+
+  private static int width(long run) {
+    return (int) (run >> FIELD_BITS) & FIELD_MASK;
+  }
+
+  private static double ofByte(byte units) {
+    return units == Byte.MIN_VALUE ? Double.NaN : units;
+  }
+
+  private static double ofInt(int units, long run) {
+    return units == Integer.MIN_VALUE ? Double.NaN : units / SCALES[(int) run & FIELD_MASK];
+  }
+
   double get(int row) {
     long run = runs[row / RUN_ROWS];
-    int width = (int) (run >> FIELD_BITS) & FIELD_MASK;
-    long units = store.get((run >> (2 * FIELD_BITS)) + (long) (row % RUN_ROWS) * width, width);
-    if (width == Double.BYTES) {
-      return Double.longBitsToDouble(units);
+    long units = store.get(place(run) + (long) (row % RUN_ROWS) * width(run), width(run));
+    return switch (width(run)) {
+      case Double.BYTES -> Double.longBitsToDouble(units);
+      case Integer.BYTES -> ofInt((int) units, run);
+      default -> ofByte((byte) units);
+    };
+  }
+
+  /** Unpacks whole runs. The last ends in NaNs. */
+  private final class RunReader {
+    private final ByteBuffer bytes = ByteBuffer.allocate(RUN_ROWS * Double.BYTES);
+    private final byte[] block = new byte[ValueStore.BLOCK_BYTES];
+    private final int[] units = new int[RUN_ROWS];
+    private final double[] values = new double[RUN_ROWS];
+
+    /** Valid until the next call. */
+    double[] startingAt(int row) {
+      long run = runs[row / RUN_ROWS];
+      store.read(place(run), RUN_ROWS * width(run), bytes, block);
+      switch (width(run)) {
+        case Double.BYTES -> bytes.asDoubleBuffer().get(values);
+        case Integer.BYTES -> {
+          bytes.asIntBuffer().get(units);
+          for (int i = 0; i < RUN_ROWS; i++) {
+            values[i] = ofInt(units[i], run);
+          }
+        }
+        default -> {
+          byte[] small = bytes.array();
+          for (int i = 0; i < RUN_ROWS; i++) {
+            values[i] = ofByte(small[i]);
+          }
+        }
+      }
+      return values;
     }
-    if (width == Integer.BYTES) {
-      return units == Integer.MIN_VALUE ? Double.NaN : (int) units / SCALES[(int) run & FIELD_MASK];
-    }
-    return units == Byte.MIN_VALUE ? Double.NaN : (byte) units;
   }
 
   double[] toArray() {
     double[] all = new double[size];
-    Arrays.setAll(all, this::get);
+    RunReader reader = new RunReader();
+    for (int row = 0; row < size; row += RUN_ROWS) {
+      System.arraycopy(reader.startingAt(row), 0, all, row, Math.min(RUN_ROWS, size - row));
+    }
     return all;
+  }
+
+  /** A new array with the values of some rows. */
+  double[] get(int[] rows) {
+    if (rows.length < size / COST_ALONE) {
+      return Arrays.stream(rows).mapToDouble(this::get).toArray();
+    }
+    double[] all = toArray();
+    double[] some = new double[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      some[i] = all[rows[i]];
+    }
+    return some;
   }
 
   /** The first distinct values of some rows, without NaN. */
   NavigableSet<Double> firstDistinct(int most, IntPredicate rows) {
-    NavigableSet<Double> distinct = new TreeSet<>();
-    double last = Double.NaN;
-    for (int row = 0; row < size && distinct.size() < most; row++) {
-      double value = rows.test(row) ? get(row) : Double.NaN;
-      if (value != last && !Double.isNaN(value)) {
-        distinct.add(value);
-        last = value;
+    double[] distinct = new double[most];
+    int count = 0;
+    RunReader reader = new RunReader();
+    for (int row = 0; row < size && count < most; row += RUN_ROWS) {
+      double[] run = reader.startingAt(row);
+      for (int i = 0; i < RUN_ROWS && count < most; i++) {
+        int at = 0;
+        while (at < count && distinct[at] != run[i]) {
+          at++;
+        }
+        if (at == count && !Double.isNaN(run[i]) && rows.test(row + i)) {
+          distinct[count++] = run[i];
+        }
       }
     }
-    return distinct;
+    return new TreeSet<>(Arrays.stream(distinct, 0, count).boxed().toList());
   }
 
   /** A new set of the rows that are not NaN. */
   BitSet present() {
-    long[] words = new long[Math.ceilDiv(size, Long.SIZE)];
-    for (int row = 0; row < size; row++) {
-      words[row / Long.SIZE] |= Double.isNaN(get(row)) ? 0 : 1L << row;
+    long[] words = new long[runs.length * (RUN_ROWS / Long.SIZE)];
+    RunReader reader = new RunReader();
+    for (int row = 0; row < size; row += RUN_ROWS) {
+      double[] run = reader.startingAt(row);
+      for (int i = 0; i < RUN_ROWS; i += Long.SIZE) {
+        words[(row + i) / Long.SIZE] = present(run, i);
+      }
     }
     return BitSet.valueOf(words);
+  }
+
+  private static long present(double[] run, int from) {
+    long word = 0;
+    for (int i = 0; i < Long.SIZE; i++) {
+      word |= (Double.isNaN(run[from + i]) ? 0L : 1L) << i;
+    }
+    return word;
   }
 
   private void storeLastRun() {
