@@ -33,6 +33,7 @@ import roost.cli.nodes.DrainCommand;
 import roost.cli.nodes.MetaCommand;
 import roost.cli.nodes.StatusCommand;
 import roost.cli.nodes.TokenCommand;
+import roost.cli.nodes.UpgradeCommand;
 import roost.cli.nodes.WorkerCommand;
 import roost.cli.s3.S3Command;
 
@@ -51,6 +52,7 @@ final class Subcommands {
           "status",
           "drain",
           "can-stop",
+          "upgrade",
           "token",
           "put",
           "get",
@@ -100,6 +102,7 @@ final class Subcommands {
       case "token" -> TokenCommand.class;
       case "drain" -> DrainCommand.class;
       case "can-stop" -> CanStopCommand.class;
+      case "upgrade" -> UpgradeCommand.class;
       case "put" -> PutCommand.class;
       case "get" -> GetCommand.class;
       case "cat" -> CatCommand.class;

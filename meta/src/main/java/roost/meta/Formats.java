@@ -2,33 +2,39 @@ package roost.meta;
 
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
+import java.util.List;
 import roost.consensus.UnknownFormatException;
+import roost.meta.blocks.Topology;
 import roost.meta.tables.Values;
+import roost.wire.Rollout;
 import roost.wire.RoostException;
 import roost.wire.Versions;
-import roost.wire.access.Role;
-import roost.wire.methods.CommandRoles;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.RaiseFormat;
+import roost.wire.proto.WorkerInfo;
 
 /**
  * Tells the format of an entry, and refuses what this build can't read. A member may replay an
  * entry after an upgrade that the others applied before it, and must reach their state.
  */
-public final class Formats {
+final class Formats {
   /** From this format on, a leader logs no field that it doesn't know. */
   private static final int FIRST_STRICT = 5;
 
-  private static final Parser<Command> KNOWN_FIELDS =
-      DiscardUnknownFieldsParser.wrap(Command.parser());
+  static final Parser<Command> KNOWN_FIELDS = DiscardUnknownFieldsParser.wrap(Command.parser());
 
   private Formats() {}
 
   /**
    * Formats 1 to 3 didn't say. Each later one shows in the first registration after its upgrade,
-   * and the state remembers the highest that has.
+   * and the state remembers the highest that has. An entry that was stamped just before a raise and
+   * logged after it takes the new format, so that the rules never go back.
    */
   static int of(Command command, int stored) {
+    if (command.getFormat() >= Versions.OLDEST_ACTIVE_FORMAT) {
+      return Math.max(command.getFormat(), stored);
+    }
     if (command.getFormat() > 0) {
       return command.getFormat();
     }
@@ -38,23 +44,26 @@ public final class Formats {
     return Math.clamp(stored, command.getRegisterWorker().getMountsCount() > 0 ? 2 : 1, 3);
   }
 
+  /** The format of new entries, given the state's. A new cluster begins with the newest. */
+  static int active(int stored) {
+    return stored == 0 ? Versions.format() : Math.max(stored, Versions.OLDEST_ACTIVE_FORMAT);
+  }
+
   /**
-   * A command's bytes for the log. A field from a newer sender must stay out of it, since only some
-   * members would act on that field. A node does without it, but a user may be counting on it.
+   * Applies the checks of a {@link RaiseFormat}. The workers come first: after a refusal, a member
+   * must still be able to go back to an older build and replay the entry.
    */
-  public static byte[] entry(Command command) throws RoostException {
-    byte[] bytes = command.toByteArray();
-    Command known = Values.parse(KNOWN_FIELDS, bytes);
-    if (known.getSerializedSize() == bytes.length) {
-      return bytes;
+  static int raised(RaiseFormat raise, int active, Topology topology) throws RoostException {
+    List<String> behind =
+        topology.workers().stream()
+            .map(WorkerInfo::getName)
+            .filter(name -> topology.worker(name).getSoftware().getFormat() < raise.getFormat())
+            .toList();
+    if (!behind.isEmpty()) {
+      throw new RoostException(ErrorCode.UNAVAILABLE, Rollout.waitsFor(raise.getFormat(), behind));
     }
-    if (CommandRoles.needed(command) == Role.NODE) {
-      return known.toByteArray();
-    }
-    throw new RoostException(
-        ErrorCode.INVALID,
-        "This request uses a feature that the cluster's Roost lacks. Nothing was changed. Ask an"
-            + " admin to upgrade the cluster");
+    requireKnown("The metadata", raise.getFormat());
+    return Math.max(active, raise.getFormat());
   }
 
   /** Throws unless this build understands all of the entry. */

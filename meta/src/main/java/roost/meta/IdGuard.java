@@ -87,6 +87,7 @@ public final class IdGuard {
             .build();
     HeartbeatReply.Builder told =
         HeartbeatReply.newBuilder()
+            .setActiveFormat(state.activeFormat())
             .setHorizon(Horizons.furthest(own, spent))
             .setAppliedIndex(ownIndex());
     if (!beat.getLastEra().equals(eras.current())) {

@@ -79,6 +79,11 @@ public final class MetaState implements StateMachine {
     return lastTerm > term;
   }
 
+  /** The stored format in use. Nothing of a newer one may be written anywhere in the cluster. */
+  public int activeFormat() {
+    return Formats.active(cluster.getFormat());
+  }
+
   /** Time as the log has seen it pass. */
   public long logMillis() {
     return cluster.getLogMillis();
@@ -184,8 +189,7 @@ public final class MetaState implements StateMachine {
       case OPEN_BLOCK -> reply.setOpenedBlock(Openings.apply(command, topology, groups));
       case REGISTER_WORKER ->
           reply.setRegistration(
-              Registrations.apply(
-                  command.getRegisterWorker(), cluster.getId(), topology, groups, index));
+              Registrations.apply(command.getRegisterWorker(), cluster, topology, groups, index));
       case SUBMIT_JOB -> reply.setJob(jobs.submit(command.getSubmitJob(), command.getTimeMillis()));
       case SET_BOUNDARIES -> reply.setJob(jobs.setBoundaries(command.getSetBoundaries()));
       case RECORD_RESULTS ->
@@ -198,6 +202,10 @@ public final class MetaState implements StateMachine {
       case REDO_OPEN_WORK -> {
         topology.groups().forEach(group -> group.getOpenList().forEach(groups::seal));
         jobs.withdrawAllResults();
+      }
+      case RAISE_FORMAT -> {
+        int raised = Formats.raised(command.getRaiseFormat(), cluster.getFormat(), topology);
+        cluster = cluster.toBuilder().setFormat(raised).build();
       }
       case UPKEEP -> {
         Upkeep upkeep = command.getUpkeep();

@@ -95,17 +95,13 @@ public final class Restoration {
       throw new RoostException(
           ErrorCode.INVALID, "A newer Roost made this backup. Restore it with that one");
     }
+    int format = Formats.active(cluster.getFormat());
     long index = raftIndex + cluster.getIndexOffset();
     Topology topology = Topology.load(state);
     Groups groups = new Groups(topology, index);
     Blocks blocks = new Blocks(state, groups);
     Jobs jobs =
-        new Jobs(
-            state,
-            0,
-            index,
-            blocks,
-            new Actor("", true, cluster.getStampMillis(), Versions.format()));
+        new Jobs(state, 0, index, blocks, new Actor("", true, cluster.getStampMillis(), format));
     for (JobRecord job : new JobRecords(state).running()) {
       EndJob.Builder end = EndJob.newBuilder().setJob(job.getId()).setState(JobState.CANCELLED);
       end.getReportBuilder()
@@ -115,7 +111,7 @@ public final class Restoration {
     new Relocation(topology, groups).fenceWorkers();
     blocks.save();
     groups.save(state);
-    cluster = cluster.toBuilder().setFormat(Versions.format()).setFrozen(true).build();
+    cluster = cluster.toBuilder().setFormat(format).setFrozen(true).build();
     state.put(Table.CLUSTER.key(), cluster.toByteArray());
   }
 

@@ -58,7 +58,7 @@ class FormatsTest {
 
   @Test
   void aUsersUnknownFieldIsRefusedBeforeItIsLogged() {
-    assertThatThrownBy(() -> Formats.entry(log.stamp(folderWithNewField())))
+    assertThatThrownBy(() -> FormatGate.entry(log.stamp(folderWithNewField())))
         .isInstanceOf(RoostException.class)
         .hasMessageContaining("upgrade the cluster");
   }
@@ -70,7 +70,7 @@ class FormatsTest {
     byte[] plain = command.build().toByteArray();
     command.getRegisterWorkerBuilder().getWorkerBuilder().setUnknownFields(NEW_FIELD);
 
-    assertThat(Formats.entry(command.build())).isEqualTo(plain);
+    assertThat(FormatGate.entry(command.build())).isEqualTo(plain);
   }
 
   private static Command.Builder folderWithNewField() {

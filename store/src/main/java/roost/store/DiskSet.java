@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.folders.WorkerFolder;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RegisterWorker;
 
@@ -93,7 +94,8 @@ public final class DiskSet implements Closeable {
 
   /** What the folders say of themselves. */
   RegisterWorker.Builder registration() {
-    RegisterWorker.Builder request = RegisterWorker.newBuilder().setClusterId(clusterId());
+    RegisterWorker.Builder request =
+        RegisterWorker.newBuilder().setClusterId(clusterId()).setSoftware(Versions.software());
     mounts.forEach((folder, mount) -> request.putMounts(folder.toString(), mount));
     claims.stream()
         .filter(claim -> claim.identity().clusterId().isEmpty())

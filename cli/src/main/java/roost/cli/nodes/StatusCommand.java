@@ -54,8 +54,10 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClientConfig config = conf.config();
     Census census;
+    String upgrade;
     try (Rpc rpc = config.rpc()) {
       census = Census.take(MetaCommand.members(config), rpc);
+      upgrade = json ? "" : UpgradeCommand.reminder(census, rpc);
     }
     Map<String, String> addresses = census.addresses();
     List<Row> rows = new ArrayList<>();
@@ -65,6 +67,7 @@ public final class StatusCommand implements Callable<Integer> {
       rows.forEach(row -> System.out.println(json(row)));
     } else {
       printTable(rows);
+      System.out.print(upgrade);
       System.out.println("\nThe web page, for which 'roost token' prints a token:");
       addresses
           .values()

@@ -18,9 +18,11 @@ import roost.consensus.backup.StatePages;
 import roost.consensus.storage.MemberFolder;
 import roost.consensus.storage.RocksStore;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MemberStatus;
+import roost.wire.proto.Software;
 import roost.wire.rpc.Nonces;
 import roost.wire.rpc.Rpc;
 import roost.wire.rpc.RpcServer;
@@ -49,6 +51,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
   private final Hearing hearing;
   private final Leadership leadership;
   private final Consumer<Throwable> onFailure;
+  private final Software software = Versions.software();
   private final Wakeup tending = new Wakeup();
   private final Wakeup announcing = new Wakeup();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
@@ -183,7 +186,7 @@ public final class Member implements ReplicatedLog, AutoCloseable {
 
   /** One that could not log the next entry has not caught up, though it may lack none. */
   public MemberStatus status() throws IOException {
-    MemberStatus.Builder status = driver.status().toBuilder();
+    MemberStatus.Builder status = driver.status().toBuilder().setSoftware(software);
     disk.trouble(System.nanoTime()).ifPresent(why -> status.setCaughtUp(false).setWaitingFor(why));
     return status.build();
   }

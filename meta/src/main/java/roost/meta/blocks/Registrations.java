@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import roost.meta.stored.ClusterRecord;
 import roost.meta.stored.GroupRecord;
 import roost.meta.stored.WorkerRecord;
 import roost.wire.RoostException;
@@ -21,9 +22,10 @@ public final class Registrations {
   private Registrations() {}
 
   public static Registration apply(
-      RegisterWorker request, String clusterId, Topology topology, Groups groups, long index)
+      RegisterWorker request, ClusterRecord cluster, Topology topology, Groups groups, long index)
       throws RoostException {
     WorkerInfo worker = request.getWorker();
+    String clusterId = cluster.getId();
     if (List.of(worker.getName(), worker.getRack(), worker.getMachine(), worker.getAddress())
         .contains("")) {
       throw new RoostException(
@@ -42,8 +44,16 @@ public final class Registrations {
         Objects.requireNonNullElse(
             topology.findWorker(worker.getName()), WorkerRecord.getDefaultInstance());
     requireMounted(request, topology.mountsOf(worker.getName()));
+    WorkerRecord.Builder after = before.toBuilder();
+    Registration.Builder registration = Registration.newBuilder();
+    // The entries of formats 1 to 4 have none.
+    if (request.hasSoftware()) {
+      requireReads(request, cluster.getFormat());
+      after.setSoftware(request.getSoftware());
+      registration.setActiveFormat(cluster.getFormat());
+    }
     groups.update(
-        before.toBuilder()
+        after
             .clearMounts()
             .putAllMounts(request.getMountsMap())
             .setInfo(worker.toBuilder().clearSilent().setDraining(before.getInfo().getDraining()))
@@ -52,11 +62,21 @@ public final class Registrations {
     for (GroupRecord group : topology.groupsOf(worker.getName())) {
       group.getOpenList().forEach(groups::seal);
     }
-    return Registration.newBuilder()
+    return registration
         .setClusterId(clusterId)
         .setIncarnation(index)
         .addAllEras(topology.eras().all())
         .build();
+  }
+
+  private static void requireReads(RegisterWorker request, int format) throws RoostException {
+    int readable = request.getSoftware().getFormat();
+    if (readable < format) {
+      throw new RoostException(
+          ErrorCode.INVALID,
+          "The cluster uses format %d, and worker %s reads up to format %d. Run a newer Roost on it"
+              .formatted(format, request.getWorker().getName(), readable));
+    }
   }
 
   /** A worker can't tell a new disk from a bare mount point that its other disks never saw used. */

@@ -78,6 +78,7 @@ final class LeaderService {
     if (command.getId().size() != COMMAND_ID_BYTES
         || command.hasUpkeep()
         || command.hasRedoOpenWork()
+        || command.hasRaiseFormat()
         || command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
       return refusal(
           new RoostException(

@@ -5,12 +5,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import roost.consensus.ReplicatedLog;
 import roost.meta.EntryLimits;
-import roost.meta.Formats;
+import roost.meta.FormatGate;
 import roost.meta.MetaState;
 import roost.meta.blocks.ReceiptCheck;
 import roost.meta.tables.Values;
 import roost.wire.RoostException;
-import roost.wire.Versions;
 import roost.wire.access.Receipts;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
@@ -24,7 +23,7 @@ record Proposer(ReplicatedLog log, InstantSource clock, Receipts receipts, MetaS
       EntryLimits.check(command);
       ReceiptCheck.redeem(command, receipts);
       command.setRecovery(log.lastRecovery()).setTimeMillis(clock.millis());
-      entry = Formats.entry(command.setFormat(Versions.format()).build());
+      entry = FormatGate.entry(command.setFormat(state.activeFormat()).build());
     } catch (RoostException refusal) {
       return CompletableFuture.completedFuture(
           Reply.newBuilder().setFailure(refusal.failure()).build());

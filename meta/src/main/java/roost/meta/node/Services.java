@@ -36,6 +36,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
     new StatusService(leadership, log).serveOn(server);
     new ReadService(log, leadership::withHints).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
+    new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);
     scheduler =
         new SchedulerHost(
             new Ledger(proposer, state, leadership, rpc),

@@ -15,7 +15,13 @@ public final class CommandRoles {
       case CHOWN, SET_DRAINING, RELOCATE -> Role.ADMIN;
       case END_JOB ->
           command.getEndJob().getState() == JobState.CANCELLED ? Role.ANALYST : Role.NODE;
-      case OPEN_BLOCK, REGISTER_WORKER, SET_BOUNDARIES, RECORD_RESULTS, UPKEEP, REDO_OPEN_WORK ->
+      case OPEN_BLOCK,
+          REGISTER_WORKER,
+          SET_BOUNDARIES,
+          RECORD_RESULTS,
+          UPKEEP,
+          REDO_OPEN_WORK,
+          RAISE_FORMAT ->
           Role.NODE;
       // A kind from a later version, which the leader refuses in its own words.
       case KIND_NOT_SET -> Role.ANALYST;

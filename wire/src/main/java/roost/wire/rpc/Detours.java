@@ -5,7 +5,7 @@ import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Role;
 import roost.wire.proto.Detour;
-import roost.wire.proto.Empty;
+import roost.wire.proto.Joined;
 import roost.wire.proto.OnBehalf;
 
 /**
@@ -13,10 +13,10 @@ import roost.wire.proto.OnBehalf;
  * node checks each request against the caller's own role.
  */
 final class Detours {
-  static final Method<Detour, Empty> JOIN =
-      new Method<>(-2, Role.TASK, Detour::parser, Empty::parser);
-  static final Method<OnBehalf, Empty> ON_BEHALF =
-      new Method<>(-3, Role.NODE, OnBehalf::parser, Empty::parser);
+  static final Method<Detour, Joined> JOIN =
+      new Method<>(-2, Role.TASK, Detour::parser, Joined::parser);
+  static final Method<OnBehalf, Joined> ON_BEHALF =
+      new Method<>(-3, Role.NODE, OnBehalf::parser, Joined::parser);
 
   /** The two ends time their own calls, and close the connection when it has been idle. */
   private static final Duration NO_LIMIT = Duration.ofDays(365);
@@ -26,9 +26,13 @@ final class Detours {
   /** The third node's part. Returns when either end has hung up or gone silent. */
   static void relay(Exchange caller, Caller who, Rpc rpc, String to) throws RoostException {
     OnBehalf request =
-        OnBehalf.newBuilder().setRole(who.role().name()).setIdentity(who.identity()).build();
+        OnBehalf.newBuilder()
+            .setRole(who.role().name())
+            .setIdentity(who.identity())
+            .setProtocol(caller.protocol())
+            .build();
     try (Exchange target = rpc.open(to, ON_BEHALF, request, Rpc.SILENCE)) {
-      caller.send(target.receive(Empty.parser()));
+      caller.send(target.receive(Joined.parser()));
       target.timeout(Rpc.SILENCE, NO_LIMIT);
       caller.timeout(IdleLinks.lifetimeFor(who.role()).multipliedBy(2));
       Thread.startVirtualThread(() -> passOn(target.link(), caller.link()));

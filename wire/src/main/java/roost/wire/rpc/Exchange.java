@@ -167,6 +167,11 @@ public final class Exchange implements AutoCloseable {
     }
   }
 
+  /** The newest protocol that both ends speak. Send nothing that needs a later one. */
+  public int protocol() {
+    return link.protocol();
+  }
+
   Link link() {
     return link;
   }

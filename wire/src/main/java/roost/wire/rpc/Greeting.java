@@ -5,17 +5,18 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.access.Tls;
 import roost.wire.proto.ErrorCode;
 
 /**
- * What each end says first, in the clear: the protocol's version, a challenge, how it stands to
- * TLS, and the server's address as this end sees it. The proofs cover both greetings.
+ * What each end says first, in the clear: the protocols that it speaks, a challenge, how it stands
+ * to TLS, and the server's address as this end sees it. The proofs cover both greetings, so nobody
+ * between the ends can lower the protocol. No later protocol may change this layout.
  */
 final class Greeting {
   static final int BYTES = 8 + Nonces.BYTES + 1 + 18;
   private static final int MAGIC = 0x526F6F73;
-  static final int VERSION = 4;
   private static final int FLAGS_AT = 8 + Nonces.BYTES;
   private static final int TLS_OFF = 1;
   private static final int SAME_MACHINE = 2;
@@ -31,20 +32,21 @@ final class Greeting {
     boolean sameMachine = peer.isLoopbackAddress() || peer.equals(self);
     int flags =
         (tls.on() ? 0 : TLS_OFF) | (sameMachine ? SAME_MACHINE : 0) | (tls.hasKey() ? HAS_KEY : 0);
-    ByteBuffer buffer = ByteBuffer.allocate(BYTES).putInt(MAGIC).putInt(VERSION);
+    ByteBuffer buffer = ByteBuffer.allocate(BYTES).putInt(MAGIC);
+    buffer.putChar((char) Versions.OLDEST_PROTOCOL).putChar((char) Versions.protocol());
     buffer.put(Nonces.next()).put((byte) flags);
     buffer.putShort((short) server.getPort()).put(server.getAddress().getAddress());
     return new Greeting(buffer.array());
   }
 
+  /** Also settles the link's protocol. Protocols up to 4 read as a range from 0. */
   static Greeting read(Link link) throws RoostException {
     ByteBuffer buffer = ByteBuffer.allocate(BYTES);
     link.read(buffer.limit(8));
-    if (buffer.getInt(0) != MAGIC || buffer.getInt(4) != VERSION) {
-      throw new RoostException(
-          ErrorCode.DENIED,
-          link.peer() + " does not speak version " + VERSION + " of Roost's protocol");
+    if (buffer.getInt(0) != MAGIC) {
+      throw new RoostException(ErrorCode.DENIED, link.peer() + " does not speak Roost's protocol");
     }
+    link.agreeOnProtocol(buffer.getChar(4), buffer.getChar(6));
     link.read(buffer.limit(BYTES));
     return new Greeting(buffer.array());
   }

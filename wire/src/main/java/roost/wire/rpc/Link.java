@@ -13,6 +13,7 @@ import javax.net.ssl.SSLEngine;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import roost.wire.RoostException;
+import roost.wire.Versions;
 import roost.wire.proto.ErrorCode;
 
 /**
@@ -40,6 +41,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   private final @Nullable Peer node;
 
   private volatile String peer;
+  private volatile int protocol;
   private ByteBuffer buffered = ByteBuffer.allocate(BUFFER_BYTES).flip();
   private @Nullable TlsRecords tls;
   private volatile long closeAt = NEVER;
@@ -109,6 +111,15 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, PROBE_SECONDS);
     socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, MOST_PROBES);
     socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+  }
+
+  /** Takes the range that the peer speaks. */
+  void agreeOnProtocol(int oldest, int newest) throws RoostException {
+    protocol = Versions.agree(peer, oldest, newest);
+  }
+
+  int protocol() {
+    return protocol;
   }
 
   String peer() {

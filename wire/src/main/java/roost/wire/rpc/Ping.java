@@ -10,10 +10,13 @@ import roost.wire.access.Credential;
 import roost.wire.access.Security;
 
 /**
- * The datagrams that ask a node whether it lives, and answer. Each holds the protocol's version, a
- * nonce, the time of asking, the caller's identity, and a proof under the caller's key.
+ * The datagrams that ask a node whether it lives, and answer. Each holds the number of its layout,
+ * a nonce, the time of asking, the caller's identity, and a proof under the caller's key.
  */
 final class Ping {
+  /** It stays when the protocol rises, or nodes of two builds would take each other for dead. */
+  private static final int LAYOUT = 5;
+
   private static final int NONCE_AT = 4;
   private static final int TIME_AT = NONCE_AT + Nonces.BYTES;
   private static final int IDENTITY_AT = TIME_AT + 8;
@@ -23,14 +26,14 @@ final class Ping {
   private Ping() {}
 
   static ByteBuffer ask(Credential caller, byte[] nonce, long now) {
-    ByteBuffer body = ByteBuffer.allocate(PROOF_AT).putInt(Greeting.VERSION);
+    ByteBuffer body = ByteBuffer.allocate(PROOF_AT).putInt(LAYOUT);
     body.put(nonce).putLong(now).put(caller.identity().getBytes(UTF_8));
     return signed(caller, "ping", body.array());
   }
 
   /** Empty unless the ping proves a credential that the node accepts. */
   static Optional<ByteBuffer> answer(ByteBuffer ping, Security node) {
-    if (ping.remaining() != BYTES || ping.getInt(0) != Greeting.VERSION) {
+    if (ping.remaining() != BYTES || ping.getInt(0) != LAYOUT) {
       return Optional.empty();
     }
     String identity = new String(part(ping, IDENTITY_AT, PROOF_AT), UTF_8).trim();

@@ -12,8 +12,8 @@ import roost.wire.access.Credential;
 import roost.wire.access.Security;
 import roost.wire.access.Tls;
 import roost.wire.proto.Detour;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.Joined;
 
 /**
  * The calling side of RPC, which keeps a connection to each peer. Thread-safe.
@@ -221,7 +221,8 @@ public final class Rpc implements AutoCloseable {
     link.rename(name);
     try {
       Detour request = Detour.newBuilder().setTo(peer.address()).build();
-      start(link, Detours.JOIN, request, timeout).receive(Empty.parser());
+      Joined joined = start(link, Detours.JOIN, request, timeout).receive(Joined.parser());
+      link.agreeOnProtocol(0, joined.getProtocol());
       return link;
     } catch (IOException e) {
       link.close();

@@ -20,9 +20,9 @@ import roost.wire.access.Caller;
 import roost.wire.access.Role;
 import roost.wire.access.Security;
 import roost.wire.access.TaskIdentity;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.Failure;
+import roost.wire.proto.Joined;
 import roost.wire.proto.OnBehalf;
 
 /**
@@ -153,7 +153,8 @@ public final class RpcServer implements AutoCloseable {
           if (security.hasWithdrawn(behalf.getIdentity())) {
             throw new RoostException(ErrorCode.DENIED, "The caller's credential was withdrawn");
           }
-          call.send(Empty.getDefaultInstance());
+          call.link().agreeOnProtocol(0, behalf.getProtocol());
+          call.send(Joined.newBuilder().setProtocol(call.protocol()).build());
           // What follows must never be served under the relay's own role.
           try (Link link = call.link()) {
             serve(link, new Caller(Role.valueOf(behalf.getRole()), behalf.getIdentity()));
@@ -255,7 +256,9 @@ public final class RpcServer implements AutoCloseable {
     try {
       if (route == null) {
         exchange.skipMessage();
-        throw new RoostException(ErrorCode.INVALID, address + " does not serve method " + method);
+        throw new RoostException(
+            ErrorCode.INVALID,
+            address + " does not serve method " + method + ". It may run an older Roost");
       }
       route.service().serve(exchange, caller, memory);
       return exchange.payloadBytes() == 0;

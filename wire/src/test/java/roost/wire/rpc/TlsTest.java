@@ -154,7 +154,7 @@ class TlsTest {
           call.finish();
         }
       }
-      assertThat(tap.seen().split("Roos\0\0\0", -1)).as("around two greetings").hasSize(3);
+      assertThat(tap.seen().split("Roos\0", -1)).as("around two greetings").hasSize(3);
     }
   }
 

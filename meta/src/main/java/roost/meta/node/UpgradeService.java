@@ -1,0 +1,60 @@
+package roost.meta.node;
+
+import java.util.Map;
+import roost.meta.blocks.Topology;
+import roost.wire.Census;
+import roost.wire.Rollout;
+import roost.wire.RoostException;
+import roost.wire.methods.UpgradeMethods;
+import roost.wire.proto.Command;
+import roost.wire.proto.ErrorCode;
+import roost.wire.proto.RaiseFormat;
+import roost.wire.proto.Reply;
+import roost.wire.proto.UpgradeState;
+import roost.wire.proto.WorkerInfo;
+import roost.wire.rpc.Rpc;
+import roost.wire.rpc.RpcServer;
+
+/**
+ * Tells how far an upgrade has got, and finishes it. The log itself guards the workers. A member
+ * that goes back just after it was asked stops at the entry that raises the format.
+ */
+record UpgradeService(
+    Leadership leadership, Proposer proposer, Map<String, String> members, Rpc rpc) {
+  void serveOn(RpcServer server) {
+    server.handle(UpgradeMethods.STATE, _ -> state());
+    server.handle(UpgradeMethods.FINISH, _ -> finish());
+  }
+
+  private UpgradeState state() throws RoostException {
+    leadership.confirm();
+    Topology topology = proposer.state().topology();
+    UpgradeState.Builder state =
+        UpgradeState.newBuilder().setActiveFormat(proposer.state().activeFormat());
+    for (WorkerInfo worker : topology.workers()) {
+      state.putWorkers(worker.getName(), topology.worker(worker.getName()).getSoftware());
+    }
+    return state.build();
+  }
+
+  private UpgradeState finish() throws RoostException, InterruptedException {
+    UpgradeState before = state();
+    Rollout rollout = Rollout.of(Census.take(members, rpc), before);
+    if (rollout.isFinished()) {
+      return before;
+    }
+    if (!rollout.behind().isEmpty()) {
+      throw new RoostException(
+          ErrorCode.UNAVAILABLE,
+          Rollout.waitsFor(rollout.newestFormat(), rollout.behind())
+              + ". Nothing was changed. Start them with the new Roost. If one is gone for good,"
+              + " use `roost drain` or `roost meta replace`");
+    }
+    RaiseFormat.Builder raise = RaiseFormat.newBuilder().setFormat(rollout.newestFormat());
+    Reply reply = proposer.await(Command.newBuilder().setRaiseFormat(raise));
+    if (reply.hasFailure()) {
+      throw new RoostException(reply.getFailure());
+    }
+    return state();
+  }
+}

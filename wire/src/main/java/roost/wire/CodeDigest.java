@@ -1,0 +1,37 @@
+package roost.wire;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.zip.ZipFile;
+
+/** Hashes the classes of some of Roost's modules. A rebuild alone doesn't change the result. */
+public final class CodeDigest {
+  private CodeDigest() {}
+
+  /** Of the modules that decide what a task makes of its input. */
+  public static String ofJobs() {
+    return of("api|formats|scan|stream|runner|shuffle");
+  }
+
+  /** Of the modules whose names match a regular expression. */
+  public static String of(String modules) {
+    Set<String> entries = new TreeSet<>();
+    for (String jar : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      if (new File(jar).getName().matches("roost-(" + modules + ")-.*\\.jar")) {
+        try (ZipFile zip = new ZipFile(jar)) {
+          zip.stream()
+              .filter(entry -> entry.getName().endsWith(".class"))
+              .forEach(entry -> entries.add(entry.getName() + " " + entry.getCrc()));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return UUID.nameUUIDFromBytes(entries.toString().getBytes(StandardCharsets.UTF_8)).toString();
+  }
+}
