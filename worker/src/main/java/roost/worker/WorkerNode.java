@@ -23,6 +23,7 @@ import roost.store.DiskSet;
 import roost.throttle.Handover;
 import roost.throttle.SharedMemory;
 import roost.throttle.Throttle;
+import roost.wire.CodeDigest;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
@@ -132,7 +133,7 @@ public final class WorkerNode implements AutoCloseable {
             server);
     parts.push(runners::close);
     Attach.Builder identity = Attach.newBuilder().setWorker(self).setSlots(config.slots());
-    identity.mergeFrom(DiskFacts.of(folder.disks()));
+    identity.mergeFrom(DiskFacts.of(folder.disks())).setJobCode(CodeDigest.ofJobs());
     TaskAgent agent =
         new TaskAgent(
             identity.setIncarnation(store.incarnation()).build(),

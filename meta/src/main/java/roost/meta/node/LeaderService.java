@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.concurrent.Semaphore;
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
+import roost.meta.JobCodes;
 import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
@@ -102,6 +103,8 @@ final class LeaderService {
     if (command.hasSubmitJob()) {
       // Its id must pass those that the workers remember.
       current.await(Controller::isReadyToPlace);
+      JobCodes codes = new JobCodes(state.topology(), current.call(Controller::peers));
+      complete.getSubmitJobBuilder().getSpecBuilder().setJobCode(codes.forNewJobs());
     }
     IdFloor floor = command.hasSubmitJob() ? current.ids().floorOfJob() : current.ids().floor();
     if (current.ids().hasLossToLog()) {

@@ -33,7 +33,7 @@ public final class Services implements ReplicatedLog.Leadership, AutoCloseable {
             new Controller.Settings(config.blockSize(), config.repairDelay(), config.deleteDelay()),
             rpc);
     new LeaderService(leadership, proposer, state, config.deleteDelay()).serveOn(server);
-    new StatusService(leadership, log).serveOn(server);
+    new StatusService(leadership, log, state).serveOn(server);
     new ReadService(log, leadership::withHints).serveOn(server);
     new StandingService(log, config.security()).serveOn(server);
     new UpgradeService(leadership, proposer, config.addressesByName(), rpc).serveOn(server);

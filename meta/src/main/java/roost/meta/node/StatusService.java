@@ -2,8 +2,11 @@ package roost.meta.node;
 
 import roost.consensus.ReplicatedLog;
 import roost.consensus.View;
+import roost.meta.JobCodes;
+import roost.meta.MetaState;
 import roost.meta.Restoration;
 import roost.meta.blocks.Catalog;
+import roost.meta.jobs.JobRecords;
 import roost.meta.leader.Controller;
 import roost.meta.namespace.TrashListing;
 import roost.wire.RoostException;
@@ -16,7 +19,7 @@ import roost.wire.proto.WorkerNames;
 import roost.wire.rpc.RpcServer;
 
 /** What the leader tells operators of the workers and of their copies. */
-record StatusService(Leadership leadership, ReplicatedLog log) {
+record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) {
   void serveOn(RpcServer server) {
     server.handle(MetaMethods.WORKERS, _ -> workers());
     server.handle(MetaMethods.CAN_STOP, this::objectionsToStopping);
@@ -44,7 +47,15 @@ record StatusService(Leadership leadership, ReplicatedLog log) {
     Term current = leadership.term();
     current.awaitFreshReports();
     leadership.confirm();
-    return current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
+    Objections ofData = current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
+    JobCodes codes = new JobCodes(state.topology(), current.call(Controller::peers));
+    try (View.Snapshot snapshot = log.readLocal()) {
+      return ofData.toBuilder()
+          .addAllReasons(
+              codes.objectionsToStopping(
+                  workers.getNamesList(), new JobRecords(snapshot).running()))
+          .build();
+    }
   }
 
   private Health health() throws RoostException, InterruptedException {

@@ -2,6 +2,7 @@ package roost.scheduler.core;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.Cuts;
 
 /**
- * The workers that one job may use: the live ones, less those that are cut off from the others.
+ * The workers that one job may use: the live ones that have its job code, less those that are cut
+ * off from the others. Tasks of two job codes could add up to an output that neither would write.
  *
  * <p>A cut costs a job nothing until it holds the job up: a home keeps reporting a source that it
  * can't reach, or an attempt fails or stalls while the leader finds workers cut off. The job then
@@ -37,29 +39,49 @@ final class Crew {
   /** The pauses between so many add up to three seconds. */
   private static final int FAILURES_ACROSS_A_CUT = 6;
 
+  /** Long enough for the job's own workers to restart, or to find a new scheduler. */
+  private static final long OUTDATED_NANOS = Duration.ofSeconds(30).toNanos();
+
   private record Link(Worker reader, Worker source) {}
 
   private record Reported(long first, long last) {}
 
   private final Context context;
   private final Roster roster;
+  private final String jobCode;
   private final Map<Link, Reported> links = new LinkedHashMap<>();
   private final SortedMap<String, Long> excludedUntil = new TreeMap<>();
   private final Map<String, Integer> exclusions = new HashMap<>();
   private final Map<Worker, Worker> unread = new HashMap<>();
   private boolean heldUp;
+  private long upToDateAt;
 
-  Crew(Context context, Roster roster) {
+  Crew(Context context, Roster roster, String jobCode) {
     this.context = context;
     this.roster = roster;
+    this.jobCode = jobCode;
+    upToDateAt = context.now();
   }
 
   boolean has(Worker worker) {
-    return worker.live && !excludes(worker.name());
+    return worker.live && !hasOtherCode(worker) && !excludedUntil.containsKey(worker.name());
   }
 
   boolean excludes(String worker) {
-    return excludedUntil.containsKey(worker);
+    return excludedUntil.containsKey(worker) || hasOtherCode(roster.find(worker));
+  }
+
+  boolean hasOtherCode(@Nullable Worker worker) {
+    return worker != null && !worker.jobCode.equals(jobCode);
+  }
+
+  /** Whether there have long been workers, and only of other job code. Call it at each tick. */
+  boolean staysOutdated() {
+    Collection<Worker> workers = roster.inService();
+    if (workers.isEmpty() || !workers.stream().allMatch(this::hasOtherCode)) {
+      upToDateAt = context.now();
+    }
+    return context.now() - upToDateAt >= OUTDATED_NANOS;
   }
 
   /** Whether a worker may soon return to the job with its room. An exclusion outlasts its cut. */

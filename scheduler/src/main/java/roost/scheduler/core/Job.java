@@ -66,7 +66,7 @@ final class Job {
     this.tally = tally;
     id = record.getId();
     unhinderedAt = context.now();
-    crew = new Crew(context, roster);
+    crew = new Crew(context, roster, record.getSpec().getJobCode());
     failedStarts = new FailedStarts(roster);
     Chronicle timeline = new Chronicle(context, id, record.getProgress().getMarks());
     chronicle = timeline;
@@ -254,6 +254,11 @@ final class Job {
 
   /** Does what can wait for a tick, or is better done for many changes at once. */
   void tick() {
+    if (crew.staysOutdated() && !recorder.ending()) {
+      fail(
+          ErrorCode.INTERNAL,
+          "The job began under a version of Roost that no worker runs any more, and the present one may compute other results. It wrote no output; submit it again.");
+    }
     if (isHeldUpByCutOff()) {
       crew.noteHeldUp();
     }

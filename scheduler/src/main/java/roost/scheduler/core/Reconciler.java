@@ -42,6 +42,10 @@ final class Reconciler {
               .flatMap(home -> home.getPartitionsList().stream())
               .collect(Collectors.toCollection(TreeSet::new)));
     }
+    if (job.crew.hasOtherCode(worker)) {
+      // It may have been upgraded too quickly to be given up.
+      job.doWithout(List.of(worker));
+    }
   }
 
   private void reconcileAttempts(Job job, Worker worker, List<AttemptId> running) {

@@ -37,6 +37,7 @@ final class Worker {
   boolean live;
 
   long incarnation;
+  String jobCode = "";
   long diskBytes;
   int disks;
 
@@ -49,6 +50,7 @@ final class Worker {
     info = attach.getWorker();
     slots = Math.max(1, attach.getSlots());
     incarnation = attach.getIncarnation();
+    jobCode = attach.getJobCode();
     diskBytes = attach.getDiskBytes();
     disks = Math.max(1, attach.getDisks());
     devices = Set.copyOf(attach.getDevicesList());
