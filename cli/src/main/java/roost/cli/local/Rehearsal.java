@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import roost.cli.HeadStart;
+import roost.cli.Jvm;
 import roost.cli.Main;
 import roost.cohort.Shape;
 
@@ -47,6 +48,7 @@ public final class Rehearsal {
       scan.addAll(Shape.named("demo").scanArguments().subList(0, 1 + i % 2));
       roost(scan);
     }
+    rehearseParquet(conf);
     // Enough plain text for the parser's profile to be complete.
     String plain = dir.resolve("small").toString();
     roost(List.of("generate", plain, "--shape=small", "--bytes=200m", "--files=1000"));
@@ -67,6 +69,17 @@ public final class Rehearsal {
     roost(List.of("cat", conf, table));
     roost(List.of("mv", conf, table, "/table"));
     roost(List.of("rm", "--purge", conf, "/table"));
+  }
+
+  /** Reads in a process of its own, so that other commands needn't load Parquet's classes. */
+  private static void rehearseParquet(String conf) throws IOException {
+    List<String> scan = new ArrayList<>(List.of("scan", conf, "--input=/in/vcf"));
+    scan.addAll(List.of("--pheno=/in/pheno.tsv", "--format=parquet", "--output=/parquet"));
+    scan.addAll(Shape.named("demo").scanArguments());
+    roost(scan);
+    List<String> results = new ArrayList<>(Jvm.command("results", List.of()));
+    results.addAll(List.of(conf, "/parquet", "--region=1"));
+    new ProcessBuilder(results).inheritIO().start().onExit().join();
   }
 
   private static void roost(List<String> args) throws IOException {

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import roost.scan.text.StoredFile;
 public final class Footers {
   static final byte[] MAGIC = "PAR1".getBytes(UTF_8);
   private static final int TAIL_BYTES = Integer.BYTES + MAGIC.length;
+  private static final int START_BYTES = 8 << 10;
 
   private Footers() {}
 
@@ -52,6 +55,22 @@ public final class Footers {
   }
 
   static FileMetaData read(StoredFile file) throws IOException {
+    return Util.readFileMetaData(open(file, Integer.MAX_VALUE));
+  }
+
+  /** Only the first few row groups, since a large part's footer takes a tenth of a second. */
+  static FileMetaData readStart(StoredFile file) throws IOException {
+    FileMetaData start = new FileMetaData().setRow_groups(new ArrayList<>());
+    InputStream bytes = open(file, START_BYTES);
+    try {
+      Util.readFileMetaData(bytes, new Util.DefaultFileMetaDataConsumer(start));
+    } catch (IOException cutShort) {
+      return start.row_groups.isEmpty() ? read(file) : start;
+    }
+    return start;
+  }
+
+  private static InputStream open(StoredFile file, int mostBytes) throws IOException {
     long tailStart = Math.max(0, file.size() - TAIL_BYTES);
     ByteBuffer tail =
         ByteBuffer.wrap(file.read(tailStart, TAIL_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
@@ -59,7 +78,7 @@ public final class Footers {
     if (length <= 0 || length > tailStart || !tail.equals(ByteBuffer.wrap(MAGIC))) {
       throw new IOException(file.path() + " is not a whole Parquet file");
     }
-    return Util.readFileMetaData(new ByteArrayInputStream(file.read(tailStart - length, length)));
+    return new ByteArrayInputStream(file.read(tailStart - length, Math.min(length, mostBytes)));
   }
 
   static void write(FileMetaData footer, OutputStream out) throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -29,6 +30,7 @@ final class GroupReader {
   private final PageReadStore pages;
   private final Map<Column, Cursor> cursors = new EnumMap<>(Column.class);
   private final ByteWriter cells = new ByteWriter();
+  private final Function<Column, Cursor> newCursor = Cursor::new;
   private long row;
 
   /** A column's reader, which may lag behind. */
@@ -65,17 +67,24 @@ final class GroupReader {
   void read(List<Tested> phenotypes, Place.Span span, double leastScore, Consumer<Row> rows) {
     Map<Binary, Tested> wanted = new HashMap<>();
     phenotypes.forEach(phenotype -> wanted.put(Binary.fromString(phenotype.name()), phenotype));
+    Place place = span.first();
+    Binary contig = Binary.EMPTY;
+    boolean early = true;
     for (; row < pages.getRowCount(); row++) {
-      Tested phenotype = wanted.get(at(Column.PHENO).reader.getBinary());
-      if (phenotype == null || (leastScore > 0 && !(number(Column.LOG10P) >= leastScore))) {
-        continue;
+      long position = at(Column.POS).reader.getLong();
+      if (position != place.position() || !contig.equals(at(Column.CHROM).reader.getBinary())) {
+        contig = at(Column.CHROM).reader.getBinary();
+        place = Place.of(contig.getBytesUnsafe(), position);
+        if (span.last().isBefore(place)) {
+          return;
+        }
+        early = place.isBefore(span.first());
       }
-      Place place = Place.of(text(Column.CHROM), at(Column.POS).reader.getLong());
-      if (span.last().isBefore(place)) {
-        return;
-      }
-      if (!place.isBefore(span.first())) {
-        rows.accept(row(site(place), phenotype));
+      if (!early && (leastScore <= 0 || number(Column.LOG10P) >= leastScore)) {
+        Tested phenotype = wanted.get(at(Column.PHENO).reader.getBinary());
+        if (phenotype != null) {
+          rows.accept(row(site(place), phenotype));
+        }
       }
     }
   }
@@ -117,6 +126,6 @@ final class GroupReader {
   }
 
   private Cursor at(Column column) {
-    return cursors.computeIfAbsent(column, Cursor::new).catchUp();
+    return cursors.computeIfAbsent(column, newCursor).catchUp();
   }
 }

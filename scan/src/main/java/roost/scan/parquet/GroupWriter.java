@@ -20,9 +20,7 @@ import roost.scan.text.Row;
 
 /** Gathers one row group in memory, as compressed pages. */
 final class GroupWriter {
-  /** With this many doubles in a page, each of zstd's blocks holds the same byte of all of them. */
-  static final int PAGE_ROWS = 1 << 17;
-
+  /** BYTE_STREAM_SPLIT would save a tenth, but Spark can't read it. */
   static final ParquetProperties PROPERTIES = properties();
 
   private static final List<Column> SITE =
@@ -44,9 +42,6 @@ final class GroupWriter {
         ParquetProperties.builder()
             // The default factory is shared, and takes the settings of whoever built last.
             .withValuesWriterFactory(new DefaultV1ValuesWriterFactory())
-            .withByteStreamSplitEncoding(true)
-            .withPageRowCountLimit(PAGE_ROWS)
-            .withPageSize(2 * Double.BYTES * PAGE_ROWS)
             .withStatisticsTruncateLength(256)
             .withSizeStatisticsEnabled(false);
     EnumSet.range(Column.BETA, Column.A1_FREQ)

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import roost.scan.text.StoredFile;
@@ -30,6 +31,12 @@ public final class ResultFile {
 
   public static boolean isParquet(StoredFile file) throws IOException {
     return Arrays.equals(file.read(0, Footers.MAGIC.length), Footers.MAGIC);
+  }
+
+  /** Much quicker than {@link #groups}. */
+  public static Optional<ResultGroup> firstGroup(StoredFile file) throws IOException {
+    FileMetaData start = Footers.readStart(file);
+    return start.row_groups.stream().findFirst().map(group -> new ResultGroup(file, start, group));
   }
 
   /** Only the first part lists them. */

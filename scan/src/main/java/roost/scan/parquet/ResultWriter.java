@@ -16,7 +16,7 @@ import roost.scan.text.Tested;
 /** Writes sorted rows as one Parquet file, whose bytes depend on the rows alone. */
 public final class ResultWriter {
   /** Looking up a variant reads one group, and its part's footer describes them all. */
-  private static final int GROUP_ROWS = 2 * GroupWriter.PAGE_ROWS;
+  private static final int GROUP_ROWS = 1 << 18;
 
   /** Only very long alleles reach it. */
   private static final int GROUP_BYTES = 48 << 20;

@@ -4,7 +4,7 @@ import roost.scan.text.SixDigits;
 
 /**
  * Gives a number the fewest bits that still print as the text's six digits. The zeros that remain
- * compress to nothing, so a double takes less room than a float and keeps its range.
+ * compress so well that a double takes a float's room, and keeps its range.
  */
 final class ShortDoubles {
   /** The 20 bits that stay err by 4.8e-7 at most, and half of a sixth digit is 5e-7 at least. */

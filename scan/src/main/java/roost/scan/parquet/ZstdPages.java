@@ -13,7 +13,7 @@ final class ZstdPages
     implements CompressionCodecFactory,
         CompressionCodecFactory.BytesInputCompressor,
         CompressionCodecFactory.BytesInputDecompressor {
-  private static final int LEVEL = 3;
+  private static final int LEVEL = 1;
 
   @Override
   public BytesInputCompressor getCompressor(CompressionCodecName name) {

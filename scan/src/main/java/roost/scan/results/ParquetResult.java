@@ -24,7 +24,6 @@ public final class ParquetResult implements ScanResult {
 
   private final List<StoredFile> parts;
   private final Map<String, Tested> tested = new LinkedHashMap<>();
-  private final Map<Integer, Optional<Place>> upperBounds = new HashMap<>();
 
   /** Takes the parts in order. */
   public ParquetResult(List<StoredFile> parts) throws IOException {
@@ -68,8 +67,8 @@ public final class ParquetResult implements ScanResult {
   private void forGroupsOf(Place.Span span, InOrder.Taker<ResultGroup> action) throws IOException {
     long early =
         Bisection.lastTooEarly(
-            parts.size(), 1, (from, to) -> endsBefore(span.first(), (int) from, (int) to));
-    for (StoredFile part : parts.subList((int) early + 1, parts.size())) {
+            parts.size(), 1, (from, to) -> startBefore(span.first(), (int) from, (int) to));
+    for (StoredFile part : parts.subList((int) Math.max(0, early), parts.size())) {
       for (ResultGroup group : new ResultFile(part).groups()) {
         if (span.last().isBefore(group.lowerBound())) {
           return;
@@ -81,18 +80,12 @@ public final class ParquetResult implements ScanResult {
     }
   }
 
-  /** Of the first of these parts that has rows. */
-  private boolean endsBefore(Place place, int from, int to) throws IOException {
-    for (int part = from; part < to; part++) {
-      Optional<Place> bound = upperBounds.get(part);
-      if (bound == null) {
-        bound =
-            new ResultFile(parts.get(part))
-                .groups().reversed().stream().findFirst().map(ResultGroup::upperBound);
-        upperBounds.put(part, bound);
-      }
-      if (bound.isPresent()) {
-        return bound.get().isBefore(place);
+  /** Whether the first row group of these parts ends before a place. */
+  private boolean startBefore(Place place, int from, int to) throws IOException {
+    for (StoredFile part : parts.subList(from, to)) {
+      Optional<ResultGroup> first = ResultFile.firstGroup(part);
+      if (first.isPresent()) {
+        return first.get().upperBound().isBefore(place);
       }
     }
     return false;

@@ -29,18 +29,24 @@ public final class TextResult implements ScanResult {
 
   @Override
   public void read(List<String> phenotypes, Query query, Sink sink) throws IOException {
+    InOrder<Stretch> finding = new InOrder<>(stretch -> stretch.read(query, sink));
     for (int i = 0; i < phenotypes.size(); i++) {
       int phenotype = i;
       for (Place.Span span : query.spans()) {
-        table(phenotypes.get(i))
-            .read(
-                span,
-                row -> {
-                  if (query.admitsP(row)) {
-                    sink.accept(phenotype, row);
-                  }
-                });
+        finding.add(() -> new Stretch(phenotype, table(phenotypes.get(phenotype)).find(span)));
       }
+    }
+    finding.drain();
+  }
+
+  private record Stretch(int phenotype, TextTable.Found rows) {
+    void read(Query query, Sink sink) throws IOException {
+      rows.read(
+          row -> {
+            if (query.admitsP(row)) {
+              sink.accept(phenotype, row);
+            }
+          });
     }
   }
 

@@ -47,25 +47,33 @@ final class TextTable {
     return line.startsWith("#CHROM\tPOS\t");
   }
 
-  void read(Place.Span span, Sink sink) throws IOException {
+  /** Rows that have been found, and not yet read. */
+  interface Found {
+    void read(Sink sink) throws IOException;
+  }
+
+  Found find(Place.Span span) throws IOException {
     boolean all = span.equals(Place.Span.ALL);
     Lines lines = all ? new Lines(0) : shortlyBefore(span.first());
-    for (String row = lines.nextRow(); row != null; row = lines.nextRow()) {
-      Place place = all ? span.first() : PrintedRows.place(row);
-      if (span.last().isBefore(place)) {
-        return;
+    String first = lines.nextRow();
+    return sink -> {
+      for (String row = first; row != null; row = lines.nextRow()) {
+        Place place = all ? span.first() : PrintedRows.place(row);
+        if (span.last().isBefore(place)) {
+          return;
+        }
+        if (!place.isBefore(span.first())) {
+          sink.accept(row);
+        }
       }
-      if (!place.isBefore(span.first())) {
-        sink.accept(row);
-      }
-    }
+    };
   }
 
   private Lines shortlyBefore(Place place) throws IOException {
     long early =
         Bisection.lastTooEarly(
             size,
-            FIRST_READ_BYTES,
+            FIRST_READ_BYTES / 2,
             (from, _) -> {
               String row = afterLineAt(from).nextRow();
               return row != null && PrintedRows.place(row).isBefore(place);

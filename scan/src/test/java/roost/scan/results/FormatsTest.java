@@ -127,6 +127,21 @@ class FormatsTest {
   }
 
   @Test
+  void usesOnlyEncodingsThatSparkReads(@TempDir Path folder) throws IOException, SQLException {
+    Path file = Files.write(folder.resolve("part.parquet"), part(THREE, variants(1000)));
+    try (var database = DriverManager.getConnection("jdbc:duckdb:");
+        var select =
+            database.prepareStatement(
+                "select string_agg(encodings, ', ') from parquet_metadata(?)")) {
+      select.setString(1, file.toString());
+      ResultSet found = select.executeQuery();
+      assertThat(found.next()).isTrue();
+      assertThat(found.getString(1).split(", ", -1))
+          .isSubsetOf("PLAIN", "PLAIN_DICTIONARY", "RLE", "BIT_PACKED");
+    }
+  }
+
+  @Test
   void aCutPartIsRefused() throws IOException {
     byte[] whole = part(THREE, variants(1000));
     for (int length : new int[] {0, 3, 8, whole.length - 1}) {
