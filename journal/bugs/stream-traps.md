@@ -14,3 +14,6 @@
 **Fix.** [Roost runs the stages of a plain pipeline itself, refuses other pipelines, and reads output to its end](../stream-stages.md).
 
 **Tests.** `PlainBashTest`, and in `StreamJobTest` `aBrokenPipeIsAFailureUnlessTheNextStageHadStoppedReading` and `aSlowHelperIsHeardOut`.
+
+**A gap in the replacement.** A tester hid pipelines in inner shells: `bash -Eeuc`, `bash -c --`, `bash -c "$cmd"`, and code on a shell's stdin. Such a job succeeded
+on a truncated file. The check had looked only at the word after a lower-case `-c`. `HiddenCode` now reads a whole command's words, and `PlainBashTest` has each form.

@@ -22,15 +22,10 @@ final class PipelineSplitter {
   private static final Pattern TEST_OPERATOR = Pattern.compile("[\\s|&()]|[<>](?!\\()");
   private static final Pattern KEYWORD =
       Pattern.compile(
-          "(?:[{}!]|\\[\\[|if|then|elif|else|fi|for|select|while|until|do|done|case|esac|time|coproc)"
+          "(?:[{}!]|\\[\\[|if|then|elif|else|fi|for|select|while|until|do|done|case|esac|time|coproc|function)"
               + "(?![^ \t\n;&|()<>])");
   private static final Pattern END_OF_TEST = Pattern.compile("]](?![^ \t\n;&|()<>])");
   private static final Pattern END_OF_CASE = Pattern.compile("esac(?![^ \t\n;&|()<>])");
-  private static final Pattern BEFORE_NAME =
-      Pattern.compile("(?s)\\w+\\+?=.*|\\d+|-.*|command|builtin");
-  private static final Pattern SHELL =
-      Pattern.compile("(?:.*/)?(?:ba|da|k|z)?sh|\\$(?:BASH|SHELL)");
-  private static final Pattern TAKES_COMMAND = Pattern.compile("-[a-z]*c[a-z]*");
   private static final Pattern SHELL_PID = Pattern.compile("\\$\\{?\\$");
 
   /** Its message says what the command has. */
@@ -72,7 +67,7 @@ final class PipelineSplitter {
     }
   }
 
-  private static void rejectPipeline(String code, String what) {
+  static void rejectPipeline(String code, String what) {
     if (split(code).size() > 1) {
       throw new Uncheckable(what);
     }
@@ -100,6 +95,12 @@ final class PipelineSplitter {
   /** Moves past commands and the token that closes them, which it returns. */
   private String commands(boolean outermost) {
     List<String> words = new ArrayList<>();
+    String closer = commands(outermost, words);
+    endCommand(words);
+    return closer;
+  }
+
+  private String commands(boolean outermost, List<String> words) {
     while (!in.atEnd()) {
       int start = in.position();
       if (in.take(BLANKS) || in.take(COMMENT)) {
@@ -112,7 +113,7 @@ final class PipelineSplitter {
         in.take(BLANKS);
         in.word();
       } else if (takeSeparator(outermost)) {
-        words.clear();
+        endCommand(words);
         continue;
       } else if (in.take("<<")) {
         announceDocument();
@@ -120,7 +121,7 @@ final class PipelineSplitter {
         if (!in.takeArithmetic()) {
           nested(")");
         }
-        words.clear();
+        endCommand(words);
       } else if (words.isEmpty() && in.take(KEYWORD)) {
         String keyword = text.substring(start, in.position());
         if (Set.of("}", "fi", "done", "esac").contains(keyword)) {
@@ -128,9 +129,7 @@ final class PipelineSplitter {
         }
         afterKeyword(keyword, outermost);
       } else {
-        String word = in.word();
-        rejectHiddenCode(words, word);
-        words.add(word);
+        words.add(in.word());
       }
       if (outermost) {
         stageIsEmpty = false;
@@ -174,6 +173,10 @@ final class PipelineSplitter {
       case "{" -> nested("}");
       case "if" -> nested("fi");
       case "for", "select", "while", "until" -> nested("done");
+      case "function" -> {
+        in.take(BLANKS);
+        in.word();
+      }
       case "case" -> branches();
       case "[[" -> {
         while (!in.take(END_OF_TEST)) {
@@ -206,21 +209,9 @@ final class PipelineSplitter {
     }
   }
 
-  /** Looks at a word that bash may run as code, given the earlier words of its command. */
-  private static void rejectHiddenCode(List<String> before, String word) {
-    String name =
-        before.stream().dropWhile(BEFORE_NAME.asMatchPredicate()).findFirst().orElse(word);
-    if (name.equals("eval")) {
-      throw new Uncheckable("`eval`, which can run any pipeline");
-    } else if (!before.isEmpty() && (name.equals("trap") || name.equals("alias"))) {
-      rejectPipeline(word, "a pipeline in an argument of `" + name + "`");
-    } else if (!before.isEmpty()
-        && TAKES_COMMAND.matcher(before.getLast()).matches()
-        && before.stream().anyMatch(SHELL.asMatchPredicate())
-        && !before.contains("pipefail")
-        && !Stages.setsPipefailFirst(word)) {
-      rejectPipeline(word, "a pipeline in an inner shell, which needs its own `set -eo pipefail;`");
-    }
+  private void endCommand(List<String> words) {
+    HiddenCode.reject(words, text);
+    words.clear();
   }
 
   private void announceDocument() {

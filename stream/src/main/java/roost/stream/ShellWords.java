@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 /** A position in bash text, which moves over words with their quotes and expansions. */
 final class ShellWords {
   private static final String WORD_ENDS = " \t\n;&|()<>";
+  private static final Pattern BRACED_NAME = Pattern.compile("\\$\\{\\w++}");
   private static final Pattern LINE = Pattern.compile("[^\n]*+\n");
   private static final Pattern SINGLE_QUOTED = Pattern.compile("[^']*+'");
   private static final Pattern ANSI_QUOTED = Pattern.compile("(?s)(?:[^'\\\\]++|\\\\.)*+'");
@@ -55,7 +56,10 @@ final class ShellWords {
     return found;
   }
 
-  /** Moves past a word, and returns it without its quotes and bracketed expansions. */
+  /**
+   * Moves past a word, and returns it without its quotes and bracketed expansions, but for plain
+   * variables.
+   */
   String word() {
     int start = position;
     StringBuilder value = new StringBuilder();
@@ -107,6 +111,8 @@ final class ShellWords {
       if (!takeArithmetic()) {
         substitution.run();
       }
+    } else if (take(BRACED_NAME)) {
+      return "$" + text.substring(text.lastIndexOf('{', position - 1) + 1, position - 1);
     } else if (take("${")) {
       require(!(take(" ") || take("\t") || take("\n") || take("|"))); // Commands, from bash 5.3.
       skipTo("}");
