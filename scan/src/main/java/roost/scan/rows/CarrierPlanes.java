@@ -60,16 +60,12 @@ final class CarrierPlanes {
 
   /** Adds the columns that have slots, which follow each other from {@code first}. */
   void add(long[] carrying, long[] homozygous, long[] slotted, int first) {
-    long[] words = this.words;
+    CarrierBits bits = new CarrierBits(words);
     for (int word = 0, slot = first; word < slotted.length; word++) {
       long mask = slotted[word];
       long any = mask == -1 ? carrying[word] : Long.compress(carrying[word], mask);
       long both = mask == -1 ? homozygous[word] : Long.compress(homozygous[word], mask);
-      int at = 2 * (slot >>> 6);
-      words[at] |= any << slot;
-      words[at + 1] |= both << slot;
-      words[at + 2] |= any >>> 1 >>> ~slot;
-      words[at + 3] |= both >>> 1 >>> ~slot;
+      bits.add(slot, any, both);
       carriers += Long.bitCount(any);
       twos += Long.bitCount(both);
       slot += Long.bitCount(mask);

@@ -1,8 +1,8 @@
 package roost.scan.rows;
 
 import roost.api.BadInputException;
+import roost.scan.sums.BlockSums;
 import roost.scan.sums.Layout;
-import roost.scan.sums.WeightedSums;
 import roost.scan.table.Covariates;
 import roost.scan.table.Table;
 
@@ -20,7 +20,9 @@ public final class Limits {
     Layout layout = new Layout(covariates.columns() - (levels - 1), levels);
     int rows = covariates.complete().cardinality();
     long shared = designBytes(layout, rows) * (budget.machine() / budget.design());
-    long own = (long) TASK_BYTES_PER_SAMPLE * rows + 4 * WeightedSums.bytes(layout);
+    long own =
+        (long) TASK_BYTES_PER_SAMPLE * rows
+            + Study.LEAST_BLOCK * BlockSums.bytesPerVariant(layout, 1);
     if (shared > budget.machine() || own > budget.task()) {
       throw new BadInputException(
           "%d covariate columns for %d samples need %d MiB for a worker's tasks together and %d for each, and there are %d and %d. Use fewer covariates or levels, or give the workers more --memory."

@@ -1,9 +1,11 @@
 package roost.scan.rows;
 
 import java.util.Arrays;
+import roost.scan.stats.LinearFit;
 import roost.scan.stats.LogisticFit;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
+import roost.scan.sums.Design;
 import roost.scan.sums.Grid;
 import roost.scan.sums.Panel;
 import roost.scan.table.Phenotype;
@@ -14,13 +16,20 @@ final class NullModel {
   private final double[] residuals;
 
   NullModel(
-      int index, Phenotype phenotype, int[] rows, RawCovariates covariates, Runnable progress) {
+      int index,
+      Phenotype phenotype,
+      int[] rows,
+      RawCovariates covariates,
+      Design design,
+      Runnable progress) {
     residuals = phenotype.values(rows);
     int[] usable = takeUsable(residuals);
     boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
     double unit = 1;
     if (linear) {
       unit = standardise(usable);
+      LinearFit.removeCovariates(design, usable, residuals);
+      putOnGrid(usable, 1);
     } else {
       LogisticFit.fitPhenotype(covariates, usable, phenotype.rank(), residuals, progress);
     }
@@ -63,12 +72,16 @@ final class NullModel {
       squares += residuals[slot] * residuals[slot];
     }
     double unit = squares > 0 ? Math.sqrt(squares / residuals.length) : 1;
+    putOnGrid(usable, unit);
+    return unit;
+  }
+
+  private void putOnGrid(int[] usable, double unit) {
     Grid grid = new Grid(residuals.length);
     for (int slot : usable) {
       double residual = grid.round(residuals[slot] / unit);
       residuals[slot] = residual == 0 ? grid.step() : residual;
     }
-    return unit;
   }
 
   Trait trait() {

@@ -88,11 +88,6 @@ final class Slots {
     return rows;
   }
 
-  /** The same as a set, which is not to be changed. */
-  BitSet rowSet() {
-    return chosen;
-  }
-
   SampleLists lists() {
     return lists;
   }

@@ -28,7 +28,7 @@ public final class Study {
   private static final int LEAST_IN_PANEL = 3;
 
   /** A panel is narrowed until the sums of so many variants fit. */
-  private static final int LEAST_BLOCK = 8;
+  static final int LEAST_BLOCK = 8;
 
   private final Budget budget;
   private final SampleLists lists;
@@ -57,7 +57,8 @@ public final class Study {
     long spare =
         budget.phenotypes() - table.phenotypes().size() * TableRoom.bytesPerPhenotype(table.rows());
     store = new DoubleStore(context.workFolder(), spare / 2);
-    listSumsRoom = new AtomicLong(spare / 2);
+    listSumsRoom =
+        new AtomicLong(spare / 2 - (long) table.phenotypes().size() * lists.slots() / Byte.SIZE);
     design = slots.design(context::progress);
     covariates = new RawCovariates(design, lists, slots.columns(), budget.design(), budget.ranks());
     rowOfSlot = slots.rows();
@@ -65,27 +66,18 @@ public final class Study {
     boolean onHeap =
         (long) Double.BYTES * lists.slots() * (phenotypes.size() + Panel.MAX_WIDTH) < spare / 2;
     int width = width(onHeap ? spare : budget.panel());
-    for (Method method : Method.values()) {
-      int[] ofKind =
-          IntStream.range(0, phenotypes.size())
-              .filter(i -> Method.of(phenotypes.get(i), slots.rowSet()) == method)
-              .toArray();
-      for (int from = 0; from < ofKind.length; from += width) {
-        context.status("Fitting the model of " + phenotypes.get(ofKind[from]).name());
-        addGroups(
-            IntStream.range(from, Math.min(from + width, ofKind.length))
-                .parallel()
-                .mapToObj(
-                    i ->
-                        new NullModel(
-                            ofKind[i],
-                            phenotypes.get(ofKind[i]),
-                            slots.rows(),
-                            covariates,
-                            context::progress))
-                .toList(),
-            method);
-      }
+    long listBytesEach = listSumsRoom.get() / phenotypes.size();
+    for (int from = 0; from < phenotypes.size(); from += width) {
+      context.status("Fitting the model of " + phenotypes.get(from).name());
+      addGroups(
+          IntStream.range(from, Math.min(from + width, phenotypes.size()))
+              .parallel()
+              .mapToObj(
+                  i ->
+                      new NullModel(
+                          i, phenotypes.get(i), rowOfSlot, covariates, design, context::progress))
+              .toList(),
+          listBytesEach);
     }
   }
 
@@ -100,30 +92,34 @@ public final class Study {
         1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
   }
 
-  private void addGroups(List<NullModel> models, Method method) throws IOException {
+  private void addGroups(List<NullModel> models, long listBytesEach) throws IOException {
     if (models.size() >= LEAST_IN_PANEL) {
-      addGroup(models, method);
+      addGroup(models, listBytesEach);
       return;
     }
     for (NullModel model : models) {
-      addGroup(List.of(model), method);
+      addGroup(List.of(model), listBytesEach);
     }
   }
 
-  private void addGroup(List<NullModel> models, Method method) throws IOException {
-    int width = Panel.widthFor(models.size());
+  private void addGroup(List<NullModel> models, long listBytesEach) throws IOException {
     double[] residuals =
         Panel.interleave(models.stream().map(NullModel::residuals).toList(), lists.slots());
     groups.add(
         new TraitGroup(
             models.stream().map(NullModel::trait).toList(),
-            method,
             design,
             store.add(residuals),
-            new ListSums(lists, design.layout(), width, listSumsRoom)));
+            models.parallelStream().map(model -> listSums(model, listBytesEach)).toList()));
   }
 
-  /** As bits. They are made on first use, since only haploid calls need them. */
+  private ListSums listSums(NullModel model, long bytes) {
+    ListSums sums = new ListSums(lists, design.layout(), listSumsRoom);
+    sums.prepare(new Panel(design, 1, model.residuals()), bytes);
+    return sums;
+  }
+
+  /** As bits, which are made on first use. */
   long[] usableSlots(Trait trait) {
     return usableSlots.computeIfAbsent(
         trait.index(),

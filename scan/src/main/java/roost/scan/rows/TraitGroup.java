@@ -9,11 +9,8 @@ import roost.scan.text.DoubleStore;
 
 /** The phenotypes that share a panel, in the order of its lanes. */
 record TraitGroup(
-    List<Trait> traits,
-    Method method,
-    Design design,
-    DoubleStore.Stored residuals,
-    ListSums listSums) {
+    List<Trait> traits, Design design, DoubleStore.Stored residuals, List<ListSums> listSums) {
+
   int width() {
     return Panel.widthFor(traits.size());
   }

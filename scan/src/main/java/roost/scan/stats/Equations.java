@@ -3,6 +3,7 @@ package roost.scan.stats;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import roost.scan.sums.Design;
+import roost.scan.sums.FloatError;
 import roost.scan.sums.Layout;
 
 /**
@@ -34,6 +35,7 @@ final class Equations {
   private final double[] row;
   private int rank;
   private int keptSlopes;
+  private double amplification;
 
   /** The most that rounding can have changed vᵀHv for any slopes v, as a share of it. */
   private double error;
@@ -54,8 +56,8 @@ final class Equations {
   }
 
   /** Takes sums with weights of 0 and 1, which are differences of sums over up to all slots. */
-  void factorUnweighted(double[] sums) {
-    factor(sums, rounding * design.slots());
+  void factorUnweighted(double[] sums, FloatError floats) {
+    factor(sums, rounding * design.slots(), floats.ofOneProduct());
   }
 
   /** Takes weighted sums that were added up sample by sample. */
@@ -67,11 +69,11 @@ final class Equations {
     for (int i = 0, rowI = 0; i < slopes; rowI += ++i) {
       largest = Math.max(largest, sums[Layout.TRIANGLE + rowI + i]);
     }
-    factor(sums, rounding * largest);
+    factor(sums, rounding * largest, 0);
   }
 
-  /** Takes the most that rounding can have done to a sum of products. */
-  private void factor(double[] sums, double noise) {
+  /** Takes the most that doubles, and floats, can have done to a sum of products. */
+  private void factor(double[] sums, double noise, double floatNoise) {
     System.arraycopy(sums, Layout.TRIANGLE, lower, 0, lower.length);
     rank = 0;
     keptSlopes = 0;
@@ -89,10 +91,20 @@ final class Equations {
         lower[rowI + j] = rest;
         pivot -= rest * rest;
       }
-      inverses[i] = invert(pivot, noise / SOUND);
+      inverses[i] = invert(pivot, (noise + floatNoise) / SOUND);
       keptSlopes += inverses[i] > 0 ? 1 : 0;
     }
-    error = noise * amplification();
+    amplification = amplification();
+    error = noise * amplification;
+  }
+
+  /** See {@link FloatError#share}. */
+  double shareOf(FloatError floats, double[] sums) {
+    double farthest = 0;
+    for (double mean : means) {
+      farthest = Math.max(farthest, Math.abs(mean));
+    }
+    return floats.share(amplification, farthest, sums);
   }
 
   /** A bound on |L⁻¹s|² for all s of ±1, and so on (Σ|v|)² / vᵀHv. */

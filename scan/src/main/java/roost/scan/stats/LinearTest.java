@@ -3,11 +3,13 @@ package roost.scan.stats;
 import java.util.Arrays;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.sums.CarrierLister;
+import roost.scan.sums.FloatError;
 import roost.scan.sums.Layout;
 
 /**
  * Least squares on a variant's called samples: from their sums where the worst that rounding can
- * have done to those doesn't show, and otherwise from the table's own values. Not thread-safe.
+ * have done to those doesn't show, first with floats and then with doubles, and otherwise from the
+ * table's own values. Not thread-safe.
  */
 public final class LinearTest {
   /** The relative error that a sum of squares may have at worst. */
@@ -15,6 +17,9 @@ public final class LinearTest {
 
   /** The error that T may have at worst, relative to itself or to 1. */
   private static final double T_TOLERANCE = 5e-6;
+
+  /** The same for T, BETA and SE, with all that floats may add. */
+  private static final double FLOAT_TOLERANCE = 8e-6;
 
   /** A fit is perfect if it leaves less than this share of the phenotype's spread, squared. */
   private static final double PERFECT = 1e-22;
@@ -25,6 +30,8 @@ public final class LinearTest {
   private final RawCovariates covariates;
   private final Runnable progress;
   private final Adjusted adjusted;
+  private final FloatError noFloats;
+  private final double[] coefficients;
   private final CarrierLister lister = new CarrierLister();
 
   /** Takes what to call between passes over the samples. */
@@ -32,16 +39,28 @@ public final class LinearTest {
     this.covariates = covariates;
     this.progress = progress;
     adjusted = new Adjusted(covariates.design);
+    noFloats = new FloatError(covariates.design.layout());
+    coefficients = adjusted.equations.newVector();
   }
 
-  public Outcome test(Subject subject, Result result) {
+  /**
+   * Tests one row.
+   *
+   * @param floats describes the subject's sums over its samples
+   * @param sumInDoubles makes those again
+   */
+  public Outcome test(Subject subject, FloatError floats, Runnable sumInDoubles, Result result) {
     if (subject.count() < 3) {
       return Outcome.TOO_FEW_SAMPLES;
     }
     if (subject.isPlainlyMonomorphic()) {
       return Outcome.MONOMORPHIC;
     }
-    if (fromSums(subject, result)) {
+    if (fromSums(subject, floats, result)) {
+      return Outcome.TESTED;
+    }
+    sumInDoubles.run();
+    if (fromSums(subject, noFloats, result)) {
       return Outcome.TESTED;
     }
     Called called = new Called(subject, covariates.lists, lister);
@@ -50,9 +69,9 @@ public final class LinearTest {
   }
 
   /** Returns whether it set the result. */
-  private boolean fromSums(Subject subject, Result result) {
+  private boolean fromSums(Subject subject, FloatError floats, Result result) {
     Equations equations = adjusted.equations;
-    equations.factorUnweighted(subject.samples());
+    equations.factorUnweighted(subject.samples(), floats);
     adjusted.set(subject);
     int freedom = subject.count() - equations.rank() - 1;
     double altSquares =
@@ -70,16 +89,38 @@ public final class LinearTest {
     double ofY = equations.roundingOf(adjusted.residual, covariates.design.slots());
     double ofG = equations.roundingOf(adjusted.genotype, adjusted.secondMoment);
     double ofLeft = ofY + Math.abs(beta) * ofG;
-    double scoreError = Math.sqrt(left / freedom * adjusted.variance);
+    double scale =
+        Math.max(Math.sqrt(left / freedom * adjusted.variance), Math.abs(adjusted.score));
+    double ofDoubles = ofG * ofY / scale + ofG * ofG / adjusted.variance + ofLeft * ofLeft / left;
     if (!(ofG * ofG <= TOLERANCE * adjusted.variance
         && ofLeft * ofLeft <= TOLERANCE * left
-        && ofG * ofY <= T_TOLERANCE * Math.max(scoreError, Math.abs(adjusted.score))
+        && ofG * ofY <= T_TOLERANCE * scale
+        && ofDoubles + ofFloats(subject, floats, Math.abs(beta), left, scale) <= FLOAT_TOLERANCE
         && covariates.spannedBy(equations, subject, progress))) {
       return false;
     }
     result.rank = equations.rank();
     set(result, beta, Math.sqrt(left / freedom / adjusted.variance), freedom);
     return true;
+  }
+
+  /** The errors in U, V and what the fit leaves, each as a share of its size, added up. */
+  private double ofFloats(
+      Subject subject, FloatError floats, double beta, double left, double scale) {
+    Equations equations = adjusted.equations;
+    double share = equations.shareOf(floats, subject.samples());
+    equations.solve(adjusted.genotype, coefficients);
+    FloatError.Reach g = floats.reach(coefficients);
+    equations.solve(adjusted.residual, coefficients);
+    FloatError.Reach y = floats.reach(coefficients);
+    double inScore = floats.ofProducts(g, y, share) + floats.ofResiduals(g, share);
+    double inVariance = floats.ofProducts(g, g, share);
+    double inLeft =
+        floats.ofOutcome()
+            + floats.ofProducts(y, y, share)
+            + 2 * floats.ofResiduals(y, share)
+            + beta * (2 * inScore + beta * inVariance);
+    return inScore / scale + inVariance / adjusted.variance + inLeft / (2 * left);
   }
 
   private static Outcome fromSamples(Trait trait, Called called, Basis basis, Result result) {

@@ -1,21 +1,147 @@
 package roost.scan.sums;
 
-/** Makes the sums of a block of variants against one panel after another. Not thread-safe. */
-public interface BlockSums {
-  /** About the most heap that it takes for each variant, beside copies of its lists. */
-  static long bytesPerVariant(Layout layout, int width) {
-    return (long) Double.BYTES * (width + 3) * (layout.sampleSums() + 3L * layout.carrierSums());
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the sums of a block of variants for one panel after another, and in each for one phenotype
+ * after another. Sums of the covariates alone are made once, over all slots, and each phenotype
+ * corrects them by those of its {@link MinoritySums minority}. Not thread-safe.
+ */
+public final class BlockSums {
+  private final Design design;
+  private final Layout layout;
+
+  private final Tiles tiles;
+  private final Uncalled uncalled;
+  private final FloatRows rows;
+  private final FloatMoments moments;
+  private final CommonSums common;
+  private final CarrierSums carriers;
+  private final PanelScores scores = new PanelScores();
+  private final MinoritySums minority;
+  private final ResidualSums lone;
+  private final ResidualSums wide;
+  private Block block = Block.EMPTY;
+  private int width;
+  private boolean hasShared;
+  private boolean sortedBySlot;
+  private boolean minorityLacks;
+
+  public BlockSums(Design design) {
+    this.design = design;
+
+    layout = design.layout();
+    tiles = new Tiles(design);
+    uncalled = new Uncalled(design);
+    rows = new FloatRows(layout.columns(), FloatRows.tileSlots(design));
+    moments = new FloatMoments(layout);
+    common = new CommonSums(design);
+    carriers = new CarrierSums(design);
+    minority = new MinoritySums(design, rows);
+    lone = new LoneResiduals(layout);
+    wide = new WideResiduals(layout);
   }
 
-  /** Goes to a block, and does the work that its panels share. */
-  void take(Block block);
+  /** About the most heap that it takes for each variant, beside copies of its lists. */
+  public static long bytesPerVariant(Layout layout, int width) {
+    long ofLevels = (long) layout.levels() * (layout.rowStride() + Products.FEATURES_AT_ONCE);
+    long padded = layout.columns() + 2L * FloatMoments.ROWS_AT_ONCE;
+    return Double.BYTES * (width + 12) * ofLevels + Float.BYTES * padded * padded;
+  }
 
-  /** Goes to a panel, of which so many lanes are in use. */
-  void start(Panel panel, int lanes);
+  /** Goes to a block, of at most 65,536 variants. */
+  public void take(Block block) {
+    this.block = block;
+    uncalled.take(block.missing());
+    hasShared = false;
+    sortedBySlot = false;
+  }
 
-  /**
-   * Gives one phenotype's sums over a variant's uncalled samples, and over its carriers. Take the
-   * variants in order, and all lanes of one before the next.
-   */
-  void pick(Panel panel, int variant, int lane, double[] uncalled, double[] carriers);
+  /** Goes to a panel. The first one's passes also make what all share. */
+  public void start(Panel panel) {
+    width = panel.width();
+    if (width == 1 || !hasShared) {
+      sumCarriers(width == 1 ? panel.residuals() : null);
+    }
+    if (width > 1) {
+      scores.start(panel, block.size());
+      tiles.visit(width, block.carriers(), scores::add);
+    }
+    if (!hasShared) {
+      moments.clear(block.size());
+    }
+    residuals().clear(width, block.size());
+    FloatRows outcomes = new FloatRows(width, FloatRows.tileSlots(design));
+    for (int tile = 0; tile < uncalled.tiles(); tile++) {
+      if (uncalled.start(tile, 0) < uncalled.start(tile + 1, 0)) {
+        rows.take(design.rows, uncalled.firstSlot(tile), uncalled.firstSlot(tile + 1));
+        outcomes.take(panel.residuals(), uncalled.firstSlot(tile), uncalled.firstSlot(tile + 1));
+        for (int variant = 0; variant < block.size(); variant++) {
+          addUncalled(tile, variant, outcomes);
+        }
+      }
+    }
+    hasShared = true;
+  }
+
+  private ResidualSums residuals() {
+    return width == 1 ? lone : wide;
+  }
+
+  private void sumCarriers(double @Nullable [] residuals) {
+    carriers.clear(block.size());
+    common.add(block.common(), residuals, carriers);
+    tiles.visit(
+        layout.columns() + 1,
+        block.listedCarriers(),
+        (i, list, from, to) -> carriers.add(i, list, from, to, residuals));
+  }
+
+  private void addUncalled(int tile, int variant, FloatRows outcomes) {
+    int level = design.level(uncalled.firstSlot(tile));
+    int end = uncalled.start(tile, variant + 1);
+    for (int from = uncalled.start(tile, variant), to; from < end; from = to) {
+      to = Math.min(end, from + Packed.ROWS);
+      residuals().add(variant, level, rows, outcomes, uncalled.places, from, to);
+      if (!hasShared) {
+        moments.add(variant, level, rows, uncalled.places, from, to);
+      }
+    }
+  }
+
+  /** Goes to one of the panel's phenotypes, which these slots have. */
+  public void startPhenotype(long[] usable) {
+    BitSet fewer = BitSet.valueOf(usable);
+    minorityLacks = 2L * fewer.cardinality() > design.slots();
+    if (minorityLacks) {
+      fewer.flip(0, design.slots());
+    }
+    if (!sortedBySlot && !fewer.isEmpty()) {
+      uncalled.sortBySlot();
+      sortedBySlot = true;
+    }
+    minority.sum(fewer, uncalled, block.carriers());
+  }
+
+  /** Sets that phenotype's sums over a variant's carriers. */
+  public void pickCarriers(int variant, int lane, double[] into) {
+    Arrays.fill(into, 0);
+    into[Layout.SCORE] = width == 1 ? carriers.score(variant) : scores.of(variant, lane);
+    if (minorityLacks) {
+      carriers.addTo(into, 1, variant);
+    }
+    minority.carriers.addTo(into, minorityLacks ? -1 : 1, variant);
+  }
+
+  /** Takes a variant's uncalled samples out of that phenotype's sums, and says how well. */
+  public void subtractUncalled(int variant, int lane, double[] samples, FloatError error) {
+    error.clear();
+    if (minorityLacks) {
+      moments.addTo(samples, -1, variant, error);
+    }
+    minority.moments.addTo(samples, minorityLacks ? 1 : -1, variant, error);
+    error.outcome = residuals().subtractFrom(samples, variant, lane);
+  }
 }

@@ -10,8 +10,8 @@ import java.util.BitSet;
  * @param countsRef whether the carriers are those of REF, as the rarer allele
  */
 public record Calls(BitSet lists, Listed missing, Carriers carriers, boolean countsRef) {
-  /** The heap that it takes in a block. */
+  /** The heap that it takes in a block, whose sums copy the uncalled slots. */
   public long bytes() {
-    return lists.size() / Byte.SIZE + missing.bytes() + carriers.bytes();
+    return lists.size() / Byte.SIZE + 2 * missing.bytes() + carriers.bytes();
   }
 }

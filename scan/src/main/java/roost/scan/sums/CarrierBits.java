@@ -12,6 +12,15 @@ public record CarrierBits(long[] words) implements Carriers {
     return (long) Long.BYTES * words.length;
   }
 
+  /** Adds the calls of the 64 slots from this one on. There must be a word to spare after them. */
+  public void add(int slot, long any, long both) {
+    int at = 2 * (slot >>> 6);
+    words[at] |= any << slot;
+    words[at + 1] |= both << slot;
+    words[at + 2] |= any >>> 1 >>> ~slot;
+    words[at + 3] |= both >>> 1 >>> ~slot;
+  }
+
   public int size() {
     return countAround(0, slots());
   }

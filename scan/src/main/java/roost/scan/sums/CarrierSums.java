@@ -7,6 +7,7 @@ import static roost.scan.sums.Triples.THIRD;
 import static roost.scan.sums.Triples.load;
 
 import jdk.incubator.vector.DoubleVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Several sets of plain sums over carriers: Σg, Σg², each level's Σgx, and Σgr for one phenotype's
@@ -43,7 +44,7 @@ final class CarrierSums {
     return LEVELS + design.level(slot) * levelLength;
   }
 
-  void add(int set, Listed carriers, int from, int to, double[] residuals) {
+  void add(int set, Listed carriers, int from, int to, double @Nullable [] residuals) {
     int head = set * length;
     int at = head + rowOf(carriers.slots()[from]);
     char[] units = carriers.units();
@@ -64,7 +65,13 @@ final class CarrierSums {
   }
 
   private double addList(
-      Listed carriers, int from, int to, double[] residuals, double before, int first, int at) {
+      Listed carriers,
+      int from,
+      int to,
+      double @Nullable [] residuals,
+      double before,
+      int first,
+      int at) {
     double[] x = design.rows;
     int[] slots = carriers.slots();
     char[] units = carriers.units();
@@ -80,7 +87,9 @@ final class CarrierSums {
       a = load(x, row).fma(factor, a);
       b = load(x, row + SECOND).fma(factor, b);
       c = load(x, row + THIRD).fma(factor, c);
-      score = Math.fma(residuals[slots[i]], g, score);
+      if (residuals != null) {
+        score = Math.fma(residuals[slots[i]], g, score);
+      }
     }
     a.intoArray(sums, at);
     b.intoArray(sums, at + SECOND);
@@ -107,55 +116,19 @@ final class CarrierSums {
     }
   }
 
-  /**
-   * Adds carriers to sets of their own, leaving Σgr as it is.
-   *
-   * @param pairs as {@link LackingLanes} makes them, where a lane is a set after {@code firstSet}
-   */
-  void scatter(int firstSet, Listed carriers, int from, int[] pairs, int count) {
-    char[] units = carriers.units();
-    for (int pair = 0; pair < count; pair++) {
-      int head = (firstSet + LackingLanes.lane(pairs[pair])) * length;
-      double g = units[from + LackingLanes.place(pairs[pair])];
-      sums[head + Layout.COPIES] += g;
-      sums[head + Layout.SQUARES] += g * g;
-    }
-    int at = firstSet * length + rowOf(carriers.slots()[from]);
-    for (int column = 0; column < columns; column += COLUMNS) {
-      scatterColumns(carriers, from, pairs, count, column, at + column);
-    }
+  /** Σgr, with g in units. */
+  double score(int set) {
+    return sums[set * length + Layout.SCORE] * UNITS_PER_COPY;
   }
 
-  private void scatterColumns(
-      Listed carriers, int from, int[] pairs, int count, int first, int firstAt) {
-    double[] x = design.rows;
-    double[] sums = this.sums;
-    int[] slots = carriers.slots();
-    char[] units = carriers.units();
-    for (int pair = 0; pair < count; pair++) {
-      int i = from + LackingLanes.place(pairs[pair]);
-      int row = slots[i] * columns + first;
-      int at = firstAt + LackingLanes.lane(pairs[pair]) * length;
-      DoubleVector g = Triples.broadcast(units[i] * COPIES_PER_UNIT);
-      DoubleVector a = load(x, row).fma(g, load(sums, at));
-      DoubleVector b = load(x, row + SECOND).fma(g, load(sums, at + SECOND));
-      DoubleVector c = load(x, row + THIRD).fma(g, load(sums, at + THIRD));
-      a.intoArray(sums, at);
-      b.intoArray(sums, at + SECOND);
-      c.intoArray(sums, at + THIRD);
-    }
-  }
-
-  /** Sets sums of the usual layout to one of its sets, less one of another's. */
-  void difference(int set, CarrierSums less, int lessSet, double[] into) {
+  /** Adds one of its sets but for Σgr to the usual layout, or with −1 subtracts it. */
+  void addTo(double[] usual, double sign, int set) {
     int at = set * length;
-    int lessAt = lessSet * length;
-    into[Layout.COPIES] = sums[at + Layout.COPIES] - less.sums[lessAt + Layout.COPIES];
-    into[Layout.SCORE] = sums[at + Layout.SCORE] * UNITS_PER_COPY;
-    into[Layout.SQUARES] = sums[at + Layout.SQUARES] - less.sums[lessAt + Layout.SQUARES];
-    for (int level = 0, row = LEVELS; level < layout.levels(); level++, row += levelLength) {
+    usual[Layout.COPIES] += sign * sums[at + Layout.COPIES];
+    usual[Layout.SQUARES] += sign * sums[at + Layout.SQUARES];
+    for (int level = 0, row = at + LEVELS; level < layout.levels(); level++, row += levelLength) {
       for (int j = 0, to = layout.carriers(level); j < columns; j++) {
-        into[to + j] = (sums[at + row + j] - less.sums[lessAt + row + j]) * UNITS_PER_COPY;
+        usual[to + j] += sign * UNITS_PER_COPY * sums[row + j];
       }
     }
   }

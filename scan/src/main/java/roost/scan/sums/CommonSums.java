@@ -10,6 +10,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums over the carriers of a block's common variants. For each four slots it adds up the rows of
@@ -59,8 +60,8 @@ final class CommonSums {
     columns = design.layout().columns();
   }
 
-  /** Adds the carriers that are among some slots to the variants' sets. */
-  void add(Block.Common common, long[] among, double[] residuals, CarrierSums into) {
+  /** Adds the carriers to the variants' sets. */
+  void add(Block.Common common, double @Nullable [] residuals, CarrierSums into) {
     variants = common.size();
     if (words.length < 2 * SPAN * variants) {
       words = new long[2 * SPAN * variants];
@@ -70,18 +71,18 @@ final class CommonSums {
       sums = Layout.cleared(sums, Products.roundUp(columns + 1, COLUMNS) * variants);
       for (int start = from, end; start < to; start = end) {
         end = Math.min(to, ((start >>> 6) + SPAN) << 6);
-        gather(common, among, start, end, into);
+        gather(common, start, end, into);
         addSpan(start, end, residuals);
       }
       moveSums(common, design.level(from), into);
     }
   }
 
-  private void gather(Block.Common common, long[] among, int from, int to, CarrierSums into) {
+  private void gather(Block.Common common, int from, int to, CarrierSums into) {
     int first = from >>> 6;
     int count = Math.ceilDiv(to, Long.SIZE) - first;
     for (int word = 0; word < count; word++) {
-      masks[word] = among[first + word] & CarrierBits.within(first + word, from, to);
+      masks[word] = CarrierBits.within(first + word, from, to);
     }
     for (int i = 0; i < variants; i++) {
       CarrierBits bits = common.bits(i);
@@ -99,7 +100,7 @@ final class CommonSums {
     }
   }
 
-  private void addSpan(int from, int to, double[] residuals) {
+  private void addSpan(int from, int to, double @Nullable [] residuals) {
     for (int word = from >>> 6, at = 0; word << 6 < to; word++, at += 2) {
       for (int column = 0; column <= columns; column += COLUMNS) {
         takeRows(word << 6, Math.min(Long.SIZE, to - (word << 6)), column, residuals);
@@ -109,7 +110,7 @@ final class CommonSums {
     }
   }
 
-  private void takeRows(int firstSlot, int count, int first, double[] residuals) {
+  private void takeRows(int firstSlot, int count, int first, double @Nullable [] residuals) {
     for (int i = 0; i < count; i++) {
       int row = (firstSlot + i) * columns + first;
       load(design.rows, row).intoArray(rows, i * COLUMNS);
@@ -117,7 +118,7 @@ final class CommonSums {
       load(design.rows, row + THIRD).intoArray(rows, i * COLUMNS + THIRD);
     }
     for (int i = 0; columns - first < COLUMNS && i < count; i++) {
-      rows[i * COLUMNS + columns - first] = residuals[firstSlot + i];
+      rows[i * COLUMNS + columns - first] = residuals == null ? 0 : residuals[firstSlot + i];
     }
   }
 

@@ -4,10 +4,11 @@ import static roost.scan.sums.Products.FEATURES_AT_ONCE;
 import static roost.scan.sums.Products.roundUp;
 
 import java.util.Arrays;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Where each sum is. A sample has a weight w, a residual r, a row x = (1, covariates) and a level.
- * In a panel's array, sum s of phenotype p is at {@code s * width + p}.
  *
  * @param slopes the covariates in x
  * @param levels how many intercepts the model has
@@ -38,6 +39,13 @@ public record Layout(int slopes, int levels) {
 
   int triangleStride() {
     return roundUp(slopes * (slopes + 1) / 2, FEATURES_AT_ONCE);
+  }
+
+  /** Something for each sum of the triangle, from its two columns of x. */
+  int[] mapTriangle(IntBinaryOperator ofColumns) {
+    return IntStream.rangeClosed(1, slopes)
+        .flatMap(a -> IntStream.rangeClosed(1, a).map(b -> ofColumns.applyAsInt(a, b)))
+        .toArray();
   }
 
   int rowStride() {

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * One panel's sums over the samples of whole lists, which a machine's reducers share.
+ * One phenotype's sums over the samples of whole lists, which a machine's reducers share.
  *
  * <p>Neighbouring variants mostly come from the same lists, so a total is moved from one set of
  * lists to the next. A list's sums are first rounded to the {@link Grid}, on which all totals are
@@ -30,10 +30,10 @@ public final class ListSums {
    *
    * @param room the bytes that caches may still take
    */
-  public ListSums(SampleLists lists, Layout layout, int width, AtomicLong room) {
+  public ListSums(SampleLists lists, Layout layout, AtomicLong room) {
     this.lists = lists;
     this.room = room;
-    length = layout.sampleSums() * width;
+    length = layout.sampleSums();
     cached = new AtomicReferenceArray<>(lists.size());
     grid = new Grid(lists.slots());
     keepsLast = reserve(2);
@@ -43,6 +43,18 @@ public final class ListSums {
   private boolean reserve(int totals) {
     long bytes = (long) Double.BYTES * length * totals;
     return room.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
+  }
+
+  /** Sums the lists now, as far as so many bytes go, so that the reducers need not each do it. */
+  public void prepare(Panel alone, long bytes) {
+    NarrowSums summer = new NarrowSums(alone.design());
+    long most = Math.min(lists.size(), bytes / Double.BYTES / length);
+    // Lists may repeat their samples in other orders, which few reducers meet.
+    long slotsLeft = lists.slots();
+    for (int list = 0; list < most && slotsLeft > 0 && reserve(1); list++) {
+      cached.set(list, sum(list, alone, 0, summer));
+      slotsLeft -= lists.slotCount(list);
+    }
   }
 
   /** Totals for one thread, which start where the last ones ended. */
@@ -57,9 +69,9 @@ public final class ListSums {
     private Totals() {}
 
     /** The sums over lists that share no usable sample. Neither they nor the set may be changed. */
-    public double[] of(BitSet wanted, Panel panel, WeightedSums summer) {
+    public double[] of(BitSet wanted, Panel panel, int lane, NarrowSums summer) {
       Total total = both.get(4 * wanted.cardinality() > 3 * lists.size() ? 1 : 0);
-      total.moveTo(wanted, panel, summer);
+      total.moveTo(wanted, panel, lane, summer);
       return total.sums;
     }
 
@@ -82,7 +94,7 @@ public final class ListSums {
       return copy;
     }
 
-    void moveTo(BitSet wanted, Panel panel, WeightedSums summer) {
+    void moveTo(BitSet wanted, Panel panel, int lane, NarrowSums summer) {
       if (present.equals(wanted)) {
         return;
       }
@@ -91,7 +103,7 @@ public final class ListSums {
       for (int list = changed.nextSetBit(0); list >= 0; list = changed.nextSetBit(list + 1)) {
         double[] part = cached.get(list);
         if (part == null) {
-          part = sum(list, panel, summer);
+          part = sum(list, panel, lane, summer);
           // Only a list that some variant lacks will be needed again.
           if (present.get(list) && reserve(1)) {
             cached.set(list, part);
@@ -109,9 +121,9 @@ public final class ListSums {
     }
   }
 
-  private double[] sum(int list, Panel panel, WeightedSums summer) {
+  private double[] sum(int list, Panel panel, int lane, NarrowSums summer) {
     double[] sums = Layout.allocate(length);
-    summer.sumSamples(panel, Listed.of(lists.slotsOf(list)), sums);
+    summer.sumSamples(panel, lane, Listed.of(lists.slotsOf(list)), sums);
     for (int i = 0; i < length; i++) {
       sums[i] = grid.round(sums[i]);
     }

@@ -29,6 +29,21 @@ public record Listed(int[] slots, char[] units, int from, int to) implements Car
     return Arrays.binarySearch(slots, from, to, slot);
   }
 
+  /**
+   * Where the slots from {@code least} on start, searching from a place in the array. It goes a
+   * cache line at a time, which also fetches the stretch that is about to be read.
+   */
+  int firstAtLeast(int start, int least) {
+    int at = start;
+    while (at + 16 < to && slots[at + 16] < least) {
+      at += 16;
+    }
+    while (at < to && slots[at] < least) {
+      at++;
+    }
+    return at;
+  }
+
   public int[] toArray() {
     return Arrays.copyOfRange(slots, from, to);
   }

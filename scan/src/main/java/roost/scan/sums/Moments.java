@@ -3,12 +3,10 @@ package roost.scan.sums;
 import static roost.scan.sums.Packed.STRIP;
 import static roost.scan.sums.Products.FEATURES_AT_ONCE;
 
-import org.jspecify.annotations.Nullable;
-
 /**
- * Σzzᵀ over samples, where z is x and, if they are given, one phenotype's residuals. The sums are
- * made in a form of their own, as the patches that cover the lower triangle, and then {@link #addTo
- * moved} to the usual layout. Not thread-safe.
+ * Σzzᵀ over samples, where z is x and one phenotype's residual. The sums are made in a form of
+ * their own, as the patches that cover the lower triangle, and then {@link #addTo moved} to the
+ * usual layout. Not thread-safe.
  */
 final class Moments {
   private static final int PATCH = FEATURES_AT_ONCE * STRIP;
@@ -43,13 +41,10 @@ final class Moments {
     }
     levelsAt = bands[bands.length - 1];
     levelPlaces = new int[2 * columns];
-    trianglePlaces = new int[layout.slopes() * columns / 2];
-    for (int a = 0, next = 0; a < columns; a++) {
+    trianglePlaces = layout.mapTriangle(this::place);
+    for (int a = 0; a < columns; a++) {
       levelPlaces[a] = place(a, 0);
       levelPlaces[columns + a] = place(columns, a);
-      for (int b = 1; b <= a; b++) {
-        trianglePlaces[next++] = place(a, b);
-      }
     }
   }
 
@@ -63,18 +58,6 @@ final class Moments {
   /** How many sums its own form has. */
   int length() {
     return levelsAt + (layout.levels() == 1 ? 0 : layout.levels() * levelPlaces.length);
-  }
-
-  void add(int[] slots, int from, int to, double @Nullable [] residuals, double[] own, int first) {
-    for (int start = from, end; start < to; start = end) {
-      end = design.endOfLevel(slots, start, Math.min(to, start + Packed.ROWS));
-      packed.take(design.rows, columns, slots, start, end - start);
-      if (residuals != null) {
-        takeResiduals(residuals, slots, start, end - start);
-      }
-      int rows = residuals == null ? columns : columns + 1;
-      multiply(packed, rows, design.level(slots[start]), end - start, own, first);
-    }
   }
 
   /**
@@ -94,14 +77,6 @@ final class Moments {
     packed.setColumn(columns, residuals, count);
     weighted.setColumn(columns, residuals, count);
     multiply(weighted, columns + 1, design.level(slots[from]), count, own, first);
-  }
-
-  private void takeResiduals(double[] residuals, int[] slots, int from, int count) {
-    double[] values = packed.values;
-    int to = Packed.start(columns);
-    for (int i = 0; i < count; i++) {
-      values[to + i * STRIP] = residuals[slots[from + i]];
-    }
   }
 
   private void multiply(Packed later, int rows, int level, int count, double[] own, int first) {
@@ -130,17 +105,15 @@ final class Moments {
     return layout.levels() == 1 ? levelPlaces[i] : levelsAt + level * levelPlaces.length + i;
   }
 
-  /**
-   * Adds the count, the triangle and the weights to the usual layout, or with −1 subtracts them.
-   */
-  void addTo(double[] sums, double sign, double[] own, int first) {
+  /** Adds the count, the triangle and the weights to the usual layout. */
+  void addTo(double[] sums, double[] own, int first) {
     for (int i = 0; i < trianglePlaces.length; i++) {
-      sums[Layout.TRIANGLE + i] += sign * own[first + trianglePlaces[i]];
+      sums[Layout.TRIANGLE + i] += own[first + trianglePlaces[i]];
     }
     for (int level = 0; level < layout.levels(); level++) {
-      sums[Layout.COUNT] += sign * own[first + placeOfLevel(level, 0)];
+      sums[Layout.COUNT] += own[first + placeOfLevel(level, 0)];
       for (int j = 0, at = layout.weights(level); j < columns; j++) {
-        sums[at + j] += sign * own[first + placeOfLevel(level, j)];
+        sums[at + j] += own[first + placeOfLevel(level, j)];
       }
     }
   }

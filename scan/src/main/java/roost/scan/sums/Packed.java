@@ -14,7 +14,7 @@ import jdk.incubator.vector.DoubleVector;
  */
 final class Packed {
   /** The rows of so many samples stay in the first cache between passes. */
-  static final int ROWS = 64;
+  static final int ROWS = 128;
 
   static final int STRIP = 2 * LANES;
 
@@ -30,10 +30,25 @@ final class Packed {
     return column / STRIP * STRIP * ROWS + column % STRIP;
   }
 
+  /** Copies some of a tile's rows. */
+  void take(FloatRows tile, int columns, char[] places, int from, int count) {
+    for (int column = 0; column < columns; column += LANES) {
+      takeVector(tile, column, places, from, count);
+    }
+  }
+
   /** Copies some slots' rows. The rest of the last strip gets what follows each in the table. */
   void take(double[] table, int columns, int[] slots, int from, int count) {
     for (int column = 0; column < columns; column += STRIP) {
       takeStrip(table, columns, column, slots, from, count);
+    }
+  }
+
+  private void takeVector(FloatRows tile, int first, char[] places, int from, int count) {
+    double[] values = this.values;
+    int to = start(first);
+    for (int i = 0; i < count; i++) {
+      tile.widened(places[from + i] * tile.stride + first).intoArray(values, to + i * STRIP);
     }
   }
 
@@ -57,16 +72,6 @@ final class Packed {
         load(other.values, at).mul(factor).intoArray(values, at);
         load(other.values, at + LANES).mul(factor).intoArray(values, at + LANES);
       }
-    }
-  }
-
-  /** Becomes another's first strip, with each row times its value in a column of a third. */
-  void scaleStrip(Packed other, Packed factors, int column, int count) {
-    int first = start(column);
-    for (int i = 0; i < count * STRIP; i += STRIP) {
-      DoubleVector factor = DoubleVector.broadcast(DOUBLES, factors.values[first + i]);
-      load(other.values, i).mul(factor).intoArray(values, i);
-      load(other.values, i + LANES).mul(factor).intoArray(values, i + LANES);
     }
   }
 

@@ -1,6 +1,7 @@
 package roost.scan.sums;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Phenotypes of one kind, side by side. One number describes a sample: its residual, which is 0
@@ -13,8 +14,8 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Panel(Design design, int width, double[] residuals) {
-  /** One for each bit of {@link #lackingLanes}. Wider panels would share little more. */
-  public static final int MAX_WIDTH = Integer.SIZE;
+  /** Wider panels would share little more. */
+  public static final int MAX_WIDTH = 32;
 
   /** The least width of more than one. */
   public static final int WIDTH_STEP = Products.PHENOTYPES_AT_ONCE;
@@ -23,31 +24,23 @@ public record Panel(Design design, int width, double[] residuals) {
     return phenotypes == 1 ? 1 : Products.roundUp(phenotypes, WIDTH_STEP);
   }
 
-  /**
-   * Lays out each slot's residuals. After those of all slots of a wide panel come their {@link
-   * #lackingLanes}, each in the low half of a double, so that none is a NaN.
-   */
+  /** Lays out each slot's residuals, on all cores. */
   public static double[] interleave(List<double[]> phenotypes, int slots) {
     int width = widthFor(phenotypes.size());
     if (width == 1) {
       return phenotypes.getFirst();
     }
     double[][] columns = phenotypes.toArray(double[][]::new);
-    double[] residuals = Layout.allocate(Math.multiplyExact(slots, width + 1));
-    for (int slot = 0; slot < slots; slot++) {
-      long lacking = 0;
-      for (int lane = 0; lane < columns.length; lane++) {
-        residuals[slot * width + lane] = columns[lane][slot];
-        lacking |= (1L - has(columns[lane][slot])) << lane;
-      }
-      residuals[slots * width + slot] = Double.longBitsToDouble(lacking);
-    }
+    double[] residuals = Layout.allocate(Math.multiplyExact(slots, width));
+    IntStream.range(0, slots)
+        .parallel()
+        .forEach(
+            slot -> {
+              for (int lane = 0; lane < columns.length; lane++) {
+                residuals[slot * width + lane] = columns[lane][slot];
+              }
+            });
     return residuals;
-  }
-
-  /** A bit for each phenotype of a wide panel that a slot lacks. */
-  int lackingLanes(int slot) {
-    return (int) Double.doubleToRawLongBits(residuals[design.slots() * width + slot]);
   }
 
   /** Whether a residual is of a sample that has the phenotype: 1 or 0, with no branch. */

@@ -1,108 +1,58 @@
 package roost.scan.sums;
 
-import static roost.scan.genotype.Piece.UNITS_PER_COPY;
-import static roost.scan.sums.Packed.STRIP;
-import static roost.scan.sums.Products.LANES;
-import static roost.scan.sums.Products.load;
-
-import jdk.incubator.vector.DoubleVector;
-import roost.scan.sums.Products.Rows;
-
 /**
- * For each variant of a block and phenotype of a wide linear panel, the sums that have a residual:
- * Σgr over the carriers, and Σr² and each level's Σrx over the uncalled samples. Each call takes
- * slots of one level.
+ * For each variant of a block and phenotype of a panel: Σr² and each level's Σrx over the uncalled
+ * samples. The factors are floats, so their products are exact. Both kinds add those as doubles in
+ * the order of the slots, and so give the same bits. Not thread-safe.
  */
-final class ResidualSums {
-  private static final int CHUNK = 64;
-
-  private final Design design;
-  private final Layout layout;
-  private final Rows residuals = new Rows(new double[0], CHUNK);
-  private final double[] factors = new double[CHUNK];
-  private final Packed packedRows;
-  private final Packed packedResiduals = new Packed(Panel.MAX_WIDTH);
-  private int width;
-
-  /** By variant and lane. */
-  private double[] scores = {};
+abstract sealed class ResidualSums permits LoneResiduals, WideResiduals {
+  final Layout layout;
 
   /** By variant, sum and lane. Σr² is the first sum. */
-  private double[] sums = {};
+  double[] sums = {};
 
-  ResidualSums(Design design) {
-    this.design = design;
-    layout = design.layout();
-    packedRows = new Packed(layout.columns());
+  int width;
+
+  private final int levelLength;
+
+  /** Takes how many columns are summed at once. */
+  ResidualSums(Layout layout, int step) {
+    this.layout = layout;
+    levelLength = Products.roundUp(layout.columns(), step);
   }
 
   private int levelAt(int level) {
-    return 1 + level * layout.rowStride();
+    return (1 + level * levelLength) * width;
   }
 
   private int variantAt(int variant) {
-    return variant * levelAt(layout.levels()) * width;
+    return variant * levelAt(layout.levels());
   }
 
-  void start(Panel panel, int variants) {
-    width = panel.width();
-    residuals.values = panel.residuals();
-    scores = Layout.cleared(scores, variants * width);
+  final void clear(int width, int variants) {
+    this.width = width;
     sums = Layout.cleared(sums, variantAt(variants));
   }
 
-  void addCarriers(int variant, Listed carriers, int from, int to) {
-    char[] units = carriers.units();
-    for (int start = from; start < to; start += CHUNK) {
-      int count = Math.min(CHUNK, to - start);
-      residuals.pick(carriers.slots(), start, count, width);
-      for (int i = 0; i < count; i++) {
-        factors[i] = units[start + i] * CarrierSums.COPIES_PER_UNIT;
-      }
-      Products.addScaled(residuals, width, factors, 0, count, scores, variant * width);
-    }
+  /** Adds at most {@link Packed#ROWS} samples of one level, by their places in a tile. */
+  final void add(
+      int variant, int level, FloatRows x, FloatRows r, char[] places, int from, int to) {
+    add(x, r, places, from, to, variantAt(variant), variantAt(variant) + levelAt(level));
   }
 
-  void addUncalled(int variant, Listed missing, int from, int to) {
-    int[] slots = missing.slots();
-    int at = variantAt(variant);
-    int first = at + levelAt(design.level(slots[from])) * width;
-    for (int start = from; start < to; start += Packed.ROWS) {
-      int count = Math.min(Packed.ROWS, to - start);
-      packedRows.take(design.rows, layout.columns(), slots, start, count);
-      packedResiduals.take(residuals.values, width, slots, start, count);
-      for (int lane = 0; lane < width; lane += STRIP) {
-        addSquares(lane, count, at + lane);
-        packedRows.multiplyAll(
-            layout.columns(), packedResiduals, lane, count, sums, first + lane, width);
-      }
-    }
-  }
+  abstract void add(
+      FloatRows x, FloatRows r, char[] places, int from, int to, int squaresAt, int levelAt);
 
-  private void addSquares(int lane, int count, int at) {
-    DoubleVector lowSum = load(sums, at);
-    DoubleVector highSum = load(sums, at + LANES);
-    double[] values = packedResiduals.values;
-    int first = Packed.start(lane);
-    for (int i = 0; i < count * STRIP; i += STRIP) {
-      DoubleVector low = load(values, first + i);
-      DoubleVector high = load(values, first + i + LANES);
-      lowSum = low.fma(low, lowSum);
-      highSum = high.fma(high, highSum);
-    }
-    lowSum.intoArray(sums, at);
-    highSum.intoArray(sums, at + LANES);
-  }
-
-  /** Sets them in the usual layouts. */
-  void copyTo(int lane, int variant, double[] uncalled, double[] carriers) {
-    int at = variantAt(variant) + lane;
-    carriers[Layout.SCORE] = scores[variant * width + lane] * UNITS_PER_COPY;
-    uncalled[Layout.OUTCOME] = sums[at];
+  /** Takes them from sums of the usual layout, and returns Σr². */
+  final double subtractFrom(double[] usual, int variant, int lane) {
+    int first = variantAt(variant) + lane;
+    usual[Layout.OUTCOME] -= sums[first];
     for (int level = 0; level < layout.levels(); level++) {
-      for (int j = 0; j < layout.columns(); j++) {
-        uncalled[layout.residuals(level) + j] = sums[at + (levelAt(level) + j) * width];
+      int at = first + levelAt(level);
+      for (int j = 0, to = layout.residuals(level); j < layout.columns(); j++) {
+        usual[to + j] -= sums[at + j * width];
       }
     }
+    return sums[first];
   }
 }

@@ -90,24 +90,12 @@ final class Tiles {
 
     private void visit(int i, Listed list, int end) {
       int from = list.from() + done[i];
-      int to = firstFrom(list.slots(), from, list.to(), end);
+      int to = list.firstAtLeast(from, end);
       if (to > from) {
         visitor.visit(numbers[i], list, from, to);
       }
       done[i] = to - list.from();
       next[i] = to < list.to() ? list.slots()[to] : Integer.MAX_VALUE;
     }
-  }
-
-  /** A cache line at a time, which also fetches the stretch that is about to be read. */
-  private static int firstFrom(int[] slots, int from, int to, int least) {
-    int at = from;
-    while (at + 16 < to && slots[at + 16] < least) {
-      at += 16;
-    }
-    while (at < to && slots[at] < least) {
-      at++;
-    }
-    return at;
   }
 }

@@ -1,0 +1,39 @@
+package roost.scan.stats;
+
+import roost.scan.sums.Design;
+import roost.scan.sums.FloatError;
+import roost.scan.sums.Layout;
+import roost.scan.sums.Listed;
+import roost.scan.sums.NarrowSums;
+import roost.scan.sums.Panel;
+
+/** Fits a linear phenotype to the covariates, on all of its samples. */
+public final class LinearFit {
+  /** Larger slopes would carry the rounding of the design into the phenotype. */
+  private static final double MOST_SQUARES = 100;
+
+  private LinearFit() {}
+
+  /**
+   * Takes the fitted values from a standardised phenotype. Each row fits the covariates anew, so
+   * this changes no result. It makes that fit small, and with it what floats can do to the row.
+   *
+   * @param values by slot, and 0 only where it is not usable
+   */
+  public static void removeCovariates(Design design, int[] usable, double[] values) {
+    double[] sums = Layout.allocate(design.layout().sampleSums());
+    new NarrowSums(design).sumSamples(new Panel(design, 1, values), 0, Listed.of(usable), sums);
+    Equations equations = new Equations(design);
+    equations.factorUnweighted(sums, new FloatError(design.layout()));
+    double[] whitened = equations.newVector();
+    double[] coefficients = equations.newVector();
+    equations.whiten(sums, design.layout()::residuals, whitened);
+    equations.solve(whitened, coefficients);
+    if (equations.isSound()
+        && Vectors.dot(coefficients, coefficients) <= MOST_SQUARES * design.layout().levels()) {
+      for (int slot : usable) {
+        values[slot] -= design.predict(slot, coefficients);
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package roost.scan.sums;
+
+import java.util.Arrays;
+
+/**
+ * Bounds what floats have done to one row's sums over its uncalled samples. It is reused. The proof
+ * is in journal/linear-rows.md.
+ */
+public final class FloatError {
+  /** Of one rounding, with room for the products of those that {@link #SMALL} allows. */
+  private static final double UNIT = 1.03 * 0x1p-24;
+
+  /** The bounds hold while the covariates' products are right to this share. */
+  private static final double SMALL = 0.01;
+
+  /**
+   * Bounds √Σ(|v|·|x|)² over those samples, for coefficients v.
+   *
+   * @param slopes the slopes' part
+   * @param levels the intercepts' part
+   */
+  public record Reach(double slopes, double levels) {
+    double whole() {
+      return slopes + levels;
+    }
+  }
+
+  /** Each covariate's squares, and each level's number, over all that was summed in floats. */
+  final double[] squares;
+
+  final double[] counts;
+
+  /** Σr² over the uncalled samples. */
+  double outcome;
+
+  /** The most times that a product of two covariates has been rounded. */
+  int roundings;
+
+  private final Layout layout;
+
+  /** Starts as that of sums without floats. */
+  public FloatError(Layout layout) {
+    this.layout = layout;
+    squares = new double[layout.slopes()];
+    counts = new double[layout.levels()];
+  }
+
+  void clear() {
+    Arrays.fill(squares, 0);
+    Arrays.fill(counts, 0);
+    outcome = 0;
+    roundings = 0;
+  }
+
+  /** The coefficients are the slopes, and then the intercepts. */
+  public Reach reach(double[] coefficients) {
+    double slopes = 0;
+    for (int j = 0; j < squares.length; j++) {
+      slopes += Math.abs(coefficients[j]) * Math.sqrt(squares[j]);
+    }
+    double levels = 0;
+    for (int level = 0; level < counts.length; level++) {
+      double intercept = coefficients[squares.length + level];
+      levels += intercept * intercept * counts[level];
+    }
+    return new Reach(slopes, Math.sqrt(levels));
+  }
+
+  /**
+   * The most that vᵀHv can have changed for any v, as a share of it, or NaN if that is not small.
+   *
+   * @param amplification bounds (Σ|v|)² / vᵀHv for slopes v
+   * @param farthestMean the largest size of a covariate's mean in a level
+   * @param called the sums over the called samples
+   */
+  public double share(double amplification, double farthestMean, double[] called) {
+    double all = 0;
+    double ratio = 0;
+    for (int level = 0; level < counts.length; level++) {
+      double left = called[layout.weights(level)];
+      all += counts[level];
+      ratio = Math.max(ratio, left > 0 ? counts[level] / left : 0);
+    }
+    double reach =
+        Math.sqrt(amplification) * (Math.sqrt(mostSquares()) + farthestMean * Math.sqrt(all))
+            + Math.sqrt(ratio);
+    double share = roundings * UNIT * reach * reach;
+    return Math.max(share, roundings * UNIT) <= SMALL ? share : Double.NaN;
+  }
+
+  private double mostSquares() {
+    double most = 0;
+    for (double each : squares) {
+      most = Math.max(most, each);
+    }
+    return most;
+  }
+
+  /** In any one sum of products of two covariates. */
+  public double ofOneProduct() {
+    return roundings * UNIT * mostSquares();
+  }
+
+  /** In uᵀHv, from the covariates' products. The counts among them are exact. */
+  public double ofProducts(Reach u, Reach v, double share) {
+    return roundings * UNIT * ((1 + 2 * share) * u.whole() * v.whole() - u.levels() * v.levels());
+  }
+
+  /** In v·Σrx, whose factors alone were rounded to floats. */
+  public double ofResiduals(Reach v, double share) {
+    return (1 + 4 * share) * UNIT * Math.sqrt(outcome) * (2 * v.slopes() + v.levels());
+  }
+
+  /** In Σr². */
+  public double ofOutcome() {
+    return 2 * UNIT * outcome;
+  }
+}

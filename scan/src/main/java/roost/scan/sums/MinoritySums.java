@@ -1,0 +1,151 @@
+package roost.scan.sums;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A block's sums of the covariates over one phenotype's minority: the slots that lack it, or those
+ * that have it if they are fewer. It takes tiles of those slots alone. Not thread-safe.
+ */
+final class MinoritySums {
+  /** Over the minority's uncalled samples, and over its carriers. */
+  final FloatMoments moments;
+
+  final CarrierSums carriers;
+
+  private final Design design;
+  private final FloatRows rows;
+  private final CarrierLister lister = new CarrierLister();
+
+  /** Those of the tile in hand. */
+  private final int[] slots;
+
+  private final CarrierBits squeezed;
+  private int size;
+  private long[] members = {};
+
+  /** By variant: the places in the tile of its uncalled samples, and where they end. */
+  private char[] places = {};
+
+  private int[] ends = {};
+
+  /** How many of each variant's listed carriers come before the tile. */
+  private int[] passed = {};
+
+  /** Room for the carriers of a list that are in the tile. */
+  private final Listed chosen;
+
+  MinoritySums(Design design, FloatRows rows) {
+    this.design = design;
+    this.rows = rows;
+    moments = new FloatMoments(design.layout());
+    carriers = new CarrierSums(design);
+    slots = new int[FloatRows.tileSlots(design)];
+    chosen = new Listed(new int[slots.length + 1], new char[slots.length], 0, slots.length);
+    squeezed = new CarrierBits(new long[2 * (slots.length / Long.SIZE + 2)]);
+  }
+
+  void sum(BitSet minority, Uncalled uncalled, List<Carriers> variants) {
+    moments.clear(variants.size());
+    carriers.clear(variants.size());
+    members = minority.toLongArray();
+    ends = new int[variants.size()];
+    passed = new int[variants.size()];
+    for (int slot = minority.nextSetBit(0); slot >= 0; ) {
+      int end = design.endOfLevel(slot);
+      for (size = 0; size < slots.length && slot >= 0 && slot < end; size++) {
+        slots[size] = slot;
+        slot = minority.nextSetBit(slot + 1);
+      }
+      listUncalled(uncalled);
+      addUncalled();
+      for (int i = 0; i < variants.size(); i++) {
+        Listed among =
+            switch (variants.get(i)) {
+              case Listed list -> inTile(i, list);
+              case CarrierBits bits -> inTile(bits);
+            };
+        if (among.size() > 0) {
+          carriers.add(i, among, 0, among.size(), null);
+        }
+      }
+    }
+  }
+
+  private void listUncalled(Uncalled uncalled) {
+    int[] bounds = uncalled.slotBounds;
+    char[] variants = uncalled.variantsBySlot;
+    int[] ends = this.ends;
+    Arrays.fill(ends, 0);
+    for (int place = 0; place < size; place++) {
+      for (int i = bounds[slots[place]], end = bounds[slots[place] + 1]; i < end; i++) {
+        ends[variants[i]]++;
+      }
+    }
+    int total = 0;
+    for (int variant = 0; variant < ends.length; variant++) {
+      total += ends[variant];
+      ends[variant] = total - ends[variant];
+    }
+    if (places.length < total) {
+      places = new char[total + total / 8];
+    }
+    char[] places = this.places;
+    for (int place = 0; place < size; place++) {
+      for (int i = bounds[slots[place]], end = bounds[slots[place] + 1]; i < end; i++) {
+        places[ends[variants[i]]++] = (char) place;
+      }
+    }
+  }
+
+  private void addUncalled() {
+    rows.take(design.rows, slots, size);
+    int level = design.level(slots[0]);
+    for (int variant = 0, from = 0; variant < ends.length; from = ends[variant++]) {
+      for (; from < ends[variant]; from += Packed.ROWS) {
+        moments.add(
+            variant, level, rows, places, from, Math.min(ends[variant], from + Packed.ROWS));
+      }
+    }
+  }
+
+  private Listed inTile(int variant, Listed list) {
+    int from = list.from() + passed[variant];
+    int to = list.firstAtLeast(from, slots[size - 1] + 1);
+    passed[variant] = to - list.from();
+
+    int[] all = list.slots();
+    int[] found = chosen.slots();
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      found[count] = i;
+      count += (int) (members[all[i] >>> 6] >>> all[i]) & 1;
+    }
+    for (int i = 0; i < count; i++) {
+      chosen.units()[i] = list.units()[found[i]];
+      found[i] = all[found[i]];
+    }
+    return new Listed(found, chosen.units(), 0, count);
+  }
+
+  private Listed inTile(CarrierBits bits) {
+    Arrays.fill(squeezed.words(), 0);
+    int from = slots[0];
+    int to = slots[size - 1] + 1;
+    for (int word = from >>> 6, place = 0; word << 6 < to; word++) {
+      long mask = members[word] & CarrierBits.within(word, from, to);
+      squeezed.add(
+          place,
+          Long.compress(bits.carrying(word), mask),
+          Long.compress(bits.homozygous(word), mask));
+      place += Long.bitCount(mask);
+    }
+    Listed found = lister.of(squeezed, 0, size);
+    int[] listed = found.slots();
+    for (int i = 0; i < found.size(); i++) {
+      listed[i] = slots[listed[i]];
+    }
+    return found;
+  }
+}
