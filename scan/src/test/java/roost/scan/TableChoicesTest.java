@@ -109,4 +109,12 @@ class TableChoicesTest extends ScanFixture {
     flags = "--pheno-name Z --region 1";
     assertFails("Every row of Z is NA");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A B\n", "A,B,C\nD,E,F\n", "Q A B C D\n"})
+  void refusesAListWithSeveralSamplesOnALine(String list) throws IOException {
+    list(list);
+    flags += " --remove list";
+    assertFails("/list, line 1", "several samples");
+  }
 }

@@ -98,7 +98,8 @@ final class Column {
   }
 
   private double ofNumber(double value, Block block, int row) throws BadInputException {
-    for (double code : missingCodes) {
+    if (suspects != null && value != MISSING_CODE) { suspects.add(value); }
+ for (double code : missingCodes) {
       if (value == code) {
         codedCells++;
         return Double.NaN;
@@ -117,9 +118,7 @@ final class Column {
     if (number == null) {
       number = first(null, block, row);
     }
-    if (suspects != null) {
-      suspects.add(value);
-    }
+    
     return value;
   }
 

@@ -14,12 +14,18 @@ import roost.api.BadInputException;
  * and an IID, unless a header says where they are.
  */
 final class ListedSamples {
-  private final TableFile file;
+  /** A line of a pedigree names so many samples. */
+ private static final int WITH_PARENTS = 3;
+
+ private final TableFile file;
   private final SampleIds ids;
   private final BitSet rows = new BitSet();
   private int unknown;
   private @Nullable String firstUnknown;
   private boolean startsWithIid;
+ private boolean headed;
+ private int lines;
+ private boolean hasPairOfIids;
 
   ListedSamples(TableFile file, SampleIds ids) throws IOException {
     this.file = file;
@@ -30,23 +36,24 @@ final class ListedSamples {
         read(text, first);
       }
     }
-    if (rows.isEmpty() && startsWithIid) {
+    if (lines == 1 && hasPairOfIids) { throw severalOnALine(1); }
+ if (rows.isEmpty() && startsWithIid) {
       throw file.error(
           "its lines start with an IID and have more cells, so they don't match as FID and IID. Keep only the ids, or add a header that names their column IID");
     }
   }
 
   private void read(TableText text, Header first) throws BadInputException {
-    if (!first.namesIds()) {
+    headed = first.namesIds();
+ if (!headed) {
       add(first.names(), text.linesRead());
     }
     Cells cells = text.newCells();
     try {
-      for (Iterator<Cells> lines = text.remainingRows(cells);
-          lines.hasNext() && !TableText.isEndMark(lines.next()); ) {
+      for (Iterator<Cells> rest = text.remainingRows(cells); rest.hasNext() && !TableText.isEndMark(rest.next()); ) {
         long line = text.linesRead() + cells.line();
         IntStream columns = IntStream.range(0, cells.count());
-        if (first.namesIds()) {
+        if (headed) {
           first.checkFits(cells, line);
           columns =
               IntStream.of(first.familyColumn(), first.idColumn()).filter(c -> c != Header.ABSENT);
@@ -73,12 +80,27 @@ final class ListedSamples {
     if (row == Table.NO_ROW && parts.size() > 1) {
       row = ids.rowOfListed(parts.get(0), parts.get(1));
       startsWithIid |= ids.hasIid(parts.get(0));
-    }
+      if (!headed && ids.rowInFamily(parts.get(0), parts.get(1)) == Table.NO_ROW) {
+        checkIsOneSample(parts, line);
+      } }
+      lines++;
     if (row != Table.NO_ROW) {
       rows.set(row);
     } else if (unknown++ == 0) {
       firstUnknown = Spelling.shown(whole);
     }
+  }
+
+  private void checkIsOneSample(List<String> cells, long line) throws BadInputException {
+    long samples = cells.stream().distinct().filter(ids::hasIid).count();
+    if (samples > WITH_PARENTS || (samples == cells.size() && samples > 2)) {
+      throw severalOnALine(line);
+    }
+    hasPairOfIids |= samples == cells.size();
+  }
+
+  private BadInputException severalOnALine(long line) {
+    return file.error(line, "it seems to list several samples. Give each a line of its own, or add a header that names the column IID");
   }
 
   BitSet rows() {

@@ -153,7 +153,7 @@ final class SampleIds {
     return !repeated.isEmpty() && hasIid(id) && repeated.get(rowOfKey(id));
   }
 
-  private int rowInFamily(String family, String id) {
+  int rowInFamily(String family, String id) {
     int first = rowOfKey(id);
     return first == Table.NO_ROW || isInFamily(first, family) ? first : rowOfKey(key(family, id));
   }

@@ -61,7 +61,7 @@ final class SuspectCodes {
     return value == Math.rint(value) && Arrays.binarySearch(COMPANIONS, Math.abs(value)) >= 0;
   }
 
-  /** Takes each number of the column. */
+  /** Takes each number of the column, also one that the user has declared a code. */
   void add(double value) {
     if (isNines(value)) {
       nines.add(value);
@@ -82,6 +82,9 @@ final class SuspectCodes {
               .filter(value -> !Double.isNaN(value) && !isNines(value) && !isCompanion(value))
               .toArray();
       nines.stream().filter(code -> isFar(code, all, ordinary)).forEach(codes::add);
+      if (nines.stream().anyMatch(code -> codes.contains(code) || count(code, all) == 0)) {
+        DoubleStream.of(all).filter(SuspectCodes::isCompanion).distinct().filter(code -> isFar(code, all, ordinary)).forEach(codes::add);
+      }
     }
     return codes;
   }
@@ -110,7 +113,8 @@ final class SuspectCodes {
 
   /** A long tail has values all the way out, so this goes by counts and not by the spread. */
   private static boolean isFar(double code, double[] all, double[] ordinary) {
-    if (ordinary.length == 0) {
+    long cells = count(code, all);
+ if (ordinary.length == 0 || cells == 0) {
       return false;
     }
     double middle = roughMedian(ordinary);
@@ -130,8 +134,13 @@ final class SuspectCodes {
     // A single 9 ends many a sound column of counts.
     boolean isLong = Math.abs(code) >= 99;
     boolean alone = pastQuarter == 0 || (code < 0 && least > code / 9);
-    return (isLong && alone)
-        || DoubleStream.of(all).filter(value -> value == code).count() >= PILE * (1L + pastHalf);
+    // The lowest step of a scale, or a 9 that many have, piles up too.
+    boolean mayBeStep = code > 0 && (code < middle || (!isLong && cells > ordinary.length / 4));
+    return (isLong && alone) || (!mayBeStep && cells >= PILE * (1L + pastHalf));
+  }
+
+  private static long count(double code, double[] all) {
+    return DoubleStream.of(all).filter(value -> value == code).count();
   }
 
   private static double roughMedian(double[] values) {

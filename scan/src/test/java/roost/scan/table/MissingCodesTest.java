@@ -19,7 +19,7 @@ class MissingCodesTest extends TableFixture {
         "6.1 7.5 8 -999 5.5|Y=-999",
         "6.1 7.5 8 -999.0 9999 5.5|Y=-999,Y=9999",
         "171 165 999.9 180 158|Y=999.9",
-        "171 165 999 998 777 180 158|Y=999",
+        "171 165 999 998 777 180 158|Y=777,Y=998,Y=999",
         "171 165 1750 999 999 999 999 999 999 180|Y=999",
         "41 70 55 62 48 99 99 99|Y=99",
         "0 12000 85000 2400000 -99|Y=-99",
@@ -44,6 +44,8 @@ class MissingCodesTest extends TableFixture {
   @ValueSource(
       strings = {
         "7 8 9 9 9 8",
+        "9 9 9 13 17 17 17 20",
+        "1 5 9 9 9 5 1",
         "3 6 9 9 9 3",
         "0 0 1 2 0 3 9",
         "92 96 97 98 99 99 99 99",
@@ -111,5 +113,14 @@ class MissingCodesTest extends TableFixture {
     assertFails("no column y", "--missing-code");
     missingCodes = List.of("Y=none");
     assertThatThrownBy(this::read).hasMessageContaining("not 'Y=none'");
+  }
+
+  @Test
+  void aDeclaredCodeDoesNotHideItsCompanions() {
+    missingCodes = List.of("-9999", "9");
+    columns("Y 27 31 -9999 -8888 22");
+    assertFails("--missing-code Y=-8888.");
+    columns("Y 1 2 9 7 1");
+    assertFails("--missing-code Y=7.");
   }
 }
