@@ -48,7 +48,7 @@ public final class BlockSums {
   public static long bytesPerVariant(Layout layout, int width) {
     long ofLevels = (long) layout.levels() * (layout.rowStride() + Products.FEATURES_AT_ONCE);
     long padded = layout.columns() + 2L * FloatMoments.ROWS_AT_ONCE;
-    return Double.BYTES * (width + 12) * ofLevels + Float.BYTES * padded * padded;
+    return Double.BYTES * (width + 12L) * ofLevels + Float.BYTES * padded * padded;
   }
 
   /** Goes to a block, of at most 65,536 variants. */

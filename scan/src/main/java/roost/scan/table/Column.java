@@ -98,8 +98,10 @@ final class Column {
   }
 
   private double ofNumber(double value, Block block, int row) throws BadInputException {
-    if (suspects != null && value != MISSING_CODE) { suspects.add(value); }
- for (double code : missingCodes) {
+    if (suspects != null && value != MISSING_CODE) {
+      suspects.add(value);
+    }
+    for (double code : missingCodes) {
       if (value == code) {
         codedCells++;
         return Double.NaN;
@@ -118,7 +120,7 @@ final class Column {
     if (number == null) {
       number = first(null, block, row);
     }
-    
+
     return value;
   }
 

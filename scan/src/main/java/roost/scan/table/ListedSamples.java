@@ -15,17 +15,17 @@ import roost.api.BadInputException;
  */
 final class ListedSamples {
   /** A line of a pedigree names so many samples. */
- private static final int WITH_PARENTS = 3;
+  private static final int WITH_PARENTS = 3;
 
- private final TableFile file;
+  private final TableFile file;
   private final SampleIds ids;
   private final BitSet rows = new BitSet();
   private int unknown;
   private @Nullable String firstUnknown;
   private boolean startsWithIid;
- private boolean headed;
- private int lines;
- private boolean hasPairOfIids;
+  private boolean headed;
+  private int lines;
+  private boolean hasPairOfIids;
 
   ListedSamples(TableFile file, SampleIds ids) throws IOException {
     this.file = file;
@@ -36,8 +36,10 @@ final class ListedSamples {
         read(text, first);
       }
     }
-    if (lines == 1 && hasPairOfIids) { throw severalOnALine(1); }
- if (rows.isEmpty() && startsWithIid) {
+    if (lines == 1 && hasPairOfIids) {
+      throw severalOnALine(1);
+    }
+    if (rows.isEmpty() && startsWithIid) {
       throw file.error(
           "its lines start with an IID and have more cells, so they don't match as FID and IID. Keep only the ids, or add a header that names their column IID");
     }
@@ -45,12 +47,13 @@ final class ListedSamples {
 
   private void read(TableText text, Header first) throws BadInputException {
     headed = first.namesIds();
- if (!headed) {
+    if (!headed) {
       add(first.names(), text.linesRead());
     }
     Cells cells = text.newCells();
     try {
-      for (Iterator<Cells> rest = text.remainingRows(cells); rest.hasNext() && !TableText.isEndMark(rest.next()); ) {
+      for (Iterator<Cells> rest = text.remainingRows(cells);
+          rest.hasNext() && !TableText.isEndMark(rest.next()); ) {
         long line = text.linesRead() + cells.line();
         IntStream columns = IntStream.range(0, cells.count());
         if (headed) {
@@ -82,8 +85,9 @@ final class ListedSamples {
       startsWithIid |= ids.hasIid(parts.get(0));
       if (!headed && ids.rowInFamily(parts.get(0), parts.get(1)) == Table.NO_ROW) {
         checkIsOneSample(parts, line);
-      } }
-      lines++;
+      }
+    }
+    lines++;
     if (row != Table.NO_ROW) {
       rows.set(row);
     } else if (unknown++ == 0) {
@@ -100,7 +104,9 @@ final class ListedSamples {
   }
 
   private BadInputException severalOnALine(long line) {
-    return file.error(line, "it seems to list several samples. Give each a line of its own, or add a header that names the column IID");
+    return file.error(
+        line,
+        "it seems to list several samples. Give each a line of its own, or add a header that names the column IID");
   }
 
   BitSet rows() {

@@ -83,7 +83,11 @@ final class SuspectCodes {
               .toArray();
       nines.stream().filter(code -> isFar(code, all, ordinary)).forEach(codes::add);
       if (nines.stream().anyMatch(code -> codes.contains(code) || count(code, all) == 0)) {
-        DoubleStream.of(all).filter(SuspectCodes::isCompanion).distinct().filter(code -> isFar(code, all, ordinary)).forEach(codes::add);
+        DoubleStream.of(all)
+            .filter(SuspectCodes::isCompanion)
+            .distinct()
+            .filter(code -> isFar(code, all, ordinary))
+            .forEach(codes::add);
       }
     }
     return codes;
@@ -114,7 +118,7 @@ final class SuspectCodes {
   /** A long tail has values all the way out, so this goes by counts and not by the spread. */
   private static boolean isFar(double code, double[] all, double[] ordinary) {
     long cells = count(code, all);
- if (ordinary.length == 0 || cells == 0) {
+    if (ordinary.length == 0 || cells == 0) {
       return false;
     }
     double middle = roughMedian(ordinary);
