@@ -31,9 +31,20 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private final Path scratch;
+  private final Path installation;
 
   private TestCluster(Path scratch) {
+    this(scratch, CHECKOUT);
+  }
+
+  private TestCluster(Path scratch, Path installation) {
     this.scratch = scratch;
+    this.installation = installation;
+  }
+
+  /** The same cluster, driven by another build, which the nodes that it starts run too. */
+  public TestCluster through(Path otherInstallation) {
+    return new TestCluster(scratch, otherInstallation);
   }
 
   /** For commands that need no cluster, or start their own. */
@@ -94,7 +105,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public Outcome roost(Object... args) {
-    List<String> command = new ArrayList<>(List.of(CHECKOUT.resolve("bin/roost").toString()));
+    List<String> command = new ArrayList<>(List.of(installation.resolve("bin/roost").toString()));
     List.of(args).forEach(arg -> command.add(arg.toString()));
     try {
       Path out = Files.createTempFile(scratch, "out", "");
