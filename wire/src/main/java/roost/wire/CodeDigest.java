@@ -9,7 +9,10 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.zip.ZipFile;
 
-/** Hashes the classes of some of Roost's modules. A rebuild alone doesn't change the result. */
+/**
+ * Hashes the classes of some of Roost's modules, and the libraries' names, which hold their
+ * versions. A rebuild alone doesn't change the result.
+ */
 public final class CodeDigest {
   private CodeDigest() {}
 
@@ -22,7 +25,10 @@ public final class CodeDigest {
   public static String of(String modules) {
     Set<String> entries = new TreeSet<>();
     for (String jar : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      if (new File(jar).getName().matches("roost-(" + modules + ")-.*\\.jar")) {
+      String name = new File(jar).getName();
+      if (!name.startsWith("roost-")) {
+        entries.add(name);
+      } else if (name.matches("roost-(" + modules + ")-.*\\.jar")) {
         try (ZipFile zip = new ZipFile(jar)) {
           zip.stream()
               .filter(entry -> entry.getName().endsWith(".class"))
