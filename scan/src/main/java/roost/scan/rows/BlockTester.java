@@ -2,7 +2,6 @@ package roost.scan.rows;
 
 import java.io.IOException;
 import java.util.List;
-import roost.scan.stats.CaseControlTest;
 import roost.scan.stats.LinearTest;
 import roost.scan.stats.Result;
 import roost.scan.stats.Result.Outcome;
@@ -25,7 +24,6 @@ final class BlockTester {
   private final Design design;
   private final BlockSums sums;
   private final LinearTest linear;
-  private final CaseControlTest caseControl;
   private final NarrowSums summer;
   private final FloatError floats;
   private final Result result = new Result();
@@ -34,14 +32,13 @@ final class BlockTester {
   private final Runnable progress;
 
   /** Takes what to call while it works, since a block may write no row for hours. */
-  BlockTester(Study study, RowFilters filters, Runnable progress) {
+  BlockTester(Study study, Runnable progress) {
     this.progress = progress;
     this.study = study;
     groups = study.groups();
     design = study.design();
     Layout layout = design.layout();
     linear = new LinearTest(study.covariates(), progress);
-    caseControl = new CaseControlTest(study.covariates(), filters.maxLog10P(), progress);
     sums = new BlockSums(design);
     summer = new NarrowSums(design);
     floats = new FloatError(layout);
@@ -93,24 +90,10 @@ final class BlockTester {
   private void test(Variant variant, Subject subject, Runnable sumInDoubles, Part part)
       throws IOException {
     Alleles alleles =
-        new Alleles(
-            (int) samples[Layout.COUNT],
-            (long) carriers[Layout.COPIES],
-            subject.calls().countsRef(),
-            variant.halved());
-    Haploids haploids = variant.haploids();
-    if (haploids != null && !variant.halved()) {
-      long[] usable = study.usableSlots(part.trait());
-      alleles =
-          alleles.withHaploids(
-              haploids.countAmong(usable), haploids.unitsAmong(usable, variant.calls().carriers()));
-    }
+        variant.alleles(
+            study, part.trait(), (int) samples[Layout.COUNT], (long) carriers[Layout.COPIES]);
     if (part.admits(alleles)) {
-      Trait trait = part.trait();
-      Outcome outcome =
-          trait.linear()
-              ? linear.test(subject, floats, sumInDoubles, result)
-              : caseControl.test(subject, result);
+      Outcome outcome = linear.test(subject, floats, sumInDoubles, result);
       part.write(variant, alleles, outcome, result);
     }
   }

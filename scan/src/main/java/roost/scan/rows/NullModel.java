@@ -2,8 +2,6 @@ package roost.scan.rows;
 
 import java.util.Arrays;
 import roost.scan.stats.LinearFit;
-import roost.scan.stats.LogisticFit;
-import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
 import roost.scan.sums.Design;
 import roost.scan.sums.Grid;
@@ -15,29 +13,17 @@ final class NullModel {
   private final Trait trait;
   private final double[] residuals;
 
-  NullModel(
-      int index,
-      Phenotype phenotype,
-      int[] rows,
-      RawCovariates covariates,
-      Design design,
-      Runnable progress) {
+  NullModel(int index, Phenotype phenotype, int[] rows, Design design) {
     residuals = phenotype.values(rows);
     int[] usable = takeUsable(residuals);
-    boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
-    double unit = 1;
-    if (linear) {
-      unit = standardise(usable);
-      LinearFit.removeCovariates(design, usable, residuals);
-      putOnGrid(usable, 1);
-    } else {
-      LogisticFit.fitPhenotype(covariates, usable, phenotype.rank(), residuals, progress);
-    }
+    double unit = standardise(usable);
+    LinearFit.removeCovariates(design, usable, residuals);
+    putOnGrid(usable, 1);
     trait =
         new Trait(
             index,
             phenotype.name(),
-            linear,
+            true,
             usable.length,
             phenotype.rank(),
             unit,

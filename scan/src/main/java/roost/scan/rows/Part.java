@@ -81,6 +81,14 @@ final class Part {
     if (redundant) {
       count(Count.REDUNDANT_COVARIATES);
     }
+    if (tested && !trait.linear()) {
+      count(
+          switch (result.tier()) {
+            case DRAWN -> Count.FROM_A_DRAW;
+            case EVERYONE -> Count.FROM_EVERYONE;
+            case FULL -> Count.FULL_FITS;
+          });
+    }
     String note = redundant ? "REDUNDANT_COVARIATE" : tested ? "." : outcome.name();
     Row row = row(variant, alleles, tested, result, note);
     if (tested && points != null) {

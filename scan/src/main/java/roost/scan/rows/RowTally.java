@@ -17,6 +17,9 @@ public final class RowTally {
     CALLS,
     WRITTEN,
     REDUNDANT_COVARIATES,
+    FROM_A_DRAW,
+    FROM_EVERYONE,
+    FULL_FITS,
     MIN_MAC,
     MIN_MAF,
     MAX_MISSING,
@@ -79,6 +82,9 @@ public final class RowTally {
     all.put(
         "Rows with redundant covariates left out",
         counts[at(phenotype, Count.REDUNDANT_COVARIATES)]);
+    all.put("Rows fitted from a draw of the samples", counts[at(phenotype, Count.FROM_A_DRAW)]);
+    all.put("Rows fitted from all samples", counts[at(phenotype, Count.FROM_EVERYONE)]);
+    all.put("Rows fitted in full precision", counts[at(phenotype, Count.FULL_FITS)]);
     all.put("Rows left out by --max-missing", counts[at(phenotype, Count.MAX_MISSING)]);
     all.put("Rows left out by --min-mac", counts[at(phenotype, Count.MIN_MAC)]);
     all.put("Rows left out by --min-maf", counts[at(phenotype, Count.MIN_MAF)]);

@@ -9,8 +9,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.TaskContext;
+import roost.scan.casecontrol.DiseaseTester;
+import roost.scan.casecontrol.Diseases;
 import roost.scan.output.RowOutput;
 import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
@@ -35,11 +38,13 @@ public final class RowWriter {
   private static final int MAX_BLOCK_VARIANTS = 4096;
 
   private final TaskContext context;
+  private final Study study;
   private final RowTally tally;
   private final RowOutput output;
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
   private final BlockTester tester;
+  private final @Nullable DiseaseTester diseases;
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
@@ -51,21 +56,30 @@ public final class RowWriter {
   public RowWriter(Study study, RowFilters filters, RowOutput.Opener format, TaskContext context)
       throws IOException {
     this.context = context;
+    this.study = study;
     Budget budget = study.budget();
     List<Trait> traits = study.traits();
     tally = new RowTally(traits.size());
     output = format.open(traits.stream().map(Part::shown).toList(), context);
     calls = new CallsBuilder(study.lists());
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
+    Diseases fitted = study.diseases();
+    diseases =
+        fitted == null
+            ? null
+            : new DiseaseTester(
+                fitted, 2 * budget.panel(), filters.maxLog10P(), () -> progress(context));
     long sumBytes =
         study.groups().stream()
-            .mapToLong(group -> BlockSums.bytesPerVariant(group.design().layout(), group.width()))
-            .max()
-            .orElseThrow();
+                .mapToLong(
+                    group -> BlockSums.bytesPerVariant(group.design().layout(), group.width()))
+                .max()
+                .orElse(0)
+            + (diseases == null ? 0 : diseases.bytesPerVariant());
     maxBlockVariants =
         Math.clamp(
             budget.sums() / Math.max(sumBytes, output.bytesPerVariant()), 1, MAX_BLOCK_VARIANTS);
-    tester = new BlockTester(study, filters, () -> progress(context));
+    tester = new BlockTester(study, () -> progress(context));
     RowText text = new RowText();
     for (Trait trait : traits) {
       OutputStream points = filters.writesPoints() ? context.output(pointsFolder(trait)) : null;
@@ -129,6 +143,10 @@ public final class RowWriter {
 
   private void testBlock() throws IOException {
     tester.test(block, buffer, parts);
+    if (diseases != null) {
+      diseases.test(
+          block.stream().map(Variant::calls).toList(), new DiseaseRows(study, block, parts));
+    }
     output.endBlock(block.stream().map(Variant::site).toList());
     tested += block.size();
     context.status("Tested " + tested + " variants");

@@ -2,6 +2,7 @@ package roost.scan.rows;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -9,7 +10,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
+import roost.scan.casecontrol.Disease;
+import roost.scan.casecontrol.Diseases;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
 import roost.scan.sums.BlockSums;
@@ -35,6 +40,7 @@ public final class Study {
   private final Design design;
   private final RawCovariates covariates;
   private final List<TraitGroup> groups = new ArrayList<>();
+  private final @Nullable Diseases diseases;
   private final DoubleStore store;
   private final AtomicLong listSumsRoom;
   private final List<Phenotype> phenotypes;
@@ -66,19 +72,43 @@ public final class Study {
     boolean onHeap =
         (long) Double.BYTES * lists.slots() * (phenotypes.size() + Panel.MAX_WIDTH) < spare / 2;
     int width = width(onHeap ? spare : budget.panel());
-    long listBytesEach = listSumsRoom.get() / phenotypes.size();
-    for (int from = 0; from < phenotypes.size(); from += width) {
-      context.status("Fitting the model of " + phenotypes.get(from).name());
+    int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
+    long listBytesEach = listSumsRoom.get() / Math.max(1, linear.length);
+    for (int from = 0; from < linear.length; from += width) {
+      context.status("Fitting the model of " + phenotypes.get(linear[from]).name());
       addGroups(
-          IntStream.range(from, Math.min(from + width, phenotypes.size()))
+          Arrays.stream(linear, from, Math.min(from + width, linear.length))
               .parallel()
-              .mapToObj(
-                  i ->
-                      new NullModel(
-                          i, phenotypes.get(i), rowOfSlot, covariates, design, context::progress))
+              .mapToObj(i -> new NullModel(i, phenotypes.get(i), rowOfSlot, design))
               .toList(),
           listBytesEach);
     }
+    diseases = fitDiseases(table, context);
+  }
+
+  private IntStream indexesOf(Phenotype.Kind kind) {
+    return IntStream.range(0, phenotypes.size()).filter(i -> phenotypes.get(i).kind() == kind);
+  }
+
+  private Disease disease(int index) {
+    Phenotype phenotype = phenotypes.get(index);
+    return new Disease(
+        index, phenotype.name(), phenotype.rank(), () -> phenotype.values(rowOfSlot), _ -> 0);
+  }
+
+  private @Nullable Diseases fitDiseases(Table table, TaskContext context) throws IOException {
+    List<Disease> found = indexesOf(Phenotype.Kind.CASE_CONTROL).mapToObj(this::disease).toList();
+    if (found.isEmpty()) {
+      return null;
+    }
+    context.status("Fitting the case/control models");
+    return Diseases.fit(
+        found, covariates, slot -> table.shownId(rowOfSlot[slot]), store, context::progress);
+  }
+
+  /** Null if all phenotypes are linear. */
+  @Nullable Diseases diseases() {
+    return diseases;
   }
 
   private int width(long panelBytes) {
@@ -155,8 +185,10 @@ public final class Study {
 
   /** In the table's order. */
   List<Trait> traits() {
-    return groups.stream()
-        .flatMap(group -> group.traits().stream())
+    return Stream.concat(
+            groups.stream().map(TraitGroup::traits),
+            Stream.ofNullable(diseases).map(Diseases::traits))
+        .flatMap(List::stream)
         .sorted(Comparator.comparingInt(Trait::index))
         .toList();
   }

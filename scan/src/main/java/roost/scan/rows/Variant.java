@@ -1,6 +1,7 @@
 package roost.scan.rows;
 
 import org.jspecify.annotations.Nullable;
+import roost.scan.stats.Trait;
 import roost.scan.sums.Calls;
 import roost.scan.text.Site;
 
@@ -12,6 +13,17 @@ import roost.scan.text.Site;
  */
 record Variant(
     Site site, boolean halved, boolean repeated, Calls calls, @Nullable Haploids haploids) {
+  /** Takes a phenotype's called samples, and their units of the counted allele. */
+  Alleles alleles(Study study, Trait trait, int called, long units) {
+    Alleles alleles = new Alleles(called, units, calls.countsRef(), halved);
+    if (haploids == null || halved) {
+      return alleles;
+    }
+    long[] usable = study.usableSlots(trait);
+    return alleles.withHaploids(
+        haploids.countAmong(usable), haploids.unitsAmong(usable, calls.carriers()));
+  }
+
   /** The heap that it takes in a block. */
   long bytes() {
     return site.cells().length() + calls.bytes() + (haploids == null ? 0 : haploids.bytes());

@@ -3,15 +3,15 @@ package roost.scan.stats;
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.util.Arrays;
-import java.util.BitSet;
+import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
 import roost.scan.sums.Listed;
 import roost.scan.sums.SampleLists;
 
 /** A row's own samples: the usable ones that have a call. */
-final class Called {
+public final class Called {
   /** The share of Σg² for ALT that the covariates must leave of a genotype. */
-  static final double MONOMORPHIC = 1e-9;
+  public static final double MONOMORPHIC = 1e-9;
 
   final int[] slots;
 
@@ -24,21 +24,22 @@ final class Called {
   private final double altSquares;
 
   Called(Subject subject, SampleLists lists, CarrierLister lister) {
-    BitSet listed = lists.slotsOf(subject.calls().lists());
-    Listed missing = subject.calls().missing();
-    for (int i = missing.from(); i < missing.to(); i++) {
-      listed.clear(missing.slots()[i]);
-    }
-    slots = subject.usable(listed);
-    copies = copiesOf(slots, lister.of(subject.calls().carriers()));
-    boolean countsRef = subject.calls().countsRef();
+    this(subject, subject.calls(), lists, lister);
+  }
+
+  Called(TraitSlots trait, Calls calls, SampleLists lists, CarrierLister lister) {
+    slots = trait.usable(calls.calledSlots(lists));
+    copies = copiesOf(slots, lister.of(calls.carriers()));
+    boolean countsRef = calls.countsRef();
+    long surplus = 0;
     double squares = 0;
     for (double counted : copies) {
       double alt = countsRef ? 2 - counted : counted;
       squares += alt * alt;
+      surplus += Math.round((counted - 1) * UNITS_PER_COPY);
     }
     altSquares = squares;
-    boolean turned = subject.copies() == slots.length ? countsRef : subject.copies() > slots.length;
+    boolean turned = surplus == 0 ? countsRef : surplus > 0;
     if (turned) {
       Arrays.setAll(copies, i -> 2 - copies[i]);
     }
@@ -57,16 +58,6 @@ final class Called {
       }
     }
     return copies;
-  }
-
-  /** The copies of ALT that some of these samples have. */
-  double altCopies(boolean[] chosen, boolean countsRef) {
-    boolean areRef = countsRef == (sign > 0);
-    long units = 0;
-    for (int i = 0; i < copies.length; i++) {
-      units += chosen[i] ? Math.round((areRef ? 2 - copies[i] : copies[i]) * UNITS_PER_COPY) : 0;
-    }
-    return (double) units / UNITS_PER_COPY;
   }
 
   /** Takes the sum of squares that the covariates leave of the genotype, without weights. */

@@ -1,6 +1,7 @@
 package roost.scan.stats;
 
 import roost.scan.stats.Result.Outcome;
+import roost.scan.sums.Calls;
 import roost.scan.sums.CarrierLister;
 
 /**
@@ -23,23 +24,11 @@ public final class CaseControlTest {
     this.progress = progress;
   }
 
-  /** Tests a subject whose residuals are from the fit on all of the phenotype's samples. */
-  public Outcome test(Subject subject, Result result) {
-    Called called = new Called(subject, covariates.lists, lister);
-    boolean[] cases = new boolean[called.slots.length];
-    int count = 0;
-    for (int i = 0; i < cases.length; i++) {
-      cases[i] = subject.residual(called.slots[i]) > 0;
-      count += cases[i] ? 1 : 0;
-    }
-    result.cases = count;
-    result.caseCopies = called.altCopies(cases, subject.calls().countsRef());
-    if (count == 0 || count == cases.length) {
-      return Outcome.NO_CASE_OR_CONTROL;
-    }
-    if (subject.isPlainlyMonomorphic()) {
-      return Outcome.MONOMORPHIC;
-    }
-    return new FullTest(subject, called, cases, maxLog10P, result).run(covariates, progress);
+  /** Takes a variant at which cases and controls are called. */
+  public Outcome test(FittedDisease disease, Calls calls, Result result) {
+    Called called = new Called(disease, calls, covariates.lists, lister);
+    result.tier = Result.Tier.FULL;
+    return new FullTest(disease, called, maxLog10P, result)
+        .run(calls.lists(), covariates, progress);
   }
 }

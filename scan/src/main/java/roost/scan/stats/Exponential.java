@@ -4,7 +4,7 @@ package roost.scan.stats;
  * A quick exponential for loops over samples. Math's may differ between processors, and
  * StrictMath's branches on each argument.
  */
-final class Exponential {
+public final class Exponential {
   /** Arguments are held within this, so that a few results can be multiplied safely. */
   static final double LIMIT = 200;
 
@@ -24,7 +24,7 @@ final class Exponential {
   private Exponential() {}
 
   /** Right to 13 digits. */
-  static double of(double argument) {
+  public static double of(double argument) {
     double x = Math.abs(argument) < LIMIT ? argument : Math.copySign(LIMIT, argument);
     double rounded = x * (1 / STEP) + ROUNDER;
     long steps = (int) Double.doubleToRawLongBits(rounded);

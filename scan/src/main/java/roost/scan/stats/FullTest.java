@@ -1,5 +1,6 @@
 package roost.scan.stats;
 
+import java.util.BitSet;
 import java.util.function.Predicate;
 import roost.scan.stats.Result.Outcome;
 import roost.scan.stats.SummedRegression.DigitsLost;
@@ -15,7 +16,7 @@ final class FullTest {
   /** Where less is left, it is rounding in any regression. */
   private static final double LEAST_SHARE = 1e-22;
 
-  private final Subject subject;
+  private final FittedDisease disease;
   private final Called called;
   private final double maxLog10P;
   private final Result result;
@@ -26,16 +27,16 @@ final class FullTest {
   /** Σwg². */
   private double squares;
 
-  FullTest(Subject subject, Called called, boolean[] cases, double maxLog10P, Result result) {
+  FullTest(FittedDisease disease, Called called, double maxLog10P, Result result) {
     this.maxLog10P = maxLog10P;
-    this.subject = subject;
+    this.disease = disease;
     this.called = called;
     this.result = result;
-    model = new LogisticModel(cases);
+    model = new LogisticModel(called.slots, disease::isCase, disease::offset);
   }
 
-  Outcome run(RawCovariates covariates, Runnable progress) {
-    Predicate<Equations> spans = found -> covariates.spannedBy(found, subject, progress);
+  Outcome run(BitSet lists, RawCovariates covariates, Runnable progress) {
+    Predicate<Equations> spans = found -> covariates.spannedBy(found, disease, lists, progress);
     try {
       return run(new SummedRegression(covariates.design, called.slots, spans, progress));
     } catch (DigitsLost _) {
@@ -66,7 +67,7 @@ final class FullTest {
 
   /** Returns the genotype less its weighted regression on the covariates. */
   private double[] fitNull(Regression regression) {
-    model.startFrom(subject, called.slots);
+    model.startFrom(disease::logOdds);
     settled = LogisticFit.fit(model, regression);
     double[] adjusted = called.copies.clone();
     double[] weighted = new double[adjusted.length];
@@ -104,8 +105,12 @@ final class FullTest {
     }
     result.log10P =
         FewCarriers.log10P(called.copies, model)
-            .orElseGet(() -> new Saddlepoint(adjusted, model, variance).log10P(score));
-    if (result.log10P <= maxLog10P || maxLog10P == 0) {
+            .orElseGet(
+                () ->
+                    new Saddlepoint(new ExactCumulants(adjusted, model), variance)
+                        .tails(score)
+                        .log10P());
+    if (Reporting.needsEffect(result.log10P, maxLog10P)) {
       setEffect(regression);
       Reporting.widenError(score, result);
     }

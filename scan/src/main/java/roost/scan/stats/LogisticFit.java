@@ -1,5 +1,7 @@
 package roost.scan.stats;
 
+import java.util.BitSet;
+import java.util.function.IntToDoubleFunction;
 import roost.scan.stats.SummedRegression.DigitsLost;
 
 /**
@@ -23,20 +25,34 @@ public final class LogisticFit {
   private LogisticFit() {}
 
   /**
+   * A fit, in the order of its slots.
+   *
+   * @param spreads each xᵀH⁻¹x
+   * @param certain those whose log odds would grow without end
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Fitted(double[] logOdds, double[] spreads, BitSet certain) {
+    public double leverage(int i) {
+      double odds = Exponential.of(logOdds[i]);
+      return odds / (1 + odds) / (1 + odds) * spreads[i];
+    }
+  }
+
+  /**
    * Fits a phenotype on all of its samples.
    *
-   * @param outcomes by slot: above 0 for a case. It is left with these slots' residuals
+   * @param outcomes by slot: above 0 for a case
    */
-  public static void fitPhenotype(
-      RawCovariates covariates, int[] slots, int rank, double[] outcomes, Runnable progress) {
-    boolean[] cases = new boolean[slots.length];
-    for (int i = 0; i < slots.length; i++) {
-      cases[i] = outcomes[slots[i]] > 0;
-    }
-    LogisticModel model = new LogisticModel(cases);
+  public static Fitted fitPhenotype(
+      RawCovariates covariates,
+      int[] slots,
+      int rank,
+      double[] outcomes,
+      IntToDoubleFunction offsets,
+      Runnable progress) {
+    LogisticModel model = new LogisticModel(slots, slot -> outcomes[slot] > 0, offsets);
     try {
-      model.startLevel();
-      fit(
+      return fitFromLevel(
           model,
           new SummedRegression(
               covariates.design,
@@ -44,13 +60,16 @@ public final class LogisticFit {
               found -> found.keptSlopes() == covariates.columns() || found.rank() == rank,
               progress));
     } catch (DigitsLost _) {
-      model.startLevel();
-      boolean _ = covariates.onSlots(slots, progress, raw -> fit(model, raw));
+      return covariates.onSlots(slots, progress, raw -> fitFromLevel(model, raw));
     }
-    for (int i = 0; i < slots.length; i++) {
-      // A residual of ±1 would have no weight.
-      outcomes[slots[i]] = Math.clamp(model.residuals[i], 0x1p-52 - 1, 1 - 0x1p-52);
-    }
+  }
+
+  private static Fitted fitFromLevel(LogisticModel model, Regression regression) {
+    model.startLevel();
+    fit(model, regression);
+    double[] spreads = new double[model.logOdds.length];
+    regression.spreads(spreads);
+    return new Fitted(model.logOdds, spreads, model.certain);
   }
 
   /**

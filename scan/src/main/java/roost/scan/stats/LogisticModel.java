@@ -2,6 +2,8 @@ package roost.scan.stats;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 
 /** The log odds of some samples, which a fit moves step by step. */
 final class LogisticModel {
@@ -24,37 +26,43 @@ final class LogisticModel {
   /** The samples whose log odds the fit would raise without end. Their μ stands for 0 or 1. */
   final BitSet certain = new BitSet();
 
+  private final int[] slots;
+  private final IntToDoubleFunction offsets;
+
   /** Its values are set by one of the starts. */
-  LogisticModel(boolean[] cases) {
-    this.cases = cases;
+  LogisticModel(int[] slots, IntPredicate isCase, IntToDoubleFunction offsets) {
+    this.slots = slots;
+    this.offsets = offsets;
+    cases = new boolean[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      cases[i] = isCase.test(slots[i]);
+    }
     logOdds = new double[cases.length];
     weights = new double[cases.length];
     residuals = new double[cases.length];
   }
 
-  /** Gives all samples their share of cases. */
+  /** Gives all samples their share of cases, beside their offsets. */
   void startLevel() {
     int count = 0;
     for (boolean isCase : cases) {
       count += isCase ? 1 : 0;
     }
-    Arrays.fill(logOdds, StrictMath.log((count + 0.5) / (cases.length - count + 0.5)));
+    double level = StrictMath.log((count + 0.5) / (cases.length - count + 0.5));
+    Arrays.setAll(logOdds, i -> level + offsets.applyAsDouble(slots[i]));
     refresh();
   }
 
-  /** Starts from the phenotype's fit, unless a residual is too extreme to give its log odds. */
-  void startFrom(Subject subject, int[] slots) {
+  /** Starts from another fit's log odds, by slot, unless one is NaN. */
+  void startFrom(IntToDoubleFunction earlier) {
     for (int i = 0; i < slots.length; i++) {
-      double residual = subject.residual(slots[i]);
-      double miss = Math.abs(residual);
-      if (!(miss > 1e-60 && miss < 1 - 1e-7)) {
+      logOdds[i] = earlier.applyAsDouble(slots[i]);
+      if (Double.isNaN(logOdds[i])) {
         startLevel();
         return;
       }
-      logOdds[i] = Math.signum(residual) * StrictMath.log((1 - miss) / miss);
-      residuals[i] = residual;
-      weights[i] = miss * (1 - miss);
     }
+    refresh();
   }
 
   private void refresh() {

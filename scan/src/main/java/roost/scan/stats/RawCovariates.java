@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import roost.scan.sums.Design;
 import roost.scan.sums.SampleLists;
 
@@ -52,13 +53,27 @@ public final class RawCovariates {
     mostPatterns = cacheBytes / (lists.size() / Byte.SIZE + 128);
   }
 
-  int columns() {
+  public Design design() {
+    return design;
+  }
+
+  public SampleLists lists() {
+    return lists;
+  }
+
+  public int columns() {
     return columns.size();
   }
 
   /** Lends a regression that is made from some slots' values alone, once there is room for it. */
   <T> T onSlots(int[] slots, Runnable progress, Function<RawRegression, T> work) {
     long bytes = (long) Double.BYTES * slots.length * columns.size();
+    return withRoom(
+        bytes, progress, () -> work.apply(new RawRegression(design, columns, slots, progress)));
+  }
+
+  /** Does work that copies the covariates, once there is room. It must not ask for more. */
+  public <T> T withRoom(long bytes, Runnable progress, Supplier<T> work) {
     int kib = (int) Math.min(roomKib, bytes / KIB);
     try {
       while (!room.tryAcquire(kib, 1, TimeUnit.SECONDS)) {
@@ -70,7 +85,7 @@ public final class RawCovariates {
       throw new IllegalStateException("Interrupted while waiting for room for a fit", e);
     }
     try {
-      return work.apply(new RawRegression(design, columns, slots, progress));
+      return work.get();
     } finally {
       room.release(kib);
     }
@@ -81,19 +96,28 @@ public final class RawCovariates {
    * tell a small pivot from none, but those samples have no more rank than a set that holds them.
    */
   boolean spannedBy(Equations equations, Subject subject, Runnable progress) {
-    int kept = equations.keptSlopes();
-    return kept == columns.size()
-        || equations.rank() == subject.trait().rank()
-        || kept == slopesAmong(everyList, subject, progress)
-        || kept == slopesAmong(subject.calls().lists(), subject, progress);
+    return spannedBy(equations, subject, subject.calls().lists(), progress);
   }
 
-  private int slopesAmong(BitSet chosen, Subject subject, Runnable progress) {
-    Pattern pattern = new Pattern(subject.trait().index(), chosen);
+  boolean spannedBy(Equations equations, TraitSlots usable, BitSet chosen, Runnable progress) {
+    int kept = equations.keptSlopes();
+    return kept == columns.size()
+        || equations.rank() == usable.trait().rank()
+        || kept == slopesAmong(everyList, usable, progress)
+        || kept == slopesAmong(chosen, usable, progress);
+  }
+
+  /** How many of the columns aren't redundant among some slots. */
+  public int slopesAmong(int[] slots, Runnable progress) {
+    return onSlots(slots, progress, raw -> raw.basis().slopes());
+  }
+
+  /** The same among a phenotype's slots in some lists. */
+  public int slopesAmong(BitSet chosen, TraitSlots usable, Runnable progress) {
+    Pattern pattern = new Pattern(usable.trait().index(), chosen);
     Integer slopes = slopesByPattern.get(pattern);
     if (slopes == null) {
-      slopes =
-          onSlots(subject.usable(lists.slotsOf(chosen)), progress, raw -> raw.basis().slopes());
+      slopes = slopesAmong(usable.usable(lists.slotsOf(chosen)), progress);
       if (slopesByPattern.size() >= mostPatterns) {
         slopesByPattern.clear();
       }

@@ -4,13 +4,18 @@ package roost.scan.stats;
  * Which statistics a case/control row gets. A meta-analysis pools BETA and SE, so those two must
  * never claim more than P, which Firth's own pair does for rare alleles.
  */
-final class Reporting {
+public final class Reporting {
   /** From this |Z| on, in units of its last printed digit, P is not the normal one. */
   private static final double TAIL = 1.95e5;
 
   private Reporting() {}
 
-  static boolean isNormal(double z) {
+  /** A row that {@code --max-p} leaves out needs none. */
+  public static boolean needsEffect(double log10P, double maxLog10P) {
+    return log10P <= maxLog10P || maxLog10P == 0;
+  }
+
+  public static boolean isNormal(double z) {
     return Math.rint(Math.abs(z) * 1e5) < TAIL;
   }
 

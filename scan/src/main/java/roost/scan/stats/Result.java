@@ -12,6 +12,14 @@ public final class Result {
     PERFECT_FIT
   }
 
+  /** The most that a case/control row needed for its accuracy. */
+  public enum Tier {
+    DRAWN,
+    EVERYONE,
+    FULL
+  }
+
+  Tier tier = Tier.FULL;
   double beta;
   double standardError;
   double statistic;
@@ -50,5 +58,36 @@ public final class Result {
   /** Their copies of ALT. */
   public double caseCopies() {
     return caseCopies;
+  }
+
+  public Tier tier() {
+    return tier;
+  }
+
+  public void setTier(Tier needed) {
+    tier = needed;
+  }
+
+  public void setCases(int count, double copies) {
+    cases = count;
+    caseCopies = copies;
+  }
+
+  /** From U and V. Unless Z is {@link Reporting#isNormal normal}, P and the effect must follow. */
+  public void setScore(double score, double variance, int columns) {
+    rank = columns;
+    statistic = score / Math.sqrt(variance);
+    Reporting.setNormal(variance, this);
+  }
+
+  public void setLog10P(double corrected) {
+    log10P = corrected;
+  }
+
+  /** From Firth's pair and U, once P is set. */
+  public void setEffect(double firthsBeta, double firthsError, double score) {
+    beta = firthsBeta;
+    standardError = firthsError;
+    Reporting.widenError(score, this);
   }
 }

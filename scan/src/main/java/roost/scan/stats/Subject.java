@@ -2,8 +2,6 @@ package roost.scan.stats;
 
 import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import roost.scan.sums.Calls;
 import roost.scan.sums.Layout;
 import roost.scan.sums.Panel;
@@ -17,7 +15,8 @@ import roost.scan.sums.Panel;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Subject(
-    Trait trait, Calls calls, Panel panel, int lane, double[] samples, double[] carriers) {
+    Trait trait, Calls calls, Panel panel, int lane, double[] samples, double[] carriers)
+    implements TraitSlots {
   double residual(int slot) {
     return panel.residual(slot, lane);
   }
@@ -36,17 +35,8 @@ public record Subject(
     return (copies() == 0 || copies() == 2.0 * count()) && count() - trait.rank() >= 2;
   }
 
-  /** Those of some slots that have the phenotype. */
-  int[] usable(BitSet slots) {
-    int[] found = new int[slots.cardinality()];
-    int size = 0;
-    for (int from = slots.nextSetBit(0), to; from >= 0; from = slots.nextSetBit(to)) {
-      to = slots.nextClearBit(from);
-      for (int slot = from; slot < to; slot++) {
-        found[size] = slot;
-        size += residual(slot) == 0 ? 0 : 1;
-      }
-    }
-    return size == found.length ? found : Arrays.copyOf(found, size);
+  @Override
+  public boolean has(int slot) {
+    return residual(slot) != 0;
   }
 }

@@ -18,4 +18,9 @@ public record Trait(
     int usable,
     int rank,
     double unit,
-    IntToDoubleFunction values) {}
+    IntToDoubleFunction values) {
+  /** Its values are in its null model. */
+  public static Trait ofDisease(int index, String name, int usable, int rank) {
+    return new Trait(index, name, false, usable, rank, 1, _ -> Double.NaN);
+  }
+}

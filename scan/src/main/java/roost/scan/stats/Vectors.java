@@ -1,10 +1,10 @@
 package roost.scan.stats;
 
 /** Arithmetic on arrays of one length, in an order that no processor changes. */
-final class Vectors {
+public final class Vectors {
   private Vectors() {}
 
-  static double dot(double[] left, double[] right) {
+  public static double dot(double[] left, double[] right) {
     double sum = 0;
     for (int i = 0; i < left.length; i++) {
       sum += left[i] * right[i];

@@ -25,6 +25,10 @@ public record CarrierBits(long[] words) implements Carriers {
     return countAround(0, slots());
   }
 
+  public int copies(int slot) {
+    return (int) ((carrying(slot >>> 6) >>> slot & 1) + (homozygous(slot >>> 6) >>> slot & 1));
+  }
+
   int slots() {
     return words.length / 2 * Long.SIZE;
   }

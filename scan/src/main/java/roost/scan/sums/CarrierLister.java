@@ -30,7 +30,7 @@ public final class CarrierLister {
   }
 
   /** Those among the slots from {@code from} up to {@code to}. */
-  Listed of(CarrierBits bits, int from, int to) {
+  public Listed of(CarrierBits bits, int from, int to) {
     int most = bits.countAround(from, to) + STRIDE;
     if (slots.length < most) {
       slots = new int[most + most / 2];

@@ -61,7 +61,7 @@ public final class Design {
   }
 
   /** The first slot of a later level, or the number of slots. */
-  int endOfLevel(int slot) {
+  public int endOfLevel(int slot) {
     return levelEnds[level(slot)];
   }
 

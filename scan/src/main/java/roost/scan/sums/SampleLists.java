@@ -125,7 +125,7 @@ public final class SampleLists {
   }
 
   /** The slots of one list, in order. */
-  int[] slotsOf(int list) {
+  public int[] slotsOf(int list) {
     int[] found = new int[slotCount(list)];
     int count = 0;
     for (int slot : lists[list]) {

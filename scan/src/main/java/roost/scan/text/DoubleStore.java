@@ -1,6 +1,7 @@
 package roost.scan.text;
 
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -27,9 +28,16 @@ public final class DoubleStore {
     double[] fetch(Buffer buffer);
   }
 
+  /** An array of floats, which is only fetched whole. */
+  @FunctionalInterface
+  public interface StoredFloats {
+    float[] fetch(Buffer buffer);
+  }
+
   /** One thread's room for an array from a file. */
   public static final class Buffer {
     private double[] values = {};
+    private float[] floats = {};
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -83,11 +91,34 @@ public final class DoubleStore {
     if (heapLeft.addAndGet((long) -Double.BYTES * values.length) >= 0) {
       return new OnHeap(values);
     }
+    return new InFile(write(MemorySegment.ofArray(values)), values.length);
+  }
+
+  public StoredFloats add(float[] values) throws IOException {
+    int length = values.length;
+    if (heapLeft.addAndGet((long) -Float.BYTES * length) >= 0) {
+      return _ -> values;
+    }
+    CheckedBytes file = write(MemorySegment.ofArray(values));
+    return buffer -> {
+      if (buffer.floats.length < length) {
+        buffer.floats = new float[length];
+      }
+      byte[] block = new byte[Double.BYTES * BLOCK_DOUBLES];
+      MemorySegment floats = MemorySegment.ofArray(block);
+      for (int at = 0, step = block.length / Float.BYTES; at < length; at += step) {
+        file.read(at / step, block);
+        MemorySegment.copy(
+            floats, JAVA_FLOAT_UNALIGNED, 0, buffer.floats, at, Math.min(step, length - at));
+      }
+      return buffer.floats;
+    };
+  }
+
+  private CheckedBytes write(MemorySegment bytes) throws IOException {
     try (FileChannel file =
         FileChannel.open(Files.createTempFile(folder, "panel", ""), READ, WRITE, DELETE_ON_CLOSE)) {
-      return new InFile(
-          CheckedBytes.append(file, MemorySegment.ofArray(values), Double.BYTES * BLOCK_DOUBLES),
-          values.length);
+      return CheckedBytes.append(file, bytes, Double.BYTES * BLOCK_DOUBLES);
     }
   }
 }

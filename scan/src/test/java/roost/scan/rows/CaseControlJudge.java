@@ -10,7 +10,7 @@ public record CaseControlJudge(Cohort cohort, String phenotype) {
   public record Effect(double beta, double error) {}
 
   /** An SE beyond this stands for the infinite one of carriers who can only be controls. */
-  private static final double NO_INFORMATION = 1e3;
+  static final double NO_INFORMATION = 1e3;
 
   List<String> misses(List<Row> rows) {
     return rows.parallelStream().map(this::miss).filter(miss -> !miss.isEmpty()).toList();

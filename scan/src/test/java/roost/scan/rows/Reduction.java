@@ -10,11 +10,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import roost.api.Bytes;
 import roost.scan.genotype.GenotypeEncoder;
 import roost.scan.genotype.Genotypes;
 import roost.scan.output.Format;
 import roost.scan.output.RowOutput;
+import roost.scan.sums.Calls;
 import roost.scan.table.Table;
 import roost.scan.table.TableRoom;
 import roost.scan.text.ByteReader;
@@ -66,6 +68,9 @@ final class Reduction {
   private final Path folder;
   private MemoryTask task;
   private RowTally tally;
+  private List<int[]> lists;
+  private Table table;
+  private Study study;
 
   Reduction(Cohort cohort, Path folder) {
     this.cohort = cohort;
@@ -75,20 +80,19 @@ final class Reduction {
 
   Reduction run() throws IOException {
     Random random = new Random(seed);
-    List<int[]> lists =
-        new ArrayList<>(cohort.batchesOf.stream().flatMap(List::stream).distinct().toList());
+    lists = new ArrayList<>(cohort.batchesOf.stream().flatMap(List::stream).distinct().toList());
     Collections.shuffle(lists, random);
     task = new MemoryTask(folder, progress);
     Budget budget = new Budget(memory, 2 * memory);
-    Table table = cohort.table(folder, phenotypes, new TableRoom(1 << 30, budget.machine()));
+    table = cohort.table(folder, phenotypes, new TableRoom(1 << 30, budget.machine()));
     Limits.check(table, budget);
-    Study study = Study.build(table, lists, budget, task.context(0));
+    study = Study.build(table, lists, budget, task.context(0));
     tally = new RowTally(phenotypes.size());
     int count = cohort.variants.size();
     for (int reducer = 0; reducer < reducers; reducer++) {
       RowWriter writer = new RowWriter(study, filters, format, task.context(reducer));
       for (int i = count * reducer / reducers; i < count * (reducer + 1) / reducers; i++) {
-        addPieces(i, lists, random, writer);
+        addPieces(i, random, writer::add);
         writer.endVariant(Bytes.of("1\t" + i + "\t.\tA\tC\tC"), NO_END, halved);
       }
       ByteWriter note = new ByteWriter();
@@ -98,7 +102,30 @@ final class Reduction {
     return this;
   }
 
-  private void addPieces(int variant, List<int[]> lists, Random random, RowWriter writer) {
+  Study study() {
+    return study;
+  }
+
+  /** A column of the cohort, by slot. */
+  double[] bySlot(double[] column) {
+    return Arrays.stream(new Slots(table, lists).rows()).mapToDouble(row -> column[row]).toArray();
+  }
+
+  List<Calls> calls() {
+    return IntStream.range(0, cohort.variants.size()).mapToObj(this::callsOf).toList();
+  }
+
+  private Calls callsOf(int variant) {
+    CallsBuilder builder = new CallsBuilder(study.lists());
+    addPieces(variant, new Random(seed), builder::add);
+    return builder.build();
+  }
+
+  private interface PieceReader {
+    void add(int list, ByteReader piece, boolean flipped);
+  }
+
+  private void addPieces(int variant, Random random, PieceReader writer) {
     double[] g = cohort.variants.get(variant);
     List<Integer> order =
         new ArrayList<>(cohort.batchesOf.get(variant).stream().map(lists::indexOf).toList());

@@ -1,0 +1,106 @@
+package roost.scan.casecontrol;
+
+import java.util.Arrays;
+
+/**
+ * The null model's information among a row's called samples, as a draw estimates it, and the
+ * columns that are clearly more than rounding and chance there. It is reused.
+ */
+final class CalledColumns {
+  /** What the uncalled take away in a direction is doubted by so many of its standard errors. */
+  private static final double STANDARD_ERRORS = 8;
+
+  final Information information;
+
+  /** The rows that a fit may move. */
+  final boolean[] free;
+
+  /** How many of them are covariates, and how many more the samples without weight add. */
+  int slopes;
+
+  int witnessedSlopes;
+
+  /** The share of those samples that has a call, or 1. */
+  double witnessedShare;
+
+  private final Samples samples;
+  private final RowSums sums;
+  private final CallBits bits;
+  private final Information byChance;
+  private final Solver solver;
+  private final boolean[] all;
+  private final double[] sample;
+
+  CalledColumns(Samples samples, RowSums sums, CallBits bits) {
+    this.samples = samples;
+    this.sums = sums;
+    this.bits = bits;
+    information = new Information(samples);
+    byChance = new Information(samples);
+    solver = new Solver(samples);
+    free = new boolean[information.size];
+    all = new boolean[information.size];
+    Arrays.fill(all, true);
+    sample = information.newRow();
+  }
+
+  /** Returns false if the uncalled samples may hold nearly all that is known in some direction. */
+  boolean set(Row row, RowDraw draw) {
+    information.set(sums.present);
+    byChance.clear();
+    for (Terms terms : draw.terms) {
+      terms.removeUncalled(information, byChance, sample);
+    }
+    double margin = Math.min(1, STANDARD_ERRORS * Math.sqrt(information.size / draw.size()));
+    setLeast(row, 1 + margin);
+    solver.factor(sums.informative);
+    slopes = solver.keptSlopes();
+    for (int i = 0; i < free.length; i++) {
+      free[i] = solver.keeps(i) || i == samples.slopes;
+    }
+    if (!solver.keepsAll(sums.informative, information.columns)) {
+      return false;
+    }
+    if (slopes < row.model().varyingSlopes) {
+      setLeast(row, 0);
+      solver.factor(sums.informative);
+      if (solver.keptSlopes() != slopes) {
+        return false;
+      }
+    }
+    hearWitnesses(row, 1 + margin);
+    information.add(1, byChance);
+    return true;
+  }
+
+  private void setLeast(Row row, double timesUncalled) {
+    solver.matrix.set(information);
+    solver.matrix.add(timesUncalled, byChance);
+    row.model().removeRounding(sums.present, solver.matrix);
+  }
+
+  /** Only those without copies count, so that they also show the genotype to be no covariate. */
+  private void hearWitnesses(Row row, double timesUncalled) {
+    int[] witnesses = row.model().witnesses;
+    witnessedSlopes = 0;
+    witnessedShare = 1;
+    if (witnesses.length == 0) {
+      return;
+    }
+    setLeast(row, timesUncalled);
+    float[] units = new float[witnesses.length];
+    row.genotype().find(witnesses, witnesses.length, units);
+    int heard = 0;
+    for (int i = 0; i < witnesses.length; i++) {
+      if (units[i] == 0 && bits.isCalled(witnesses[i], row.bit())) {
+        samples.copyCovariates(witnesses[i], sample);
+        solver.matrix.addSample(
+            sample, samples.design.level(witnesses[i]), (double) sums.cases / witnesses.length);
+        heard++;
+      }
+    }
+    solver.factor(all);
+    witnessedSlopes = solver.keptSlopes() - slopes;
+    witnessedShare = witnessedSlopes == 0 ? 1 : (double) heard / witnesses.length;
+  }
+}

@@ -1,0 +1,132 @@
+package roost.scan.casecontrol;
+
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static jdk.incubator.vector.VectorOperators.LT;
+import static roost.scan.casecontrol.Floats.FLOATS;
+import static roost.scan.casecontrol.Floats.LANES;
+
+import jdk.incubator.vector.FloatVector;
+import roost.scan.stats.Exponential;
+import roost.scan.stats.Saddlepoint;
+
+/** The cumulant function of U: its quadratic part from V, and the rest from a draw. */
+final class DrawnCumulants implements Saddlepoint.Cumulants {
+  private final RowDraw draw;
+  private final Estimate estimate;
+  private final double stride;
+  private final double strideError;
+
+  /** The most weight that a member stands for by chance, and the largest g̃ that it could have. */
+  private double heaviest;
+
+  private double furthest;
+
+  DrawnCumulants(RowDraw draw, Estimate estimate, double filler) {
+    this.draw = draw;
+    this.estimate = estimate;
+    double cubes = 0;
+    double fourths = 0;
+    for (Terms terms : draw.terms) {
+      setPowers(terms, (float) filler);
+      cubes += terms.sum(terms.first);
+      fourths += terms.dot(terms.first, terms.second);
+      heaviest = Math.max(heaviest, terms.largest(terms.chancy, terms.weight));
+      furthest = Math.max(furthest, terms.largest(terms.isChancy, terms.third));
+    }
+    furthest += draw.unlistedCopies();
+    double ratio = fourths / cubes;
+    Doubt doubt = new Doubt();
+    for (Terms terms : draw.terms) {
+      float[] off = terms.times(terms.first, terms.second, terms.second);
+      Floats.addScaled(off, (float) -ratio, terms.first, terms.length);
+      terms.times(off, terms.isChancy, off);
+      doubt.add(
+          terms.dot(off, off),
+          heaviest * furthest * furthest * furthest * Math.max(ratio, furthest));
+    }
+    stride = Math.min(1, ratio);
+    strideError = Math.min(1, doubt.figure() / cubes);
+  }
+
+  /** Gives w|g̃|³, |g̃|, and g̃ as if the sample were uncalled. */
+  private static void setPowers(Terms terms, float filler) {
+    for (int i = 0; i < terms.length; i += LANES) {
+      FloatVector adjusted = fromArray(FLOATS, terms.adjusted, i);
+      FloatVector size = adjusted.abs();
+      size.mul(size)
+          .mul(size)
+          .mul(fromArray(FLOATS, terms.weight, i))
+          .mul(fromArray(FLOATS, terms.called, i))
+          .intoArray(terms.first, i);
+      size.intoArray(terms.second, i);
+      adjusted.sub(fromArray(FLOATS, terms.genotype, i)).add(filler).intoArray(terms.third, i);
+    }
+  }
+
+  @Override
+  public double stride() {
+    return stride;
+  }
+
+  @Override
+  public Saddlepoint.Point at(double t) {
+    double undrawn = estimate.variance - estimate.drawnVariance;
+    double value = undrawn * t * t / 2;
+    double slope = undrawn * t;
+    double curvature = undrawn;
+    double reach = Math.abs(t) * furthest;
+    double unseen = heaviest * (Exponential.of(reach) - 1 - reach - reach * reach / 2);
+    Doubt doubt = new Doubt();
+    for (Terms terms : draw.terms) {
+      float[] changes = terms.first;
+      setExponents(terms, (float) t, changes);
+      terms.tilt(terms.chance, terms.weight, changes, terms.third, terms.second);
+      float[] counted = terms.times(terms.called, terms.adjusted, terms.third);
+      slope += terms.dot(counted, changes);
+      curvature += terms.dot(terms.times(counted, terms.adjusted, counted), terms.second);
+
+      float[] logs = terms.first;
+      setExponents(terms, (float) t, logs);
+      Floats.expm1(logs, terms.second, terms.length);
+      Floats.log1p(terms.times(logs, terms.chance, logs), terms.length);
+      setCumulants(terms, (float) t, logs, terms.third);
+      value += terms.sum(logs);
+      doubt.add(terms.dot(terms.third, terms.third), unseen);
+    }
+    // The factor before the exponential errs by less than the exponent does.
+    double error =
+        2 * doubt.figure()
+            + Math.abs(t) * (estimate.scoreError + strideError / 2)
+            + t * t * estimate.varianceError / 2;
+    return new Saddlepoint.Point(value, slope, curvature, curvature > 0 ? error : Double.NaN);
+  }
+
+  private static void setExponents(Terms terms, float t, float[] into) {
+    for (int i = 0; i < terms.length; i += LANES) {
+      fromArray(FLOATS, terms.adjusted, i)
+          .mul(fromArray(FLOATS, terms.members.sign, i))
+          .mul(t)
+          .sub(fromArray(FLOATS, terms.excess, i))
+          .intoArray(into, i);
+    }
+  }
+
+  /** Turns the logarithms of moments into terms of K, and gives their chancy parts. */
+  private static void setCumulants(Terms terms, float t, float[] logs, float[] chancy) {
+    for (int i = 0; i < terms.length; i += LANES) {
+      FloatVector x =
+          fromArray(FLOATS, terms.adjusted, i).mul(fromArray(FLOATS, terms.members.sign, i)).mul(t);
+      FloatVector called = fromArray(FLOATS, terms.called, i);
+      FloatVector beyond = x.sub(fromArray(FLOATS, terms.excess, i)).sub(Floats.LIMIT);
+      FloatVector own =
+          fromArray(FLOATS, logs, i)
+              .add(beyond.blend(0, beyond.compare(LT, 0)))
+              .sub(x.mul(fromArray(FLOATS, terms.chance, i)))
+              .mul(called);
+      own.intoArray(logs, i);
+      FloatVector quadratic =
+          x.mul(x).mul(0.5f).mul(fromArray(FLOATS, terms.weight, i)).mul(called);
+      own.sub(quadratic).mul(fromArray(FLOATS, terms.isChancy, i)).intoArray(chancy, i);
+    }
+  }
+}

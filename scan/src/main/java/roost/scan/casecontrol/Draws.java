@@ -1,0 +1,87 @@
+package roost.scan.casecontrol;
+
+import java.util.Arrays;
+import roost.scan.stats.LogisticFit.Fitted;
+
+/**
+ * Nested random draws of a disease's samples, each twice the size of the last. A sample's chance
+ * goes with its weight, its leverage, and how far out it lies, so that no term of a sum stands for
+ * much and outliers are in every draw.
+ *
+ * @param ends where the draw of each size ends among the members
+ * @param members for each, its slot's bits and its chance in a draw of size 1. Those that a draw
+ *     adds are in the order of their slots
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Draws(int[] ends, float[] members) {
+  static final int SMALLEST = 256;
+
+  private static final int LARGEST = 1 << 16;
+
+  /** A larger draw than one sample in so many saves too little. */
+  private static final int LEAST_SAVING = 4;
+
+  /**
+   * Samples with more than so many times the usual spread don't take the chances of other outliers.
+   */
+  private static final double FAR = 400;
+
+  /** Takes, by slot, the odds and a uniform random number. */
+  static Draws of(int[] slots, float[] odds, Fitted fit, float[] luck) {
+    int sizes = 0;
+    while (SMALLEST << sizes <= Math.min(LARGEST, slots.length / LEAST_SAVING)) {
+      sizes++;
+    }
+    float[] chances = chances(slots, odds, fit.spreads());
+    byte[] firstDraw = new byte[slots.length];
+    int[] starts = new int[sizes + 2];
+    for (int i = 0; i < slots.length; i++) {
+      int draw =
+          Math.clamp(Math.getExponent(luck[slots[i]] / chances[i] / SMALLEST) + 1L, 0, sizes);
+      firstDraw[i] = (byte) draw;
+      starts[draw + 1]++;
+    }
+    for (int draw = 0; draw < sizes; draw++) {
+      starts[draw + 1] += starts[draw];
+    }
+    float[] members = new float[2 * starts[sizes]];
+    int[] ends = Arrays.copyOf(starts, sizes);
+    for (int i = 0; i < slots.length; i++) {
+      if (firstDraw[i] < sizes) {
+        int at = 2 * ends[firstDraw[i]]++;
+        members[at] = Float.intBitsToFloat(slots[i]);
+        members[at + 1] = chances[i];
+      }
+    }
+    return new Draws(ends, members);
+  }
+
+  private static float[] chances(int[] slots, float[] odds, double[] spreads) {
+    double weights = 0;
+    double leverages = 0;
+    float[] chances = new float[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      chances[i] = (float) Odds.weight(odds[slots[i]]);
+      if (chances[i] > 0) {
+        weights += chances[i];
+        leverages += chances[i] * spreads[i];
+      }
+    }
+    double far = FAR * leverages / weights;
+    double distances = 0;
+    for (int i = 0; i < slots.length; i++) {
+      distances += chances[i] > 0 ? distance(spreads[i], far) : 0;
+    }
+    for (int i = 0; i < slots.length; i++) {
+      if (chances[i] > 0) {
+        double byWeight = chances[i] * (1 / weights + spreads[i] / leverages);
+        chances[i] = (float) (0.4 * byWeight + 0.2 * distance(spreads[i], far) / distances);
+      }
+    }
+    return chances;
+  }
+
+  private static double distance(double spread, double far) {
+    return spread < far ? spread * spread : far * far;
+  }
+}

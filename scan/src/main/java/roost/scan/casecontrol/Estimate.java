@@ -1,0 +1,178 @@
+package roost.scan.casecontrol;
+
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static roost.scan.casecontrol.Floats.FLOATS;
+import static roost.scan.casecontrol.Floats.LANES;
+import static roost.scan.stats.Vectors.dot;
+
+import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
+
+/**
+ * V at a fit, and error figures for U and V. Each has three parts: what the draw leaves to chance,
+ * rounding, and the step that the fit has not taken. It is reused.
+ */
+final class Estimate {
+  /** The way left is at most this many steps, since the fit's matrix lacks only slight changes. */
+  private static final double STEPS_LEFT = 2;
+
+  double variance;
+  double scoreError;
+  double varianceError;
+
+  /** The parts of those that more steps, with exact weights, would remove. */
+  double unfinishedScore;
+
+  double unfinishedVariance;
+
+  /** The part of the last that is owed to weights. */
+  double inexactWeights;
+
+  /** Σwg̃² over the draw alone. */
+  double drawnVariance;
+
+  private final int genotype;
+  private final RowSums sums;
+  private final RowDraw draw;
+  private final RowFit fit;
+  private final double[] direction;
+  private final double[] exposure;
+
+  /** The part of the last {@link #errorAlong} that is owed to the next step. */
+  private double unfinished;
+
+  Estimate(Samples samples, RowSums sums, RowDraw draw, RowFit fit) {
+    genotype = samples.slopes;
+    this.sums = sums;
+    this.draw = draw;
+    this.fit = fit;
+    direction = samples.newVector();
+    exposure = samples.newVector();
+  }
+
+  /**
+   * Returns false if the draw doesn't stand for the row's samples, or for its unlisted carriers.
+   */
+  boolean set(Row row) {
+    if (!fit.isCovered(row)) {
+      return false;
+    }
+    fit.solver.adjusted(genotype, direction);
+    Doubt ofScore = new Doubt();
+    Doubt ofVariance = new Doubt();
+    variance = 1 / fit.solver.inversePivot(genotype);
+    drawnVariance = 0;
+    inexactWeights = 0;
+    Arrays.fill(exposure, 0);
+    for (Terms terms : draw.terms) {
+      terms.predict(direction, terms.adjusted);
+      addVariance(terms);
+      if (!terms.listed) {
+        doubt(terms, ofScore, ofVariance);
+      }
+    }
+    double gross = sums.grossLength(direction);
+    double left = STEPS_LEFT * fit.stepLength;
+    unfinishedScore = left * (Math.sqrt(inexactWeights) + fit.stepMove * Math.sqrt(variance) / 2);
+    scoreError = ofScore.figure() + rounding(direction) + unfinishedScore;
+    double bent = fit.stepMove * fit.stepMove * variance + inexactWeights;
+    double rounded = SlotSums.PRODUCT_ROUNDING * fit.tangent.slope() * gross * gross;
+    varianceError = ofVariance.figure() + rounded + errorAlong(exposure) + bent;
+    unfinishedVariance = unfinished + bent;
+    return draw.listsAllCarriers()
+        || (drawnVariance > variance / 2 && drawnVariance < 2 * variance);
+  }
+
+  /** Also adds how V changes with each coefficient. */
+  private void addVariance(Terms terms) {
+    for (int i = 0; i < terms.length; i += LANES) {
+      FloatVector adjusted = fromArray(FLOATS, terms.adjusted, i);
+      FloatVector own =
+          adjusted
+              .mul(adjusted)
+              .mul(fromArray(FLOATS, terms.weight, i))
+              .mul(fromArray(FLOATS, terms.called, i));
+      own.intoArray(terms.first, i);
+      own.mul(fromArray(FLOATS, terms.slight, i)).intoArray(terms.second, i);
+      fromArray(FLOATS, terms.chance, i)
+          .fma(-2, 1)
+          .mul(fromArray(FLOATS, terms.members.sign, i))
+          .mul(own)
+          .intoArray(terms.third, i);
+    }
+    drawnVariance += terms.sum(terms.first);
+    variance += terms.sum(terms.second);
+    // The regression lacks the slight changes, and by Cauchy-Schwarz misses its minimum by no more.
+    inexactWeights += terms.dot(terms.second, terms.slight);
+    terms.addProducts(terms.third, exposure);
+  }
+
+  private void doubt(Terms terms, Doubt ofScore, Doubt ofVariance) {
+    float copies = draw.unlistedCopies();
+    setChancyVariance(
+        terms, (float) fit.tangent.slope(), (float) sums.filler, copies, sums.hasGaps ? 1 : 0);
+    ofVariance.add(terms.dot(terms.first, terms.first), terms.largest(terms.second, terms.chancy));
+    terms.doubtRemainders(terms.adjusted, terms.third, copies, ofScore);
+  }
+
+  /** Gives each member's term of V, the most that it could be, and g̃ as if it were uncalled. */
+  private static void setChancyVariance(
+      Terms terms, float slope, float filler, float copies, float gaps) {
+    for (int i = 0; i < terms.length; i += LANES) {
+      FloatVector adjusted = fromArray(FLOATS, terms.adjusted, i);
+      FloatVector before = fromArray(FLOATS, terms.members.weight, i).mul(slope);
+      FloatVector after = fromArray(FLOATS, terms.weight, i);
+      after
+          .mul(fromArray(FLOATS, terms.called, i))
+          .sub(before.mul(fromArray(FLOATS, terms.present, i)))
+          .mul(adjusted.mul(adjusted))
+          .mul(fromArray(FLOATS, terms.isChancy, i))
+          .intoArray(terms.first, i);
+      FloatVector filled = adjusted.sub(fromArray(FLOATS, terms.genotype, i)).add(filler);
+      FloatVector most = filled.abs().add(copies);
+      after
+          .sub(before)
+          .abs()
+          .fma(most.mul(most), before.mul(gaps).mul(filled.mul(filled)))
+          .intoArray(terms.second, i);
+      filled.intoArray(terms.third, i);
+    }
+  }
+
+  /** The error figure of the coefficients' product with a vector. */
+  private double errorAlong(double[] vector) {
+    fit.solver.solve(vector, fit.penalised, direction);
+    Doubt doubt = new Doubt();
+    float copies = (float) Math.abs(2 * direction[genotype]) * draw.unlistedCopies();
+    for (Terms terms : draw.terms) {
+      if (!terms.listed) {
+        terms.predict(direction, terms.second);
+        terms.doubtRemainders(terms.second, terms.second, copies, doubt);
+      }
+    }
+    unfinished = STEPS_LEFT * fit.stepLength * Math.sqrt(Math.abs(dot(vector, direction)));
+    return doubt.figure() + rounding(direction) + unfinished;
+  }
+
+  private double rounding(double[] along) {
+    double moved = fit.tangent.slope() * fit.travelled;
+    return sums.gradientRounding(along)
+        + 2 * SlotSums.PRODUCT_ROUNDING * sums.grossLength(along) * moved;
+  }
+
+  /** The error figure of the logarithm of the chance of the listed carriers' outcomes. */
+  double errorOfListedOutcomes() {
+    Arrays.fill(exposure, 0);
+    for (Terms terms : draw.terms) {
+      if (terms.listed) {
+        Members members = terms.members;
+        for (int i = 0; i < terms.length; i++) {
+          float seen = members.odds[i] * members.sign[i] > 0 ? 1 : 0;
+          terms.first[i] = terms.called[i] * members.sign[i] * (seen - terms.chance[i]);
+        }
+        terms.addProducts(terms.first, exposure);
+      }
+    }
+    return errorAlong(exposure);
+  }
+}

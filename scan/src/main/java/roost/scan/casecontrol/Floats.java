@@ -1,0 +1,195 @@
+package roost.scan.casecontrol;
+
+import static jdk.incubator.vector.FloatVector.broadcast;
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LT;
+
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Arithmetic on arrays whose length is a multiple of {@link #STRIP}. A sum has that many partial
+ * sums whatever the length of the processor's vectors, and so always has the same bits.
+ */
+final class Floats {
+  static final int STRIP = 16;
+  static final VectorSpecies<Float> FLOATS =
+      FloatVector.SPECIES_PREFERRED.length() > STRIP
+          ? FloatVector.SPECIES_512
+          : FloatVector.SPECIES_PREFERRED;
+  static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+  static final int LANES = FLOATS.length();
+
+  /** Exponents are held within this. */
+  static final float LIMIT = 80;
+
+  /** Adding it rounds a number, and leaves the result in the low bits. */
+  private static final float ROUNDER = 0x1.8p23f;
+
+  private static final float LN_2 = 0.6931472f;
+  private static final int ROOT_HALF_BITS = 0x3f3504f3;
+
+  private Floats() {}
+
+  static int roundUp(int count, int multiple) {
+    return Math.ceilDiv(count, multiple) * multiple;
+  }
+
+  /** Replaces each x by eˣ − 1, and gives eˣ too. */
+  static void expm1(float[] values, float[] exponentials, int length) {
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector x = fromArray(FLOATS, values, i);
+      x = x.blend(LIMIT, x.compare(GT, LIMIT)).blend(-LIMIT, x.compare(LT, -LIMIT));
+      FloatVector rounded = x.fma(1 / LN_2, ROUNDER);
+      FloatVector rest = rounded.sub(ROUNDER).fma(broadcast(FLOATS, -LN_2), x);
+      FloatVector square = rest.mul(rest);
+      FloatVector series =
+          rest.fma(1f / 5040, 1f / 720)
+              .fma(square, rest.fma(1f / 120, 1f / 24))
+              .fma(square, rest.fma(1f / 6, 0.5f))
+              .fma(square, rest);
+      FloatVector power =
+          rounded.reinterpretAsInts().add(127).lanewise(LSHL, 23).reinterpretAsFloats();
+      series.fma(power, power).intoArray(exponentials, i);
+      series.fma(power, power.sub(1)).intoArray(values, i);
+    }
+  }
+
+  /** Replaces each x by ln(1 + x). */
+  static void log1p(float[] values, int length) {
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector x = fromArray(FLOATS, values, i);
+      IntVector bits = x.add(1).reinterpretAsInts();
+      IntVector twos = bits.sub(ROOT_HALF_BITS).lanewise(ASHR, 23);
+      FloatVector power =
+          twos.add(Float.floatToRawIntBits(ROUNDER)).reinterpretAsFloats().sub(ROUNDER);
+      FloatVector rest =
+          bits.sub(twos.lanewise(LSHL, 23)).reinterpretAsFloats().sub(1).blend(x, power.eq(0));
+      FloatVector s = rest.div(rest.add(2));
+      FloatVector square = s.mul(s);
+      FloatVector series =
+          square.fma(2f / 7, 2f / 5).fma(square.mul(square), square.fma(2f / 3, 2));
+      series.fma(s, power.mul(LN_2)).intoArray(values, i);
+    }
+  }
+
+  /** Adds the first columns, each times its factor. */
+  static void combine(float[][] columns, double[] factors, int count, float[] into, int length) {
+    int j = 0;
+    for (; j + 4 <= count; j += 4) {
+      combineFour(columns, factors, j, into, length);
+    }
+    for (; j < count; j++) {
+      addScaled(into, (float) factors[j], columns[j], length);
+    }
+  }
+
+  private static void combineFour(
+      float[][] columns, double[] factors, int j, float[] into, int length) {
+    FloatVector a = broadcast(FLOATS, (float) factors[j]);
+    FloatVector b = broadcast(FLOATS, (float) factors[j + 1]);
+    FloatVector c = broadcast(FLOATS, (float) factors[j + 2]);
+    FloatVector d = broadcast(FLOATS, (float) factors[j + 3]);
+    float[] first = columns[j];
+    float[] second = columns[j + 1];
+    float[] third = columns[j + 2];
+    float[] fourth = columns[j + 3];
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector sum = fromArray(FLOATS, first, i).fma(a, fromArray(FLOATS, into, i));
+      sum = fromArray(FLOATS, second, i).fma(b, sum);
+      sum = fromArray(FLOATS, third, i).fma(c, sum);
+      fromArray(FLOATS, fourth, i).fma(d, sum).intoArray(into, i);
+    }
+  }
+
+  static void addScaled(float[] into, float factor, float[] values, int length) {
+    FloatVector scale = broadcast(FLOATS, factor);
+    for (int i = 0; i < length; i += LANES) {
+      fromArray(FLOATS, values, i).fma(scale, fromArray(FLOATS, into, i)).intoArray(into, i);
+    }
+  }
+
+  static void multiply(float[] left, float[] right, float[] into, int length) {
+    for (int i = 0; i < length; i += LANES) {
+      fromArray(FLOATS, left, i).mul(fromArray(FLOATS, right, i)).intoArray(into, i);
+    }
+  }
+
+  /**
+   * Adds each column's dot product with some values to its sum.
+   *
+   * @param partial room for four strips
+   */
+  static void addDots(
+      float[][] columns, float[] values, int length, float[] partial, double[] sums) {
+    int j = 0;
+    for (; j + 4 <= columns.length; j += 4) {
+      for (int lane = 0; lane < STRIP; lane += LANES) {
+        dotFour(columns, j, values, lane, length, partial);
+      }
+      for (int k = 0; k < 4; k++) {
+        sums[j + k] += total(partial, k);
+      }
+    }
+    for (; j < columns.length; j++) {
+      sums[j] += dot(columns[j], values, length, partial);
+    }
+  }
+
+  private static void dotFour(
+      float[][] columns, int j, float[] values, int lane, int length, float[] partial) {
+    FloatVector a = FloatVector.zero(FLOATS);
+    FloatVector b = a;
+    FloatVector c = a;
+    FloatVector d = a;
+    float[] first = columns[j];
+    float[] second = columns[j + 1];
+    float[] third = columns[j + 2];
+    float[] fourth = columns[j + 3];
+    for (int i = lane; i < length; i += STRIP) {
+      FloatVector value = fromArray(FLOATS, values, i);
+      a = fromArray(FLOATS, first, i).fma(value, a);
+      b = fromArray(FLOATS, second, i).fma(value, b);
+      c = fromArray(FLOATS, third, i).fma(value, c);
+      d = fromArray(FLOATS, fourth, i).fma(value, d);
+    }
+    a.intoArray(partial, lane);
+    b.intoArray(partial, STRIP + lane);
+    c.intoArray(partial, 2 * STRIP + lane);
+    d.intoArray(partial, 3 * STRIP + lane);
+  }
+
+  static double dot(float[] left, float[] right, int length, float[] partial) {
+    for (int lane = 0; lane < STRIP; lane += LANES) {
+      FloatVector sum = FloatVector.zero(FLOATS);
+      for (int i = lane; i < length; i += STRIP) {
+        sum = fromArray(FLOATS, left, i).fma(fromArray(FLOATS, right, i), sum);
+      }
+      sum.intoArray(partial, lane);
+    }
+    return total(partial, 0);
+  }
+
+  private static double total(float[] partial, int strip) {
+    double sum = 0;
+    for (int i = strip * STRIP; i < (strip + 1) * STRIP; i += 4) {
+      sum += (partial[i] + partial[i + 1]) + (partial[i + 2] + partial[i + 3]);
+    }
+    return sum;
+  }
+
+  /** The largest size of a product, or NaN if one is. Sizes sort as their bits do. */
+  static float largest(float[] left, float[] right, int length) {
+    IntVector most = IntVector.zero(INTS);
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector product = fromArray(FLOATS, left, i).mul(fromArray(FLOATS, right, i));
+      most = most.max(product.reinterpretAsInts().and(Integer.MAX_VALUE));
+    }
+    return Float.intBitsToFloat(most.reduceLanes(VectorOperators.MAX));
+  }
+}

@@ -1,0 +1,88 @@
+package roost.scan.casecontrol;
+
+import java.util.ArrayList;
+import java.util.List;
+import roost.scan.stats.FittedDisease;
+import roost.scan.stats.Trait;
+import roost.scan.text.DoubleStore;
+
+/**
+ * One disease in a reducer's hands: its arrays, and the members of the draws that it has needed.
+ */
+final class Lane implements FittedDisease {
+  final NullModel model;
+  final float[] odds;
+  final float[] listSums;
+
+  private final Samples samples;
+  private final float[] members;
+  private final List<List<Members>> added = new ArrayList<>();
+
+  /** Takes three buffers, which are its own while it is in use. */
+  Lane(Samples samples, NullModel model, List<DoubleStore.Buffer> buffers) {
+    this.samples = samples;
+    this.model = model;
+    odds = model.odds.fetch(buffers.get(0));
+    listSums = model.listSums.fetch(buffers.get(1));
+    members = model.members.fetch(buffers.get(2));
+  }
+
+  @Override
+  public Trait trait() {
+    return model.trait;
+  }
+
+  @Override
+  public boolean has(int slot) {
+    return odds[slot] != 0;
+  }
+
+  @Override
+  public boolean isCase(int slot) {
+    return odds[slot] > 0;
+  }
+
+  @Override
+  public double logOdds(int slot) {
+    return Odds.varies(odds[slot]) && model.excess(slot) == 0
+        ? -Math.signum(odds[slot]) * StrictMath.log(Math.abs(odds[slot]))
+        : Double.NaN;
+  }
+
+  @Override
+  public double offset(int slot) {
+    return model.disease.offsets().applyAsDouble(slot);
+  }
+
+  /** The members that a draw has beyond those of the one before. */
+  List<Members> addedBy(int draw) {
+    while (added.size() <= draw) {
+      int[] ends = model.drawEnds;
+      added.add(gather(added.isEmpty() ? 0 : ends[added.size() - 1], ends[added.size()]));
+    }
+    return added.get(draw);
+  }
+
+  private List<Members> gather(int start, int end) {
+    List<Members> all = new ArrayList<>();
+    for (int from = start, count; from < end; from += count) {
+      count = Math.min(Members.MOST, end - from);
+      Members some = new Members(samples, count);
+      for (int i = 0; i < count; i++) {
+        some.slots[i] = Float.floatToRawIntBits(members[2 * (from + i)]);
+        some.drawChance[i] = members[2 * (from + i) + 1];
+      }
+      some.load(samples, model, odds, count);
+      all.add(some);
+    }
+    return all;
+  }
+
+  /** Forgets the draws that take more heap than this. */
+  void trim(long bytes) {
+    while (!added.isEmpty()
+        && model.drawEnds[added.size() - 1] * Members.bytesEach(samples) > bytes) {
+      added.removeLast();
+    }
+  }
+}

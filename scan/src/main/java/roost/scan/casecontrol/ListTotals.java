@@ -1,0 +1,142 @@
+package roost.scan.casecontrol;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import roost.scan.sums.Grid;
+
+/**
+ * A null model's sums over a set of sample lists. Each list's sums lie on a grid, so totals are
+ * exact, and have the same bits from whichever other set they are reached.
+ *
+ * <p>The sums are the upper triangle of Σwxxᵀ and then Σrx. Then each level has Σwx, Σw, Σr, its
+ * samples and its cases.
+ */
+final class ListTotals {
+  private static final int WEIGHT = 0;
+  private static final int RESIDUAL = 1;
+  private static final int COUNT = 2;
+  private static final int CASES = 3;
+  private static final int BESIDE_SLOPES = 4;
+
+  private final Samples samples;
+  private final int slopes;
+  private final int shared;
+  private final double[] sums;
+
+  ListTotals(Samples samples) {
+    this.samples = samples;
+    slopes = samples.slopes;
+    shared = slopes * (slopes + 3) / 2;
+    sums = new double[levelAt(samples.levels)];
+  }
+
+  private int levelAt(int level) {
+    return shared + level * (slopes + BESIDE_SLOPES);
+  }
+
+  /** Where each list's sums start among those of all lists, and then where they end. */
+  int[] starts() {
+    int[] starts = new int[samples.cells.length + 1];
+    for (int list = 0; list < samples.cells.length; list++) {
+      starts[list + 1] = Math.addExact(starts[list], levelAt(samples.cells[list].length));
+    }
+    return starts;
+  }
+
+  /** Makes all lists' sums, on a grid that must hold their totals. */
+  float[] sumEachList(float[] odds, Grid grid) {
+    int[] starts = starts();
+    float[] all = new float[starts[starts.length - 1]];
+    Information products = new Information(samples);
+    for (int list = 0; list < samples.cells.length; list++) {
+      sumSamples(samples.lists.slotOfColumn(list), odds, products);
+      int at = starts[list];
+      for (int i = 0; i < shared; i++) {
+        all[at++] = (float) grid.round(sums[i]);
+      }
+      for (int level : samples.cells[list]) {
+        for (int i = 0; i < slopes + BESIDE_SLOPES; i++) {
+          double sum = sums[levelAt(level) + i];
+          all[at++] = (float) (i < slopes + COUNT ? grid.round(sum) : sum);
+        }
+      }
+    }
+    return all;
+  }
+
+  private void sumSamples(int[] slots, float[] odds, Information products) {
+    clear();
+    products.clear();
+    double[] row = products.newRow();
+    for (int slot : slots) {
+      if (slot < samples.slots && odds[slot] != 0) {
+        int level = samples.design.level(slot);
+        double residual = Odds.residual(odds[slot]);
+        samples.copyCovariates(slot, row);
+        products.addSample(row, level, Odds.weight(odds[slot]));
+        for (int j = 0; j < slopes; j++) {
+          sums[shared - slopes + j] += residual * row[j];
+        }
+        int at = levelAt(level) + slopes;
+        sums[at + RESIDUAL] += residual;
+        sums[at + COUNT]++;
+        sums[at + CASES] += odds[slot] > 0 ? 1 : 0;
+      }
+    }
+    for (int j = 0, at = 0; j < slopes; at += slopes - j++) {
+      System.arraycopy(products.values, j * products.stride + j, sums, at, slopes - j);
+    }
+    for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
+      System.arraycopy(products.values, i * products.stride, sums, levelAt(level), slopes);
+      sums[levelAt(level) + slopes + WEIGHT] = products.diagonal(i);
+    }
+  }
+
+  void clear() {
+    Arrays.fill(sums, 0);
+  }
+
+  void set(ListTotals other) {
+    System.arraycopy(other.sums, 0, sums, 0, sums.length);
+  }
+
+  /** Adds those of some lists that are wanted, and takes away the others. */
+  void change(int[] lists, BitSet wanted, float[] all, int[] starts) {
+    for (int list : lists) {
+      double sign = wanted.get(list) ? 1 : -1;
+      add(0, sign, all, starts[list], shared);
+      int[] cells = samples.cells[list];
+      for (int cell = 0; cell < cells.length; cell++) {
+        add(levelAt(cells[cell]), sign, all, starts[list] + levelAt(cell), slopes + BESIDE_SLOPES);
+      }
+    }
+  }
+
+  private void add(int to, double sign, float[] all, int from, int count) {
+    for (int i = 0; i < count; i++) {
+      sums[to + i] += sign * all[from + i];
+    }
+  }
+
+  /** Sets all but the genotype's entries. */
+  void copyTo(Information products, double[] gradient) {
+    for (int j = 0, at = 0; j < slopes; at += slopes - j++) {
+      System.arraycopy(sums, at, products.values, j * products.stride + j, slopes - j);
+    }
+    System.arraycopy(sums, shared - slopes, gradient, 0, slopes);
+    for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
+      int at = levelAt(level);
+      System.arraycopy(sums, at, products.values, i * products.stride, slopes);
+      products.values[i * products.stride + slopes + 1] = sums[at + slopes + WEIGHT];
+      gradient[i] = sums[at + slopes + RESIDUAL];
+    }
+  }
+
+  int count(int level) {
+    return (int) sums[levelAt(level) + slopes + COUNT];
+  }
+
+  int cases(int level) {
+    return (int) sums[levelAt(level) + slopes + CASES];
+  }
+}

@@ -1,0 +1,322 @@
+package roost.scan.casecontrol;
+
+import java.util.function.ToDoubleFunction;
+import roost.scan.stats.Called;
+import roost.scan.stats.Exponential;
+import roost.scan.stats.FewCarriers;
+import roost.scan.stats.Reporting;
+import roost.scan.stats.Result;
+import roost.scan.stats.Result.Tier;
+import roost.scan.stats.Saddlepoint;
+import roost.scan.sums.Calls;
+
+/**
+ * Tests a row on ever larger draws, and at last on everyone, until its error figures fit the
+ * accuracy of docs/statistics.md. A try gives its excess: the largest figure over its tolerance.
+ * NaN fits nothing.
+ */
+final class QuickTest {
+  private static final double FAILED = Double.NaN;
+
+  /** With fewer members for each column, a draw could miss a whole direction. */
+  private static final int MEMBERS_PER_COLUMN = 11;
+
+  /** Figures are not worth computing while a step moves log odds further. */
+  private static final double NEAR = 0.1;
+
+  /** Firth's fit stops when so many standard errors are left. More may be the way past a saddle. */
+  private static final double STILL = 2e-3;
+
+  /**
+   * The methods for P differ among themselves, so a shortcut may use only so much of its tolerance.
+   */
+  private static final double P_SHARE = 0.5;
+
+  private static final double LN_10 = StrictMath.log(10);
+
+  /** A try whose excess is under this is a good start for the next. */
+  private static final double CLOSE = 20;
+
+  /** Stands for the V of carriers who could have had no other outcome. */
+  private static final double NO_INFORMATION = 1e-16;
+
+  private final Samples samples;
+  private final RowSums sums;
+  private final double maxLog10P;
+  private final Runnable progress;
+  private final RowDraw draw;
+  private final CalledColumns called;
+  private final RowFit fit;
+  private final Estimate estimate;
+
+  /** Where the last try's fit ended, if it did. */
+  private final double[] reached;
+
+  private boolean warm;
+  private Tier tier = Tier.DRAWN;
+  private int slopes;
+  private double score;
+  private double variance;
+  private double log10P;
+
+  QuickTest(Samples samples, CallBits bits, RowSums sums, double maxLog10P, Runnable progress) {
+    this.samples = samples;
+    this.sums = sums;
+    this.maxLog10P = maxLog10P;
+    this.progress = progress;
+    draw = new RowDraw(samples, bits, sums);
+    called = new CalledColumns(samples, sums, bits);
+    fit = new RowFit(samples, sums, draw, called);
+    estimate = new Estimate(samples, sums, draw, fit);
+    reached = samples.newVector();
+  }
+
+  /** Returns false if the row needs the full fits. */
+  boolean test(Row row, Result result) {
+    tier = Tier.DRAWN;
+    warm = false;
+    if (!climb(row, this::tryScore)) {
+      return false;
+    }
+    result.setScore(score, variance, slopes + sums.calledLevels);
+    if (!Reporting.isNormal(result.statistic())) {
+      result.setLog10P(log10P);
+      if (Reporting.needsEffect(log10P, maxLog10P)) {
+        nudge();
+        if (!climb(row, this::tryEffect)) {
+          return false;
+        }
+        result.setEffect(reached[samples.slopes], 1 / Math.sqrt(estimate.variance), score);
+      }
+    }
+    result.setTier(tier);
+    return true;
+  }
+
+  private boolean climb(Row row, ToDoubleFunction<Row> attempt) {
+    int size = 0;
+    while (Draws.SMALLEST << size < MEMBERS_PER_COLUMN * reached.length) {
+      size++;
+    }
+    while (size < row.model().drawEnds.length) {
+      draw.take(row, size);
+      double excess = called.set(row, draw) ? attempt.applyAsDouble(row) : FAILED;
+      if (excess <= 1) {
+        if (hasRank(row, false)) {
+          return true;
+        }
+        break;
+      }
+      // Figures fall about as the size to the power of 2/3.
+      int doublings =
+          excess > 1 ? Math.min(4, Math.getExponent(2.5 * excess * Math.sqrt(excess))) : 2;
+      size = Math.max(size + 1, Math.min(size + doublings, row.model().drawEnds.length - 1));
+    }
+    tier = Tier.EVERYONE;
+    return samples.raw.withRoom(draw.bytesOfEveryone(), progress, () -> tryEveryone(row, attempt))
+        && hasRank(row, true);
+  }
+
+  private boolean tryEveryone(Row row, ToDoubleFunction<Row> attempt) {
+    draw.takeEveryone(row);
+    boolean fits = called.set(row, draw) && attempt.applyAsDouble(row) <= 1;
+    draw.clear();
+    return fits;
+  }
+
+  /**
+   * Whether all that the fit left out is redundant. Sums can't tell a small pivot from none, but
+   * the called samples have no more rank than a set that holds them.
+   */
+  private boolean hasRank(Row row, boolean atAnyCost) {
+    NullModel model = row.model();
+    slopes = called.slopes + called.witnessedSlopes;
+    if (called.slopes != model.varyingSlopes && called.witnessedSlopes != 0) {
+      return false;
+    }
+    Calls calls = row.genotype().calls;
+    return slopes == model.slopes
+        || slopes == samples.raw.slopesAmong(calls.lists(), row.lane(), progress)
+        || (atAnyCost
+            && slopes
+                == samples.raw.slopesAmong(
+                    row.lane().usable(calls.calledSlots(samples.lists)), progress));
+  }
+
+  private double tryScore(Row row) {
+    if (draw.listsAllCarriers() && draw.sumOverListed((terms, i) -> terms.called[i]) == 0) {
+      score = 0;
+      variance = NO_INFORMATION;
+      return sums.levelsHaveOthers && sums.copies() >= 1 ? 0 : FAILED;
+    }
+    if (!(warm ? fit.startFrom(row, reached, false) : fit.start(row))) {
+      warm = false;
+      return FAILED;
+    }
+    for (int polished = 0; ; ) {
+      if (fit.stepMove <= NEAR) {
+        if (!estimate.set(row)) {
+          return FAILED;
+        }
+        score = fit.score;
+        variance = estimate.variance;
+        double excess = excessOfScore(estimate.scoreError, estimate.varianceError);
+        double lasting =
+            excessOfScore(
+                estimate.scoreError - estimate.unfinishedScore,
+                estimate.varianceError - estimate.unfinishedVariance);
+        rememberIfClose(lasting);
+        if (!(lasting <= 1)) {
+          return lasting;
+        }
+        boolean unfinished = !(excess < 1.2 * lasting);
+        if (excess <= 1) {
+          excess = isPolymorphic(row) ? excessOfP() : FAILED;
+        }
+        if (excess <= 1 || !unfinished || ++polished > 3) {
+          return excess;
+        }
+        if (estimate.inexactWeights > estimate.varianceError / 4) {
+          fit.weighExactly();
+        }
+      }
+      if (!fit.takeStep(row)) {
+        warm = false;
+        return FAILED;
+      }
+    }
+  }
+
+  private void rememberIfClose(double excess) {
+    if (excess < CLOSE) {
+      System.arraycopy(fit.coefficients, 0, reached, 0, reached.length);
+      warm = true;
+    }
+  }
+
+  private double excessOfScore(double scoreError, double varianceError) {
+    double share = varianceError / variance;
+    double widening = share < 0.5 ? 1 / Math.sqrt(1 - share) : 1 + share;
+    double z = Math.abs(score) / Math.sqrt(variance);
+    double error = z * (widening - 1) + widening * scoreError / Math.sqrt(variance);
+    return Math.max(1.01 * error / (0.02 + 0.01 * z), (widening - 1) / 0.05);
+  }
+
+  /** Whether the covariates surely leave enough of the genotype, without weights. */
+  private boolean isPolymorphic(Row row) {
+    double altCopies =
+        row.genotype().calls.countsRef() ? 2.0 * sums.count - sums.copies() : sums.copies();
+    double least = 4 * Called.MONOMORPHIC * altCopies;
+    // No weight is over a quarter, so no leverage without weights is over a quarter of a spread.
+    return 4 * variance > least
+        || (draw.listsAllCarriers()
+            && draw.sumOverListed((terms, i) -> terms.genotype[i] * terms.genotype[i])
+                    * (1 - fit.spreadOfListed() / 2)
+                > least);
+  }
+
+  private double excessOfP() {
+    if (Reporting.isNormal(score / Math.sqrt(variance))) {
+      return 0;
+    }
+    double error = estimate.errorOfListedOutcomes() / LN_10;
+    FewCarriers few = new FewCarriers();
+    if (sums.copies() <= 2 * FewCarriers.MOST
+        && draw.sumOverListed((terms, i) -> add(terms, i, few) ? 0 : 1) == 0) {
+      log10P = few.log10P(0);
+      // A far tail that starts at an outcome gains or loses it with the least change.
+      double shift = estimate.scoreError + Math.abs(few.score() - score);
+      error +=
+          Math.max(few.log10P(-shift), few.log10P(shift))
+              - Math.min(few.log10P(-shift), few.log10P(shift));
+      error += shift * Math.abs(score) / variance / LN_10;
+    } else {
+      Saddlepoint.Tails tails =
+          new Saddlepoint(new DrawnCumulants(draw, estimate, sums.filler), variance).tails(score);
+      log10P = tails.log10P();
+      error += tails.error();
+    }
+    return 1.03 * error / (0.15 + 0.03 * Math.abs(log10P)) / P_SHARE;
+  }
+
+  private static boolean add(Terms terms, int i, FewCarriers few) {
+    boolean isCase = terms.members.odds[i] > 0;
+    double less = terms.chance[i];
+    double more = less < 0.5 ? 1 - less : terms.weight[i] / less;
+    double odds = terms.members.sign[i] > 0 ? less / more : more / less;
+    double ifCertain = isCase ? 1e30 : 0;
+    return few.add(terms.genotype[i], isCase, terms.called[i] > 0 ? odds : ifCertain);
+  }
+
+  /** A level of two samples has a symmetry that would hold Firth's fit at a saddle. */
+  private void nudge() {
+    for (int i = samples.slopes + 1; i < reached.length; i++) {
+      reached[i] += 0.02;
+    }
+  }
+
+  private double tryEffect(Row row) {
+    boolean sound = fit.startFrom(row, reached, true);
+    for (double before = 0; sound; sound = fit.takeStep(row)) {
+      double shrinking = fit.stepLength / before;
+      before = fit.stepLength;
+      if (fit.stepMove <= NEAR / 10 && fit.stepLength <= STILL * Math.max(0.01, 1 - shrinking)) {
+        if (!estimate.set(row)) {
+          return FAILED;
+        }
+        double excess = excessOfEffect(fit.coefficients[samples.slopes]);
+        rememberIfClose(excess);
+        if (excess <= 1 || !(estimate.inexactWeights > estimate.varianceError / 4)) {
+          return excess;
+        }
+        fit.weighExactly();
+      }
+    }
+    return FAILED;
+  }
+
+  private double excessOfEffect(double beta) {
+    double information = estimate.variance;
+    double revived = revivedVariance(beta);
+    // The penalty can make the likelihood flatter than its information says.
+    double betaError = 2 * (estimate.scoreError + revived / information) / information;
+    double allowed = Math.max(0.25 / Math.sqrt(information), 0.05 * Math.abs(beta));
+    return Math.max(
+        1.1 * betaError / allowed, (estimate.varianceError + revived) / information / 0.1);
+  }
+
+  /**
+   * Firth's fit gives each group without cases half a case, which these fits leave out. This is
+   * twice what that adds to V.
+   */
+  private double revivedVariance(double beta) {
+    int groups = sums.silentLevels + called.witnessedSlopes;
+    if (groups == 0) {
+      return 0;
+    }
+    double listed =
+        draw.sumOverListed(
+            (terms, i) -> {
+              double copies = terms.genotype[i];
+              return terms.called[i] > 0
+                  ? 0
+                  : shareOfGroup(terms.members, i)
+                      * copies
+                      * copies
+                      * Exponential.of(Math.abs(beta) * copies);
+            });
+    double unlisted =
+        draw.listsAllCarriers() ? 0 : groups * draw.unlistedCopies() * draw.unlistedCopies();
+    return Math.min(groups, listed + unlisted)
+        + groups * estimate.variance / Math.min(sums.cases, sums.count - sums.cases);
+  }
+
+  private double shareOfGroup(Members members, int i) {
+    int level = members.levels[i];
+    double share =
+        Odds.varies(members.odds[i])
+            ? members.weight[i] / sums.present.diagonal(samples.slopes + 1 + level)
+            : Odds.leverageOfCertain(members.odds[i]);
+    return share / Math.min(called.witnessedShare, sums.calledShare(level));
+  }
+}

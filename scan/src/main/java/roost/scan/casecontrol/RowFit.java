@@ -1,0 +1,224 @@
+package roost.scan.casecontrol;
+
+import static roost.scan.stats.Vectors.dot;
+
+import java.util.Arrays;
+
+/**
+ * Newton's method on a row's likelihood: its exact quadratic part, and the remainder that a draw
+ * gives. It fits the model without the genotype, or Firth's with it. It is reused.
+ */
+final class RowFit {
+  private static final int MAX_STEPS = 60;
+  private static final int MAX_HALVINGS = 8;
+
+  /** In log odds. */
+  private static final double MAX_MOVE = 3;
+
+  /** The share of its spread that the smallest draw needs a row to keep, in every direction. */
+  private static final double LEAST_COVER = 0.4;
+
+  /** The information at the present coefficients. */
+  final Solver solver;
+
+  /** From the null model's. */
+  final double[] coefficients;
+
+  /** U, if the next step were taken. */
+  double score;
+
+  /** The next step's length in standard errors, and the most that it moves any log odds. */
+  double stepLength;
+
+  double stepMove;
+
+  /** The gross length of all steps so far, with which rounding goes. */
+  double travelled;
+
+  Tangent tangent = new Tangent(0, 1);
+  boolean penalised;
+
+  private final int genotype;
+  private final RowSums sums;
+  private final RowDraw draw;
+  private final CalledColumns called;
+  private final Penalty penalty;
+  private final Solver coverage;
+  private final double[] step;
+  private final double[] gradient;
+  private final double[] scratch;
+  private final double[] sample;
+  private int steps;
+
+  /**
+   * Changes of weight within a factor of 1.5 slow the steps little, and needn't enter the matrix.
+   */
+  private float band;
+
+  RowFit(Samples samples, RowSums sums, RowDraw draw, CalledColumns called) {
+    genotype = samples.slopes;
+    this.sums = sums;
+    this.draw = draw;
+    this.called = called;
+    solver = new Solver(samples);
+    coverage = new Solver(samples);
+    penalty = new Penalty(samples, draw);
+    coefficients = samples.newVector();
+    step = samples.newVector();
+    gradient = samples.newVector();
+    scratch = samples.newVector();
+    sample = solver.matrix.newRow();
+  }
+
+  /** Starts from the disease's null model, and takes a first step. Returns false if it is lost. */
+  boolean start(Row row) {
+    reset(false);
+    solver.matrix.set(called.information);
+    solver.factor(called.free);
+    solver.solve(sums.gradient, false, step);
+    stepLength = Math.sqrt(dot(step, sums.gradient));
+    for (int i = genotype + 1; i < step.length; i++) {
+      // With this intercept, the quadratic part nearly takes out a silent level by itself.
+      if (!called.free[i] && sums.present.diagonal(i) > 0) {
+        step[i] = Math.clamp(sums.gradient[i] / sums.present.diagonal(i), -2, 2);
+      }
+    }
+    plan();
+    return takeStep(row);
+  }
+
+  /** Starts from the coefficients of an earlier fit. */
+  boolean startFrom(Row row, double[] earlier, boolean withPenalty) {
+    reset(withPenalty);
+    System.arraycopy(earlier, 0, step, 0, step.length);
+    for (Terms terms : draw.terms) {
+      terms.predict(step, terms.step);
+    }
+    return advance(row, 1) && chooseStep();
+  }
+
+  private void reset(boolean withPenalty) {
+    penalised = withPenalty;
+    steps = 0;
+    travelled = 0;
+    band = 0.2f;
+    Arrays.fill(coefficients, 0);
+  }
+
+  /** From the next step on, the matrix has every change of weight. */
+  void weighExactly() {
+    band = 0;
+  }
+
+  /** Takes the next step, or as much of it as doesn't go far past the top. */
+  boolean takeStep(Row row) {
+    double share = Math.min(1, MAX_MOVE / stepMove);
+    boolean sound = advance(row, share);
+    for (int halvings = 0; !sound || overshoots(share); halvings++) {
+      if (halvings == MAX_HALVINGS || ++steps > MAX_STEPS) {
+        return false;
+      }
+      share /= 2;
+      sound = advance(row, -share);
+    }
+    return ++steps <= MAX_STEPS && chooseStep();
+  }
+
+  /** A short move can't, and its slope may be all rounding. */
+  private boolean overshoots(double share) {
+    return share * stepMove > 0.01 && !(dot(gradient, step) >= -stepLength * stepLength / 2);
+  }
+
+  /** Moves, and sets the gradient and the information. Returns whether that can be solved. */
+  private boolean advance(Row row, double share) {
+    for (int i = 0; i < step.length; i++) {
+      coefficients[i] += share * step[i];
+    }
+    travelled += Math.abs(share) * sums.grossLength(step);
+    tangent = Tangent.at(row.model().typicalChance, meanShift());
+    Information matrix = solver.matrix;
+    matrix.clear();
+    matrix.add(tangent.slope(), called.information);
+    for (Terms terms : draw.terms) {
+      terms.advance((float) share, tangent, sums.hasGaps ? 1 : 0);
+      draw.removeSilentResiduals(row, terms);
+      terms.addChanges((float) tangent.slope(), terms.listed ? 0 : band, matrix, sample);
+    }
+    coverage.matrix.set(matrix);
+    solver.factor(called.free);
+    if (!solver.keepsAll(called.free, 0)) {
+      return false;
+    }
+    if (penalised) {
+      penalty.curvature.matrix.set(coverage.matrix);
+      penalty.apply(solver, called.free);
+    }
+    setGradient();
+    return true;
+  }
+
+  private double meanShift() {
+    Information present = sums.present;
+    double shift = 0;
+    double weight = 0;
+    for (int i = genotype + 1; i < step.length; i++) {
+      if (called.free[i]) {
+        weight += present.diagonal(i);
+        shift += present.diagonal(i) * coefficients[i];
+        for (int j = 0; j <= genotype; j++) {
+          shift += present.values[i * present.stride + j] * coefficients[j];
+        }
+      }
+    }
+    return shift / weight;
+  }
+
+  private void setGradient() {
+    for (int i = 0; i < step.length; i++) {
+      scratch[i] = tangent.slope() * coefficients[i] + (i > genotype ? tangent.constant() : 0);
+    }
+    sums.present.multiply(scratch, gradient);
+    for (Terms terms : draw.terms) {
+      terms.addProducts(terms.remainder, gradient);
+    }
+    for (int i = 0; i < step.length; i++) {
+      gradient[i] = sums.gradient[i] - gradient[i];
+    }
+  }
+
+  private boolean chooseStep() {
+    score = (penalised ? penalty.curvature : solver).solve(gradient, penalised, step);
+    stepLength = Math.sqrt(Math.abs(dot(step, gradient)));
+    plan();
+    return Double.isFinite(stepLength + stepMove);
+  }
+
+  private void plan() {
+    stepMove = Math.abs(step[genotype]) * draw.unlistedCopies();
+    for (Terms terms : draw.terms) {
+      stepMove = Math.max(stepMove, terms.plan(step));
+    }
+  }
+
+  /**
+   * Whether the draw is large enough for what is left of the information. It was made for the null
+   * model, in which samples that the row lacks may have hidden the outliers that now matter.
+   */
+  boolean isCovered(Row row) {
+    double weight = 0;
+    for (int i = genotype + 1; i < step.length; i++) {
+      weight += called.free[i] ? coverage.matrix.diagonal(i) : 0;
+    }
+    coverage.matrix.add(-weight * LEAST_COVER * Draws.SMALLEST / draw.size(), row.model().spread);
+    coverage.factor(called.free);
+    return coverage.keptSlopes() == called.slopes;
+  }
+
+  /** Σxᵀ H⁻¹x over the listed carriers, without the genotype. */
+  double spreadOfListed() {
+    penalty.setSpreads(solver, genotype);
+    return draw.sumOverListed(
+        (terms, i) ->
+            terms.called[i] * terms.weight[i] > 0 ? terms.second[i] : Double.POSITIVE_INFINITY);
+  }
+}

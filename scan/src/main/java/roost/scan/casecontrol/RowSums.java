@@ -1,0 +1,154 @@
+package roost.scan.casecontrol;
+
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
+import java.util.Arrays;
+
+/** A row's counts, and the quadratic part of its likelihood around the null model. It is reused. */
+final class RowSums {
+  /** Over the samples of the variant's batches, called or not. */
+  final Information present;
+
+  /** Σrx over the called samples. */
+  final double[] gradient;
+
+  /** Is false for each level that lacks called cases or called controls, and so says nothing. */
+  final boolean[] informative;
+
+  int count;
+  int cases;
+  int calledLevels;
+  int silentLevels;
+  long units;
+  long caseUnits;
+
+  /** The genotype that {@link #present} gives the uncalled. Near the mean, they matter least. */
+  double filler;
+
+  /** Whether any sample of {@link #present} is to be taken out of it. */
+  boolean hasGaps;
+
+  /** Whether each level that has calls has one that is not a carrier's. */
+  boolean levelsHaveOthers;
+
+  private final Samples samples;
+  private final int slopes;
+  private final double[] lengths;
+  private final int[] calledByLevel;
+  private double scoreRounding;
+  private double slopeRounding;
+  private double levelRounding;
+
+  RowSums(Samples samples) {
+    this.samples = samples;
+    slopes = samples.slopes;
+    present = new Information(samples);
+    gradient = samples.newVector();
+    lengths = samples.newVector();
+    calledByLevel = new int[samples.levels];
+    informative = new boolean[gradient.length];
+    Arrays.fill(informative, true);
+  }
+
+  void setCounts(ListTotals totals, PanelSums.OfVariant sums, int lane) {
+    count = 0;
+    cases = 0;
+    calledLevels = 0;
+    silentLevels = 0;
+    hasGaps = false;
+    levelsHaveOthers = true;
+    for (int level = 0; level < samples.levels; level++) {
+      int called = totals.count(level) - (int) sums.uncalled.ofLevel(SlotSums.COUNT, level, lane);
+      int ill = totals.cases(level) - (int) sums.uncalled.ofLevel(SlotSums.CASES, level, lane);
+      boolean mixed = ill > 0 && ill < called;
+      informative[slopes + 1 + level] = mixed;
+      calledByLevel[level] = called;
+      count += called;
+      cases += ill;
+      hasGaps |= called < totals.count(level);
+      if (called > 0) {
+        calledLevels++;
+        silentLevels += mixed ? 0 : 1;
+        levelsHaveOthers &= sums.carriers.ofLevel(SlotSums.COUNT, level, lane) < called;
+      }
+    }
+    hasGaps |= silentLevels > 0;
+    units = (long) sums.carriers.total(SlotSums.AMOUNT, lane);
+    caseUnits = (long) sums.carriers.total(SlotSums.CASE_AMOUNT, lane);
+  }
+
+  void setProducts(ListTotals totals, PanelSums.OfVariant sums, int lane, NullModel model) {
+    totals.copyTo(present, gradient);
+    SlotSums carriers = sums.carriers;
+    filler = sums.common ? (float) (copies() / count) : 0;
+    double perUnit = 1.0 / UNITS_PER_COPY;
+    double squares = carriers.total(SlotSums.SQUARES, lane) * perUnit * perUnit;
+    for (int j = 0; j < slopes; j++) {
+      gradient[j] -= sums.uncalled.product(j, lane);
+      double filled = sums.common ? filler * sums.uncalledWeights.product(j, lane) : 0;
+      setGenotypeProduct(j, carriers.product(j, lane) * perUnit + filled);
+    }
+    for (int level = 0, i = slopes + 1; level < samples.levels; level++, i++) {
+      gradient[i] -= sums.uncalled.ofLevel(SlotSums.FACTORS, level, lane);
+      double filled =
+          sums.common ? filler * sums.uncalledWeights.ofLevel(SlotSums.FACTORS, level, lane) : 0;
+      setGenotypeProduct(i, carriers.ofLevel(SlotSums.FACTORS, level, lane) * perUnit + filled);
+      squares += filler * filled;
+    }
+    setGenotypeProduct(slopes, squares);
+    gradient[slopes] = carriers.total(SlotSums.SCORE, lane) * perUnit;
+    for (int i = 0; i < lengths.length; i++) {
+      double byGrid = i == slopes ? 0 : model.gridError / SlotSums.PRODUCT_ROUNDING;
+      lengths[i] = Math.sqrt(present.diagonal(i) + byGrid);
+    }
+
+    scoreRounding = SlotSums.ROUNDING * carriers.total(SlotSums.SCORE_SIZE, lane) * perUnit;
+    // Σ|rx| ≤ √(Σ|r| Σx²), and no covariate's squares add up to more than the slots.
+    double uncalled = sums.uncalled.total(SlotSums.SCORE_SIZE, lane);
+    double ofLists = 0x1p-23 * Math.sqrt(model.misses * samples.slots) + model.gridError;
+    slopeRounding = SlotSums.PRODUCT_ROUNDING * Math.sqrt(uncalled * samples.slots) + ofLists;
+    levelRounding = SlotSums.ROUNDING * uncalled + ofLists;
+  }
+
+  private void setGenotypeProduct(int row, double value) {
+    present.values[row * present.stride + slopes] = value;
+  }
+
+  /** Of a level's slots, the share that is usable and called. */
+  double calledShare(int level) {
+    return (double) calledByLevel[level] / samples.levelSizes[level];
+  }
+
+  /** Σg. */
+  double copies() {
+    return (double) units / UNITS_PER_COPY;
+  }
+
+  /** √Σw(v·x)², as it would be if no column of x cancelled another. */
+  double grossLength(double[] v) {
+    double columns = 0;
+    double levels = 0;
+    for (int j = 0; j <= slopes; j++) {
+      columns += Math.abs(v[j]) * lengths[j];
+    }
+    for (int i = slopes + 1; i < v.length; i++) {
+      levels += v[i] * v[i] * lengths[i] * lengths[i];
+    }
+    return columns + Math.sqrt(levels);
+  }
+
+  /** The most that rounding has done to the gradient's product with a vector. */
+  double gradientRounding(double[] v) {
+    double ofSlopes = 0;
+    double ofLevels = 0;
+    for (int j = 0; j < slopes; j++) {
+      ofSlopes += Math.abs(v[j]);
+    }
+    for (int i = slopes + 1; i < v.length; i++) {
+      ofLevels = Math.max(ofLevels, Math.abs(v[i]));
+    }
+    return slopeRounding * ofSlopes
+        + scoreRounding * Math.abs(v[slopes])
+        + levelRounding * ofLevels;
+  }
+}

@@ -1,0 +1,104 @@
+package roost.scan.casecontrol;
+
+import java.util.Arrays;
+
+/**
+ * An {@link Information} factored as LDLᵀ: the levels first, then the covariates, and the genotype
+ * last, whose pivot is therefore V. What is left out keeps a coefficient of 0.
+ */
+final class Solver {
+  /** Is set by the caller, and then factored in place. */
+  final Information matrix;
+
+  private final int genotype;
+
+  /** The rows in the order of their elimination. */
+  private final int[] order;
+
+  /** One over each pivot, or 0 where it is left out. */
+  private final double[] inverses;
+
+  Solver(Samples samples) {
+    matrix = new Information(samples);
+    genotype = samples.slopes;
+    order = new int[matrix.size];
+    Arrays.setAll(order, i -> (i + matrix.columns) % matrix.size);
+    inverses = new double[matrix.size];
+  }
+
+  /** Leaves out the rows that aren't wanted, and those without a positive pivot. */
+  void factor(boolean[] wanted) {
+    for (int i : order) {
+      double pivot = matrix.diagonal(i);
+      inverses[i] = wanted[i] && pivot > 0 ? 1 / pivot : 0;
+      if (keeps(i)) {
+        matrix.addSquare(matrix.values, i * matrix.stride, matrix.firstBeside(i), -inverses[i]);
+      }
+    }
+  }
+
+  boolean keeps(int i) {
+    return inverses[i] > 0;
+  }
+
+  /** Whether it kept every wanted row, from one on. */
+  boolean keepsAll(boolean[] wanted, int from) {
+    for (int i = from; i < wanted.length; i++) {
+      if (wanted[i] && !keeps(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  int keptSlopes() {
+    int kept = 0;
+    for (int j = 0; j < genotype; j++) {
+      kept += keeps(j) ? 1 : 0;
+    }
+    return kept;
+  }
+
+  double inversePivot(int i) {
+    return inverses[i];
+  }
+
+  /**
+   * Solves for all coefficients, or with the genotype's held at 0.
+   *
+   * @return what the others leave of the genotype's entry. Of a gradient, that is U
+   */
+  double solve(double[] vector, boolean withGenotype, double[] into) {
+    System.arraycopy(vector, 0, into, 0, into.length);
+    double[] values = matrix.values;
+    for (int i : order) {
+      double scaled = into[i] * inverses[i];
+      for (int j = matrix.firstBeside(i), at = i * matrix.stride; j <= genotype; j++) {
+        into[j] -= values[at + j] * scaled;
+      }
+    }
+    double left = into[genotype];
+    into[genotype] = withGenotype ? left * inverses[genotype] : 0;
+    substituteBack(genotype, into);
+    return left;
+  }
+
+  /** The coefficients that give a column less its regression on all before it. */
+  void adjusted(int column, double[] into) {
+    Arrays.fill(into, 0);
+    into[column] = 1;
+    substituteBack(column, into);
+  }
+
+  private void substituteBack(int known, double[] vector) {
+    double[] values = matrix.values;
+    for (int place = matrix.size - matrix.columns + known - 1; place >= 0; place--) {
+      int i = order[place];
+      double rest = vector[i];
+      for (int j = known, at = i * matrix.stride, end = matrix.firstBeside(i); j >= end; j--) {
+        rest -= values[at + j] * vector[j];
+      }
+      vector[i] = rest * inverses[i];
+    }
+  }
+}

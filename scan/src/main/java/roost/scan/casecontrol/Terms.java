@@ -1,0 +1,326 @@
+package roost.scan.casecontrol;
+
+import static jdk.incubator.vector.FloatVector.broadcast;
+import static jdk.incubator.vector.FloatVector.fromArray;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LT;
+import static jdk.incubator.vector.VectorOperators.NE;
+import static roost.scan.casecontrol.Floats.FLOATS;
+import static roost.scan.casecontrol.Floats.INTS;
+import static roost.scan.casecontrol.Floats.LANES;
+
+import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+
+/** What some {@link Members} add to one row, beyond its quadratic part. It is reused. */
+final class Terms {
+  /** The arrays that it has. */
+  static final int ARRAYS = 18;
+
+  /** Log odds beyond this give a sample next to no weight. */
+  private static final float REMOTE = 10;
+
+  /** A chance falls no further from the null model's, so that a float holds it. */
+  private static final float MAX_FALL = 20;
+
+  private static final float[] ONES = new float[Members.MOST];
+
+  static {
+    Arrays.fill(ONES, 1);
+  }
+
+  Members members;
+  int length;
+
+  /** Whether these are listed carriers, who stand for themselves alone. */
+  boolean listed;
+
+  /** How many samples each stands for, if its batch has the variant, and if it has a call. */
+  final float[] present;
+
+  final float[] called;
+
+  /** How many it stands for in any case, but 0 if it was sure to be drawn. */
+  final float[] chancy;
+
+  /** 1 where that is not 0. */
+  final float[] isChancy;
+
+  final float[] genotype;
+
+  /** How far the row's fit has moved its log odds, and how far the next step would. */
+  final float[] shift;
+
+  final float[] step;
+
+  /** Under the row's fit, the chance of the outcome that the null model thought less likely. */
+  final float[] chance;
+
+  final float[] weight;
+
+  /** How far its log odds lie beyond those of that chance. */
+  final float[] excess;
+
+  /** What it takes from the gradient, as a factor of its columns. */
+  final float[] remainder;
+
+  /** The sizes that a chancy remainder would have with a call, and with or without one. */
+  final float[] ifCalled;
+
+  final float[] ifAny;
+
+  /** Changes of weight that were too slight to be worth adding to the information, as shares. */
+  final float[] slight;
+
+  /** The genotype less its regression on the covariates. */
+  final float[] adjusted;
+
+  final float[] first;
+  final float[] second;
+  final float[] third;
+
+  private final Samples samples;
+  private final float[][] columns;
+  private final float[] partial = new float[4 * Floats.STRIP];
+
+  Terms(Samples samples, Members members) {
+    this.samples = samples;
+    this.members = members;
+    float[][] arrays = new float[ARRAYS][Members.MOST];
+    present = arrays[0];
+    called = arrays[1];
+    chancy = arrays[2];
+    isChancy = arrays[3];
+    genotype = arrays[4];
+    shift = arrays[5];
+    step = arrays[6];
+    chance = arrays[7];
+    weight = arrays[8];
+    remainder = arrays[9];
+    ifCalled = arrays[10];
+    ifAny = arrays[11];
+    slight = arrays[12];
+    adjusted = arrays[13];
+    first = arrays[14];
+    second = arrays[15];
+    third = arrays[16];
+    excess = arrays[17];
+    columns = new float[samples.slopes + 1][];
+    columns[samples.slopes] = genotype;
+  }
+
+  /** Starts at the null model. */
+  void start(Members chosen, boolean areListed) {
+    members = chosen;
+    listed = areListed;
+    length = chosen.length;
+    System.arraycopy(chosen.covariates, 0, columns, 0, samples.slopes);
+    Arrays.fill(shift, 0, length, 0);
+  }
+
+  /** Reads the variant's bit of each member of a draw of some size. */
+  void mark(int bit, float size, float filler) {
+    int toSign = Integer.numberOfLeadingZeros(bit);
+    FloatVector zero = FloatVector.zero(FLOATS);
+    FloatVector one = broadcast(FLOATS, 1f);
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector drawn = fromArray(FLOATS, members.drawChance, i).mul(size);
+      VectorMask<Float> byChance = drawn.compare(LT, 1);
+      FloatVector share = one.blend(one.div(drawn), byChance);
+      IntVector has =
+          IntVector.fromArray(INTS, members.present, i).lanewise(LSHL, toSign).lanewise(ASHR, 31);
+      IntVector lacks =
+          IntVector.fromArray(INTS, members.uncalled, i).lanewise(LSHL, toSign).lanewise(ASHR, 31);
+      IntVector there = share.reinterpretAsInts().and(has);
+      there.reinterpretAsFloats().intoArray(present, i);
+      there.and(lacks.not()).reinterpretAsFloats().intoArray(called, i);
+      lacks.and(Float.floatToRawIntBits(filler)).reinterpretAsFloats().intoArray(genotype, i);
+      zero.blend(share, byChance).intoArray(chancy, i);
+      zero.blend(one, byChance).intoArray(isChancy, i);
+    }
+  }
+
+  /**
+   * Takes the members without a call out of one matrix if they were sure to be drawn, else another.
+   */
+  void removeUncalled(Information sure, Information byChance, double[] row) {
+    for (int from = 0; from < length; from += LANES) {
+      long gaps =
+          fromArray(FLOATS, present, from).compare(GT, fromArray(FLOATS, called, from)).toLong();
+      for (; gaps != 0; gaps &= gaps - 1) {
+        int i = from + Long.numberOfTrailingZeros(gaps);
+        addMember(
+            i, -present[i] * (double) members.weight[i], chancy[i] > 0 ? byChance : sure, row);
+      }
+    }
+  }
+
+  private void addMember(int i, double amount, Information into, double[] row) {
+    for (int j = 0; j < columns.length; j++) {
+      row[j] = columns[j][i];
+    }
+    into.addSample(row, members.levels[i], amount);
+  }
+
+  /** Gives each member's product with a vector, of whose columns only the first aren't 0. */
+  void predict(double[] vector, int columnsUsed, float[] into) {
+    if (samples.levels == 1) {
+      Arrays.fill(into, 0, length, (float) vector[columns.length]);
+    } else {
+      for (int i = 0; i < length; i++) {
+        into[i] = (float) vector[columns.length + members.levels[i]];
+      }
+    }
+    Floats.combine(columns, vector, columnsUsed, into, length);
+  }
+
+  void predict(double[] vector, float[] into) {
+    predict(vector, columns.length, into);
+  }
+
+  /** Adds each member's columns and level, times its factor, to a vector. */
+  void addProducts(float[] factors, double[] into) {
+    Floats.addDots(columns, factors, length, partial, into);
+    if (samples.levels == 1) {
+      into[columns.length] += sum(factors);
+    } else {
+      for (int i = 0; i < length; i++) {
+        into[columns.length + members.levels[i]] += factors[i];
+      }
+    }
+  }
+
+  double sum(float[] values) {
+    return dot(values, ONES);
+  }
+
+  double dot(float[] left, float[] right) {
+    return Floats.dot(left, right, length, partial);
+  }
+
+  /** Returns the array into which it has multiplied two others. */
+  float[] times(float[] left, float[] right, float[] into) {
+    Floats.multiply(left, right, into, length);
+    return into;
+  }
+
+  float largest(float[] left, float[] right) {
+    return Floats.largest(left, right, length);
+  }
+
+  /** Sets the step, and returns its longest move. A move counts for less where weights are tiny. */
+  float plan(double[] direction) {
+    predict(direction, step);
+    FloatVector one = broadcast(FLOATS, 1f);
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector towards = fromArray(FLOATS, shift, i).mul(fromArray(FLOATS, members.sign, i));
+      FloatVector leeway =
+          towards.sub(fromArray(FLOATS, members.depth, i)).abs().sub(REMOTE).fma(1f / 3, 1);
+      one.blend(one.div(leeway), leeway.compare(GT, 1))
+          .blend(0, fromArray(FLOATS, called, i).eq(0))
+          .intoArray(first, i);
+    }
+    return largest(first, step);
+  }
+
+  /**
+   * Takes a share of the step, and sets what follows from the log odds.
+   *
+   * @param line how the quadratic part takes μ to follow them
+   * @param gaps 1 if the row has uncalled samples, or else 0
+   */
+  void advance(float share, Tangent line, float gaps) {
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector moved =
+          fromArray(FLOATS, step, i).fma(broadcast(FLOATS, share), fromArray(FLOATS, shift, i));
+      moved.intoArray(shift, i);
+      FloatVector x =
+          moved.mul(fromArray(FLOATS, members.sign, i)).sub(fromArray(FLOATS, members.excess, i));
+      FloatVector held = x.blend(-MAX_FALL, x.compare(LT, -MAX_FALL));
+      held.intoArray(first, i);
+      held.sub(x).intoArray(excess, i);
+    }
+    tilt(members.chance, members.weight, first, chance, weight);
+    setRemainders(first, (float) line.constant(), (float) line.slope(), gaps);
+  }
+
+  /**
+   * Moves log odds towards the less likely outcome.
+   *
+   * @param moves are replaced by the changes of μ
+   */
+  void tilt(
+      float[] chances, float[] weights, float[] moves, float[] newChances, float[] newWeights) {
+    Floats.expm1(moves, newChances, length);
+    FloatVector one = broadcast(FLOATS, 1f);
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector e = fromArray(FLOATS, moves, i);
+      FloatVector before = fromArray(FLOATS, chances, i);
+      FloatVector inverse = one.div(before.fma(e, one));
+      FloatVector ratio = fromArray(FLOATS, newChances, i).mul(inverse);
+      FloatVector scaled = fromArray(FLOATS, weights, i).mul(inverse);
+      before.mul(ratio).intoArray(newChances, i);
+      scaled.mul(ratio).intoArray(newWeights, i);
+      scaled.mul(e).mul(fromArray(FLOATS, members.sign, i)).intoArray(moves, i);
+    }
+  }
+
+  private void setRemainders(float[] changes, float constant, float slope, float gaps) {
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector change = fromArray(FLOATS, changes, i);
+      FloatVector assumed =
+          fromArray(FLOATS, shift, i)
+              .fma(slope, constant)
+              .mul(fromArray(FLOATS, members.weight, i));
+      change
+          .mul(fromArray(FLOATS, called, i))
+          .sub(assumed.mul(fromArray(FLOATS, present, i)))
+          .intoArray(remainder, i);
+      FloatVector share = fromArray(FLOATS, chancy, i);
+      FloatVector withCall = change.sub(assumed).abs().mul(share);
+      withCall.intoArray(ifCalled, i);
+      assumed.abs().mul(gaps).fma(share, withCall).intoArray(ifAny, i);
+    }
+  }
+
+  /**
+   * Adds the changes of weight to a matrix that has the null model's weights times a slope.
+   *
+   * @param band those under this share of the old and new weights together are left as slight
+   */
+  void addChanges(float slope, float band, Information into, double[] row) {
+    for (int i = 0; i < length; i += LANES) {
+      FloatVector before = fromArray(FLOATS, members.weight, i).mul(slope);
+      FloatVector after = fromArray(FLOATS, weight, i);
+      FloatVector change = after.sub(before);
+      VectorMask<Float> isSlight = change.abs().compare(LT, before.add(after).mul(band));
+      FloatVector.zero(FLOATS).blend(change.div(after), isSlight).intoArray(slight, i);
+      change.mul(fromArray(FLOATS, called, i)).blend(0, isSlight).intoArray(first, i);
+    }
+    addMembers(first, into, row);
+  }
+
+  /** Adds the members to a matrix, with weights of which few aren't 0. */
+  void addMembers(float[] weights, Information into, double[] row) {
+    for (int from = 0; from < length; from += LANES) {
+      for (long bits = fromArray(FLOATS, weights, from).compare(NE, 0).toLong();
+          bits != 0;
+          bits &= bits - 1) {
+        int i = from + Long.numberOfTrailingZeros(bits);
+        addMember(i, weights[i], into, row);
+      }
+    }
+  }
+
+  /** Adds what the draw leaves open of the remainders' product with some values. */
+  void doubtRemainders(float[] values, float[] withoutCopies, float copies, Doubt doubt) {
+    times(times(remainder, values, first), isChancy, first);
+    doubt.add(
+        dot(first, first),
+        largest(ifAny, withoutCopies) + (copies == 0 ? 0 : copies * largest(ifCalled, ONES)));
+  }
+}

@@ -1,0 +1,118 @@
+package roost.scan.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static roost.scan.rows.CaseControlJudge.NO_INFORMATION;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import roost.scan.casecontrol.DiseaseTester;
+import roost.scan.casecontrol.Diseases;
+import roost.scan.stats.CaseControlTest;
+import roost.scan.stats.FittedDisease;
+import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Reporting;
+import roost.scan.stats.Result;
+import roost.scan.stats.Result.Outcome;
+import roost.scan.stats.Result.Tier;
+import roost.scan.stats.Trait;
+import roost.scan.sums.Calls;
+
+/** Fits one disease's quick rows again in full, and notes how far apart the two are. */
+final class TierCheck {
+  /** A disease whose full fits owe nothing to its null model. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Unfitted(Trait trait, double[] outcomes, IntToDoubleFunction offsets)
+      implements FittedDisease {
+    @Override
+    public boolean has(int slot) {
+      return !Double.isNaN(outcomes[slot]);
+    }
+
+    @Override
+    public boolean isCase(int slot) {
+      return outcomes[slot] > 0;
+    }
+
+    @Override
+    public double logOdds(int slot) {
+      return Double.NaN;
+    }
+
+    @Override
+    public double offset(int slot) {
+      return offsets.applyAsDouble(slot);
+    }
+  }
+
+  final Map<Tier, Integer> tiers = new EnumMap<>(Tier.class);
+
+  /** The variants whose rows differ by more than the stated accuracy. */
+  final List<Integer> differing = new ArrayList<>();
+
+  /** Among the others, the largest difference as a share of it. */
+  double worst;
+
+  TierCheck(
+      Diseases diseases,
+      RawCovariates covariates,
+      double[] outcomes,
+      IntToDoubleFunction offsets,
+      List<Calls> block)
+      throws IOException {
+    CaseControlTest fullFits = new CaseControlTest(covariates, 0, () -> {});
+    new DiseaseTester(diseases, 1 << 28, 0, () -> {})
+        .test(
+            block,
+            (variant, trait, _, _, test) -> {
+              Result quick = new Result();
+              if (test.run(quick) != Outcome.TESTED) {
+                return;
+              }
+              tiers.merge(quick.tier(), 1, Integer::sum);
+              if (quick.tier() != Tier.FULL) {
+                Result full = new Result();
+                Outcome outcome =
+                    fullFits.test(new Unfitted(trait, outcomes, offsets), block.get(variant), full);
+                assertThat(outcome).as("Variant %d", variant).isEqualTo(Outcome.TESTED);
+                assertThat(quick.rank()).as("Variant %d", variant).isEqualTo(full.rank());
+                note(variant, difference(quick, full));
+              }
+            });
+  }
+
+  private void note(int variant, double difference) {
+    if (difference <= 1) {
+      worst = Math.max(worst, difference);
+    } else {
+      differing.add(variant);
+    }
+  }
+
+  /** As a share of the accuracy. Rows on either side of |Z| = 1.95 have only Z in common. */
+  static double difference(Result quick, Result full) {
+    List<Double> shares = new ArrayList<>();
+    shares.add(
+        Math.abs(quick.statistic() - full.statistic())
+            / (0.02 + 0.01 * Math.abs(full.statistic())));
+    double ofError =
+        Math.abs(
+            Math.min(quick.standardError(), NO_INFORMATION)
+                    / Math.min(full.standardError(), NO_INFORMATION)
+                - 1);
+    if (Reporting.isNormal(quick.statistic()) && Reporting.isNormal(full.statistic())) {
+      shares.add(ofError / 0.05);
+    } else if (!Reporting.isNormal(quick.statistic()) && !Reporting.isNormal(full.statistic())) {
+      shares.add(Math.abs(quick.log10P() - full.log10P()) / (0.15 - 0.03 * full.log10P()));
+      shares.add(
+          Math.abs(quick.beta() - full.beta())
+              / Math.max(full.standardError() / 4, 0.05 * Math.abs(full.beta())));
+      shares.add(ofError / 0.1);
+    }
+    return Collections.max(shares);
+  }
+}

@@ -1,0 +1,149 @@
+package roost.scan.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import roost.api.BadInputException;
+import roost.scan.casecontrol.Disease;
+import roost.scan.casecontrol.Diseases;
+import roost.scan.stats.RawCovariates;
+import roost.scan.stats.Result.Tier;
+import roost.scan.text.DoubleStore;
+
+/**
+ * Holds the quick case/control rows to the full fits. Try other random designs with -Dseed,
+ * -Ddesigns, -Dsamples and -Dvariants.
+ */
+class TiersTest {
+  private static final long SEED = Long.getLong("seed", 1);
+  private static final int SAMPLES = 20_000;
+  private static final int VARIANTS = 40;
+
+  enum Hardship {
+    NONE,
+    ONLY_WOMEN_ASKED,
+    MEN_AS_CONTROLS,
+    SITES_WITHOUT_CASES,
+    A_CLINIC,
+    AN_OUTLIER
+  }
+
+  @TempDir Path folder;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("designs", 10))
+        .map(design -> 1_000_000 * SEED + design);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("seeds")
+  void randomDesigns(long seed) throws IOException {
+    try {
+      check(
+          new RandomDesign(
+                  seed, Integer.getInteger("samples", 12_000), Integer.getInteger("variants", 30))
+              .cohort,
+          folder);
+    } catch (BadInputException e) {
+      assertThat(e).hasMessageContaining("collinear");
+      abort("The table is refused");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void mostRowsNeedOnlyADraw(Hardship hardship) throws IOException {
+    TierCheck check = check(cohort(hardship), folder);
+    assertThat(check.tiers).doesNotContainKey(Tier.FULL);
+    assertThat(check.tiers.get(Tier.DRAWN)).isGreaterThan(VARIANTS * 2 / 3);
+  }
+
+  @Test
+  void everyTierKeepsTheOffsets() throws IOException {
+    Cohort cohort = cohort(Hardship.NONE);
+    cohort.covariates.remove("AGE");
+    Reduction reduction = new Reduction(cohort, folder).run();
+    double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));
+    double[] age = reduction.bySlot(cohort.columns.get("AGE"));
+    IntToDoubleFunction offsets = slot -> age[slot];
+    RawCovariates covariates = reduction.study().covariates();
+    Diseases diseases =
+        Diseases.fit(
+            List.of(new Disease(0, "CASE", 3, () -> outcomes, offsets)),
+            covariates,
+            Integer::toString,
+            new DoubleStore(folder, 0),
+            () -> {});
+
+    assertThat(new TierCheck(diseases, covariates, outcomes, offsets, reduction.calls()).differing)
+        .isEmpty();
+    assertThat(new TierCheck(diseases, covariates, outcomes, _ -> 0, reduction.calls()).differing)
+        .hasSizeGreaterThan(VARIANTS / 2);
+  }
+
+  /** Every other variant is absent from half of the batches. */
+  private static Cohort cohort(Hardship hardship) {
+    Cohort cohort = new Cohort(SAMPLES, SEED);
+    double[] age = cohort.covariate("AGE", _ -> cohort.random.nextGaussian());
+    double[] male = cohort.covariate("SEX", _ -> cohort.random.nextInt(2));
+    cohort.covariate(
+        "PC", i -> hardship == Hardship.AN_OUTLIER && i == 5 ? 1000 : cohort.random.nextGaussian());
+    double[] site = cohort.draw(_ -> cohort.random.nextInt(30));
+    if (hardship == Hardship.SITES_WITHOUT_CASES) {
+      cohort.category("SITE", i -> site[i]);
+    }
+    IntToDoubleFunction extraRisk =
+        switch (hardship) {
+          case MEN_AS_CONTROLS -> i -> -100 * male[i];
+          case SITES_WITHOUT_CASES -> i -> site[i] < 2 ? -100 : 0;
+          case A_CLINIC -> i -> i < 500 ? 2 : 0;
+          case NONE, ONLY_WOMEN_ASKED, AN_OUTLIER -> _ -> 0;
+        };
+    double[] y =
+        cohort.phenotype(
+            "CASE",
+            i ->
+                cohort.sometimesMissing(
+                    hardship == Hardship.ONLY_WOMEN_ASKED ? male[i] : 0.03,
+                    cohort.isCase(0.7 * age[i] - 2 + extraRisk.applyAsDouble(i))));
+    cohort.batches(IntStream.rangeClosed(1, SAMPLES / 500).map(batch -> 500 * batch).toArray());
+    for (int variant = 0; variant < VARIANTS; variant++) {
+      long absent = variant % 2 * cohort.random.nextLong();
+      double frequency = cohort.logUniform(3.0 / SAMPLES, 0.5);
+      double enrichment = variant % 3 == 0 ? 1 + 0.05 / Math.sqrt(frequency) : 1;
+      cohort.variant(
+          i ->
+              cohort.sometimesMissing(
+                  (absent >> (i / 500) & 1) + 0.02,
+                  cohort.call(frequency * (y[i] == 1 ? enrichment : 1))));
+    }
+    return cohort;
+  }
+
+  /** A row may differ by finding another of Firth's peaks, so the judge has the last word. */
+  static TierCheck check(Cohort cohort, Path folder) throws IOException {
+    Reduction reduction = new Reduction(cohort, folder);
+    reduction.phenotypes = List.of("CASE");
+    Study study = reduction.run().study();
+    double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));
+    TierCheck check =
+        new TierCheck(study.diseases(), study.covariates(), outcomes, _ -> 0, reduction.calls());
+    List<Reduction.Row> rows = reduction.rows("CASE");
+    assertThat(
+            new CaseControlJudge(cohort, "CASE")
+                .misses(check.differing.stream().map(rows::get).toList()))
+        .isEmpty();
+    return check;
+  }
+}
