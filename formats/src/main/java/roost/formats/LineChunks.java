@@ -115,7 +115,11 @@ public final class LineChunks implements AutoCloseable {
 
   /** The same, and also decodes bzip2, xz and zstd. Refuses what it knows to be no text. */
   public void openAnyCompression(Split split) throws IOException {
-    open(split, split.start(), Math.min(split.end(), split.fileSize()), USUAL_CAPACITY, true);
+    openAnyCompression(split, split.start(), split.end());
+  }
+
+  public void openAnyCompression(Split file, long from, long to) throws IOException {
+    open(file, from, Math.min(to, file.fileSize()), USUAL_CAPACITY, true);
   }
 
   /** Starts on the lines of another range of the same file. */

@@ -9,6 +9,7 @@ import roost.api.FileId;
 import roost.api.Gatherer;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.files.Readers;
 import roost.scan.refusals.BadFiles;
 import roost.scan.refusals.CohortSightings;
 import roost.scan.refusals.Lookups;
@@ -38,6 +39,7 @@ final class ScanGatherer implements Gatherer {
       case Notice.Seen seen -> sightings.add(seen.sightings(), file);
       case Notice.Unread unread -> badFiles.add(unread);
       case Notice.Calls calls -> badFiles.add(calls);
+      case Notice.Records records -> badFiles.add(records);
       case Notice.Bad bad -> badFiles.add(bad);
     }
   }
@@ -47,7 +49,7 @@ final class ScanGatherer implements Gatherer {
     badFiles.refuseAny(context);
     if (examples.isEmpty()) {
       throw new BadInputException(
-          "The input has no *.vcf, *.vcf.gz or *.vcf.bgz file to read. Check --input and --exclude. Names that start with '.' or '_' are skipped.");
+          "The input has no *.vcf, *.vcf.gz, *.vcf.bgz, *.bcf, *.bgen, *.bed or *.pgen file to read. Check --input and --exclude. Names that start with '.' or '_' are skipped.");
     }
     sightings.refuseAny(context, options);
     SampleLists.write(Lookups.each(examples, this::readHeader), context.output());
@@ -55,7 +57,7 @@ final class ScanGatherer implements Gatherer {
 
   private SampleLists.Listed readHeader(Example example) throws IOException {
     Split file = context.inputFile(example.file());
-    VcfHeader header = VcfHeader.readChecked(file);
+    VcfHeader header = Readers.checkedHeader(context, file);
     if (header.digest() != example.digest()) {
       throw new IllegalStateException(file.path() + " has another header than its map found");
     }

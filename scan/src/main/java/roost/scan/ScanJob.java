@@ -7,9 +7,9 @@ import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.api.Split;
+import roost.scan.files.GenotypeFiles;
 import roost.scan.rows.Budget;
 import roost.scan.rows.Limits;
-import roost.scan.vcf.VcfFiles;
 
 /**
  * The association scan. Its arguments come from {@link ScanOptions#toArgs}.
@@ -20,12 +20,12 @@ import roost.scan.vcf.VcfFiles;
  */
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 14;
+  private static final int KEPT_VERSION = 15;
 
   @Override
   public Pipeline<Split, Bytes, Bytes> define(List<String> args) {
     ScanOptions options = ScanOptions.fromArgs(args);
-    VcfFiles files = new VcfFiles(options.excluded());
+    GenotypeFiles files = new GenotypeFiles(options.excluded());
     return Pipeline.<Split, Bytes, Bytes>map(
             files,
             Codec.BYTES,

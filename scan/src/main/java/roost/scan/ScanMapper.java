@@ -8,7 +8,13 @@ import roost.api.Emitter;
 import roost.api.Mapper;
 import roost.api.Split;
 import roost.api.TaskContext;
+import roost.scan.bgen.BgenReader;
+import roost.scan.files.GenotypeFiles;
+import roost.scan.files.HiddenGenotypes;
+import roost.scan.files.Readers;
+import roost.scan.files.Suffixes;
 import roost.scan.genotype.Genotypes;
+import roost.scan.plink.PlinkNames;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.shuffle.Notice;
 import roost.scan.shuffle.Origin;
@@ -16,11 +22,10 @@ import roost.scan.shuffle.RecordValue;
 import roost.scan.text.ByteWriter;
 import roost.scan.vcf.BadFile;
 import roost.scan.vcf.DecodeOptions;
-import roost.scan.vcf.HeaderCache;
-import roost.scan.vcf.HiddenGenotypes;
+import roost.scan.vcf.GenotypeReader;
 import roost.scan.vcf.ReadCount;
+import roost.scan.vcf.RecordRules;
 import roost.scan.vcf.Variant;
-import roost.scan.vcf.VcfFiles;
 import roost.scan.vcf.VcfHeader;
 import roost.scan.vcf.VcfReader;
 
@@ -35,19 +40,26 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
   private static final ReadCount[] COUNTS = ReadCount.values();
 
   private final TaskContext context;
-  private final VcfFiles files;
-  private final VcfReader reader;
+  private final GenotypeFiles files;
+  private final RecordRules rules;
+  private final Readers readers;
   private final ByteWriter key = new ByteWriter();
   private final RecordValue value = new RecordValue();
 
-  ScanMapper(TaskContext context, VcfFiles files, DecodeOptions options) throws IOException {
+  ScanMapper(TaskContext context, GenotypeFiles files, DecodeOptions options) throws IOException {
     this.context = context;
     this.files = files;
-    reader = new VcfReader(options, context.shared(HeaderCache.class, HeaderCache::new));
+    rules = new RecordRules(options);
+    readers = new Readers(context, rules);
   }
 
   @Override
   public void map(Split split, Emitter<Bytes, Bytes> out) throws IOException {
+    if (PlinkNames.isListOfRegions(context, split)) {
+      skipRegions(split, out);
+      return;
+    }
+    GenotypeReader reader = readers.of(split);
     try {
       reader.read(split, sinkInto(out));
     } catch (BadFile e) {
@@ -58,12 +70,18 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
       out.post(new Notice.Header(reader.header(split).digest()).encode());
     }
     postWhetherCalled(split, out);
-    if (!reader.sightings().isEmpty()) {
-      out.post(new Notice.Seen(reader.sightings()).encode());
+    if (reader instanceof BgenReader bgen) {
+      long found = rules.counts().get(ReadCount.RECORDS);
+      out.post(
+          new Notice.Records(context.source(), split.start(), found, bgen.variants(split))
+              .encode());
+    }
+    if (!rules.sightings().isEmpty()) {
+      out.post(new Notice.Seen(rules.sightings()).encode());
     }
     for (ReadCount count : COUNTS) {
-      if (reader.count(count) > 0) {
-        context.count(count.counter(), reader.count(count));
+      if (rules.counts().get(count) > 0) {
+        context.count(count.counter(), rules.counts().get(count));
       }
     }
   }
@@ -117,8 +135,8 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
 
   /** Only the gatherer sees all of a file's splits. A sound file in one split costs no notice. */
   private void postWhetherCalled(Split split, Emitter<Bytes, Bytes> out) throws IOException {
-    long records = reader.count(ReadCount.RECORDS);
-    boolean found = records > reader.count(ReadCount.RECORDS_WITHOUT_CALLS);
+    long records = rules.counts().get(ReadCount.RECORDS);
+    boolean found = records > rules.counts().get(ReadCount.RECORDS_WITHOUT_CALLS);
     boolean whole = split.start() == 0 && split.end() >= split.fileSize();
     if (records > 0 && !(found && whole)) {
       out.post(new Notice.Calls(context.source(), found).encode());
@@ -127,6 +145,12 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
 
   @Override
   public void skipped(String path, Emitter<Bytes, Bytes> out) throws IOException {
+    Optional<String> main = files.mainFileOf(path);
+    if (main.isPresent()
+        && context.sideFile(context.inputFile(context.source()), main.get()).isPresent()) {
+      recount(TaskContext.FILES_SKIPPED, TaskContext.FILES_READ);
+      return;
+    }
     Optional<String> unread = files.whyLost(path);
     if (unread.isEmpty() && files.mayHideGenotypes(path)) {
       unread = HiddenGenotypes.whyLost(path, context.inputFile(context.source()));
@@ -138,8 +162,26 @@ final class ScanMapper implements Mapper<Split, Bytes, Bytes>, AutoCloseable {
     context.count(SKIPPED + (files.isExcluded(path) ? "by --exclude" : Suffixes.of(path)), 1);
   }
 
+  /** Only its content shows that such a .bed is to be skipped. */
+  private void skipRegions(Split split, Emitter<Bytes, Bytes> out) throws IOException {
+    if (split.start() == 0) {
+      Optional<String> unread = HiddenGenotypes.whyLost(PlinkNames.BED, split);
+      if (unread.isPresent()) {
+        out.post(new Notice.Bad(context.source(), BadFile.whole(unread.get())).encode());
+      }
+      recount(TaskContext.FILES_READ, TaskContext.FILES_SKIPPED);
+      context.count(SKIPPED + PlinkNames.BED, 1);
+    }
+  }
+
+  /** The engine has counted the file by its name alone. */
+  private void recount(String counted, String due) {
+    context.count(counted, -1);
+    context.count(due, 1);
+  }
+
   @Override
   public void close() {
-    reader.close();
+    readers.close();
   }
 }

@@ -12,7 +12,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import roost.api.BadInputException;
 import roost.scan.MemoryJob.Plan;
 
 /**
@@ -22,7 +21,6 @@ import roost.scan.MemoryJob.Plan;
 @Timeout(300)
 class FuzzTest extends ScanFixture {
   private static final int SEEDS = Integer.getInteger("fuzz.seeds", 400);
-  private static final String REFUSED = "refused";
   private static final List<String> PIECES =
       List.of(
           "",
@@ -120,13 +118,7 @@ class FuzzTest extends ScanFixture {
   }
 
   private String outcome(Plan plan, int seed) {
-    try {
-      return run(plan).table(flags.contains("Y,Z") ? "Y/" : "");
-    } catch (BadInputException refusal) {
-      return REFUSED;
-    } catch (IOException | RuntimeException e) {
-      throw new AssertionError("Seed " + seed, e);
-    }
+    return outcome(plan, flags.contains("Y,Z") ? "Y/" : "", seed);
   }
 
   private static String reword(String good, Random random) {

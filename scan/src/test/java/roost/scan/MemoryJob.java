@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,7 +37,7 @@ import roost.api.TaskContext;
 
 /**
  * Runs a scan in memory as the engine runs a kept pipeline. The plan also decides the files' ids,
- * and so the order of each key's values. Maps see false paths and no references, since what they
+ * and so the order of each key's values. Maps see false folders and no references, since what they
  * emit may depend on neither.
  */
 final class MemoryJob implements Finisher.Results {
@@ -116,22 +117,25 @@ final class MemoryJob implements Finisher.Results {
     List<String> names = new ArrayList<>(files.keySet());
     Collections.shuffle(names, new Random(plan.hashCode()));
     List<MemorySplit> splits = new ArrayList<>();
+    for (String name : names) {
+      inputs.put(
+          new FileId(inputs.size(), 0),
+          MemorySplit.whole("/in/" + name, requireNonNull(files.get(name))));
+    }
     MapTask first = new MapTask();
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       if (!pipeline.input().accepts(name)) {
         first.count(TaskContext.FILES_SKIPPED, 1);
         first.source = new FileId(index, 0);
-        inputs.put(first.source, MemorySplit.whole("/in/" + name, requireNonNull(files.get(name))));
         first.mapper.skipped(name, first);
         continue;
       }
       first.count(TaskContext.FILES_READ, 1);
       byte[] content = requireNonNull(files.get(name));
-      inputs.put(new FileId(index, 0), MemorySplit.whole("/in/" + name, content));
       for (long start = 0; start < Math.max(1, content.length); start += plan.splitBytes()) {
         long end = Math.min(content.length, start + plan.splitBytes());
-        splits.add(new MemorySplit("/moved/" + index, index, ByteBuffer.wrap(content), start, end));
+        splits.add(new MemorySplit("/moved/" + name, index, ByteBuffer.wrap(content), start, end));
       }
     }
     first.run(List.of());
@@ -285,15 +289,25 @@ final class MemoryJob implements Finisher.Results {
 
     @Override
     public <T> T shared(Class<T> type, Builder<T> builder) throws IOException {
-      if (!shared.containsKey(type)) {
-        shared.put(type, builder.build());
+      synchronized (shared) {
+        if (!shared.containsKey(type)) {
+          shared.put(type, builder.build());
+        }
+        return type.cast(requireNonNull(shared.get(type)));
       }
-      return type.cast(requireNonNull(shared.get(type)));
     }
 
     @Override
     public Split inputFile(FileId file) {
       return requireNonNull(inputs.get(file));
+    }
+
+    @Override
+    public Optional<Split> sideFile(Split file, String name) {
+      String path =
+          file.path().substring(0, file.path().lastIndexOf('/') + 1).replace("/moved/", "/in/")
+              + name;
+      return inputs.values().stream().filter(input -> input.path().equals(path)).findAny();
     }
 
     @Override

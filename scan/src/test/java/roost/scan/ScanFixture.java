@@ -18,6 +18,8 @@ import roost.scan.MemoryJob.Plan;
 
 /** A small scan that a test fills in. Every run is made under two plans, which must agree. */
 abstract class ScanFixture {
+  static final String REFUSED = "refused";
+
   private static final Plan SCATTERED = new Plan(23, 4, 3);
 
   @TempDir Path folder;
@@ -82,6 +84,17 @@ abstract class ScanFixture {
     Matcher line = Pattern.compile("(?m)^ *" + label + ".* (\\d+)$").matcher(summary);
     assertThat(line.find()).as("%s in %s", label, summary).isTrue();
     return Long.parseLong(line.group(1));
+  }
+
+  /** The table in a folder of the output, or {@link #REFUSED}. */
+  String outcome(Plan plan, String output, int seed) {
+    try {
+      return run(plan).table(output);
+    } catch (BadInputException refusal) {
+      return REFUSED;
+    } catch (IOException | RuntimeException e) {
+      throw new AssertionError("Seed " + seed, e);
+    }
   }
 
   void assertFails(String... words) {

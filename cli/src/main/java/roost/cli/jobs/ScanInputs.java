@@ -10,7 +10,7 @@ import roost.api.BadInputException;
 import roost.client.FileStatus;
 import roost.client.Listing;
 import roost.client.RoostClient;
-import roost.scan.vcf.VcfFiles;
+import roost.scan.files.GenotypeFiles;
 
 /** Checks what a scan's tasks can't see: its inputs' own names, and what its patterns miss. */
 final class ScanInputs {
@@ -32,7 +32,7 @@ final class ScanInputs {
       refuseSlip(glob);
     }
     for (String input : inputs) {
-      refuseShards(client.stat(input), new VcfFiles(excluded));
+      refuseShards(client.stat(input), new GenotypeFiles(excluded));
     }
   }
 
@@ -54,7 +54,7 @@ final class ScanInputs {
   }
 
   private boolean matchesAny(String glob, Predicate<FileStatus> wanted) throws IOException {
-    VcfFiles pattern = new VcfFiles(List.of(glob));
+    GenotypeFiles pattern = new GenotypeFiles(List.of(glob));
     for (String input : inputs) {
       BiPredicate<String, FileStatus> matches =
           (path, entry) -> wanted.test(entry) && pattern.isExcluded(path);
@@ -73,13 +73,13 @@ final class ScanInputs {
         : halves[0].substring(0, Math.max(0, halves[0].lastIndexOf('/')));
   }
 
-  private void refuseShards(FileStatus input, VcfFiles files) throws IOException {
-    if (input.folder() && VcfFiles.isNamedLikeGenotypes(input.path())) {
+  private void refuseShards(FileStatus input, GenotypeFiles files) throws IOException {
+    if (input.folder() && GenotypeFiles.isNamedLikeGenotypes(input.path())) {
       Optional<String> shard =
           find(input, "", (path, entry) -> !entry.folder() && files.isShard(input.path(), path));
       if (shard.isPresent()) {
         throw new BadInputException(
-            "%s/%s: %s.".formatted(input.path(), shard.get(), VcfFiles.SHARDS_ARE_LOST));
+            "%s/%s: %s.".formatted(input.path(), shard.get(), GenotypeFiles.SHARDS_ARE_LOST));
       }
     }
   }

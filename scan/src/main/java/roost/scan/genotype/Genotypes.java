@@ -152,6 +152,17 @@ public final class Genotypes {
     missing[column >>> 6] |= 1L << column;
   }
 
+  /** Makes a called column 0/0. */
+  public void clearCopies(int column) {
+    carriers[column >>> 6] &= ~(1L << column);
+    homozygous[column >>> 6] &= ~(1L << column);
+  }
+
+  public void takeAsMissing(int column) {
+    setMissing(column);
+    clearCopies(column);
+  }
+
   public boolean isMissing(int column) {
     return bit(missing, column) != 0;
   }

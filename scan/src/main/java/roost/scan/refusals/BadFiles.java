@@ -25,7 +25,11 @@ public final class BadFiles {
   private @Nullable FileId last;
   private long count;
 
+  /** The sum so far over the splits of the file whose notices are coming. */
+  private Notice.@Nullable Records counted;
+
   public void add(Notice.Bad notice) {
+    endCounting();
     if (!notice.file().equals(last) && ++count <= MOST_NAMED) {
       damaged.add(notice);
     }
@@ -34,12 +38,32 @@ public final class BadFiles {
 
   /** Relies on the order of a file's notices: if it lacks calls throughout, that comes first. */
   public void add(Notice.Calls notice) {
+    endCounting();
     if (notice.found()) {
       last = notice.file();
     } else {
       String problem =
           "none of its records has GT or dosages, so its samples would be lost; LGT and PL are not read";
       add(new Notice.Bad(notice.file(), BadFile.whole(problem)));
+    }
+  }
+
+  public void add(Notice.Records notice) {
+    if (counted != null && !counted.file().equals(notice.file())) {
+      endCounting();
+    }
+    long before = counted == null ? 0 : counted.found();
+    counted = new Notice.Records(notice.file(), 0, before + notice.found(), notice.stated());
+  }
+
+  private void endCounting() {
+    Notice.Records all = counted;
+    counted = null;
+    if (all != null && all.found() != all.stated()) {
+      String problem =
+          "it has %d variants, and its header says %d, so it was cut short or is damaged"
+              .formatted(all.found(), all.stated());
+      add(new Notice.Bad(all.file(), BadFile.whole(problem)));
     }
   }
 
@@ -50,6 +74,7 @@ public final class BadFiles {
   }
 
   public void refuseAny(TaskContext context) throws IOException {
+    endCounting();
     if (count == 0) {
       return;
     }

@@ -11,7 +11,7 @@ import roost.scan.vcf.Sighting;
 
 /**
  * What a map tells the gatherer. Those about one file sort together: its problems from the top
- * down, then that it has calls, then that it lacks them.
+ * down, then its numbers of records, then that it has calls, then that it lacks them.
  */
 public sealed interface Notice {
   /** The file has the header with this digest. */
@@ -29,7 +29,12 @@ public sealed interface Notice {
   /** Whether any of the records in one split of a file has GT or dosages. */
   record Calls(FileId file, boolean found) implements Notice {}
 
+  /** How many records one split has, of a file whose header states their number. */
+  record Records(FileId file, long splitStart, long found, long stated) implements Notice {}
+
   /** In place of a split's start. As bytes they sort after any real one. */
+  long COUNTS_RECORDS = -3;
+
   long HAS_CALLS = -2;
 
   long LACKS_CALLS = -1;
@@ -47,6 +52,8 @@ public sealed interface Notice {
       case Unread(String path, String problem) -> encode('U', problem + "\t" + path);
       case Calls(FileId file, boolean found) ->
           encode('B', "", file.block(), file.offset(), found ? HAS_CALLS : LACKS_CALLS);
+      case Records(FileId file, long splitStart, long found, long stated) ->
+          encode('B', "", file.block(), file.offset(), COUNTS_RECORDS, splitStart, found, stated);
       case Bad(FileId file, BadFile cause) ->
           encode(
               'B',
@@ -87,6 +94,9 @@ public sealed interface Notice {
         long splitStart = in.getLong();
         if (splitStart == HAS_CALLS || splitStart == LACKS_CALLS) {
           yield new Calls(file, splitStart == HAS_CALLS);
+        }
+        if (splitStart == COUNTS_RECORDS) {
+          yield new Records(file, in.getLong(), in.getLong(), in.getLong());
         }
         long line = in.getLong();
         String[] texts = twoTexts(in);

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.scan.text.Contigs;
@@ -69,8 +70,15 @@ public enum Assembly {
     return sighting;
   }
 
-  /** The assembly that a header line shows, if it is a contig's and shows one. */
-  static @Nullable Assembly ofLine(byte[] text, int from, int end) {
+  /** Notes the assembly that a header line shows, if it is a contig's and shows one. */
+  public static void lookAt(byte[] text, int from, int end, Set<Sighting> sightings) {
+    Assembly assembly = ofLine(text, from, end);
+    if (assembly != null) {
+      sightings.add(assembly.sighting);
+    }
+  }
+
+  private static @Nullable Assembly ofLine(byte[] text, int from, int end) {
     if (!Fields.startsWith(text, from, end, LINE_START)) {
       return null;
     }

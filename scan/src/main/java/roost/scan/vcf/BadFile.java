@@ -1,6 +1,9 @@
 package roost.scan.vcf;
 
 import java.io.IOException;
+import roost.api.BadInputException;
+import roost.api.Split;
+import roost.formats.UnreadableText;
 
 /** What is wrong with a genotype file, and where. It leaves out the path, which may change. */
 public final class BadFile extends IOException {
@@ -25,6 +28,13 @@ public final class BadFile extends IOException {
 
   public static BadFile whole(String problem) {
     return new BadFile(0, 0, "", problem);
+  }
+
+  /** What to throw for a failure to read a split: this, if the file is to blame. */
+  public static IOException ifUnreadable(Split split, BadInputException failure) {
+    return failure.getCause() instanceof UnreadableText cause
+        ? new BadFile(split.start(), 0, "", cause.problem())
+        : failure;
   }
 
   public long splitStart() {

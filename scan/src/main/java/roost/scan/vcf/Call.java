@@ -4,8 +4,9 @@ import roost.scan.text.Names;
 import roost.scan.vcf.DecodeOptions.HalfCall;
 
 /** One GT value of any form, parsed in place. */
-final class Call {
-  private static final int DOT = -1;
+public final class Call {
+  public static final int DOT = -1;
+
   private static final int BEYOND_ANY_ALT = 100_000_000;
 
   private int ploidy;
@@ -15,8 +16,7 @@ final class Call {
 
   /** An empty value is a call of no alleles. */
   void parse(byte[] text, int from, int to, int alts) throws MalformedLine {
-    ploidy = 0;
-    dots = 0;
+    clear();
     if (from == to) {
       return;
     }
@@ -26,7 +26,6 @@ final class Call {
       int allele = 0;
       if (at < to && text[at] == '.') {
         allele = DOT;
-        dots++;
         at++;
       } else {
         for (; at < to && text[at] >= '0' && text[at] <= '9'; at++) {
@@ -41,14 +40,25 @@ final class Call {
             "genotype %s names an allele beyond the %d in ALT"
                 .formatted(Names.shown(text, from, to), alts));
       }
-      if (ploidy++ == 0) {
-        first = allele;
-      }
-      second = allele;
+      add(allele);
       if (at++ == to) {
         return;
       }
     }
+  }
+
+  public void clear() {
+    ploidy = 0;
+    dots = 0;
+  }
+
+  /** Takes the call's next allele, which may be {@link #DOT}. */
+  public void add(int allele) {
+    dots += allele == DOT ? 1 : 0;
+    if (ploidy++ == 0) {
+      first = allele;
+    }
+    second = allele;
   }
 
   private static boolean isSeparator(byte character) {
@@ -74,7 +84,7 @@ final class Call {
   }
 
   /** Whether it says that the sample has two copies, whether or not they were read. */
-  boolean isDiploid() {
+  public boolean isDiploid() {
     return ploidy == 2;
   }
 

@@ -1,9 +1,6 @@
 package roost.scan.vcf;
 
-import java.util.Arrays;
 import java.util.Set;
-import roost.scan.genotype.Genotypes;
-import roost.scan.text.Counts;
 import roost.scan.text.Decimals;
 import roost.scan.text.Names;
 
@@ -13,12 +10,6 @@ final class CallFilter {
   private final SampleFields fields;
   private final FormatKeys keys;
 
-  /** Why each of the first {@link #count} {@link #columns} is ruled out. */
-  private ReadCount[] reasons = new ReadCount[64];
-
-  private int[] columns = new int[64];
-  private int count;
-
   CallFilter(DecodeOptions options, SampleFields fields, FormatKeys keys) {
     this.options = options;
     this.fields = fields;
@@ -26,18 +17,17 @@ final class CallFilter {
   }
 
   /** Judges the fields, which must have been indexed if FORMAT has one of the keys. */
-  void judge(VcfHeader header) throws MalformedLine {
-    count = 0;
+  void judge(VcfHeader header, RuledOutCalls ruledOut) throws MalformedLine {
     boolean byFt = options.passOnly() && keys.ft != FormatKeys.ABSENT;
     boolean byDp = options.minDepth() > 0 && keys.dp != FormatKeys.ABSENT;
     boolean byGq = options.minQuality() > 0 && keys.gq != FormatKeys.ABSENT;
     for (int column = 0; (byFt || byDp || byGq) && column < header.samples(); column++) {
       if (byFt && !passes(column)) {
-        ruleOut(column, ReadCount.FAILED_CALLS);
+        ruledOut.add(column, ReadCount.FAILED_CALLS);
       } else if (byDp && number(header, column, keys.dp, "DP") < options.minDepth()) {
-        ruleOut(column, ReadCount.SHALLOW_CALLS);
+        ruledOut.add(column, ReadCount.SHALLOW_CALLS);
       } else if (byGq && number(header, column, keys.gq, "GQ") < options.minQuality()) {
-        ruleOut(column, ReadCount.UNSURE_CALLS);
+        ruledOut.add(column, ReadCount.UNSURE_CALLS);
       }
     }
   }
@@ -90,33 +80,5 @@ final class CallFilter {
           column, new MalformedLine("%s '%s' is not a number".formatted(name, shown)));
     }
     return number;
-  }
-
-  private void ruleOut(int column, ReadCount reason) {
-    if (count == columns.length) {
-      columns = Arrays.copyOf(columns, 2 * count);
-      reasons = Arrays.copyOf(reasons, 2 * count);
-    }
-    columns[count] = column;
-    reasons[count++] = reason;
-  }
-
-  /** Counts the calls that {@link #apply} would take away. */
-  void count(Genotypes genotypes, Counts<ReadCount> counts) {
-    for (int i = 0; i < count; i++) {
-      counts.add(reasons[i], genotypes.isMissing(columns[i]) ? 0 : 1);
-    }
-  }
-
-  void apply(Genotypes genotypes) {
-    for (int i = 0; i < count; i++) {
-      takeAsMissing(genotypes, columns[i]);
-    }
-  }
-
-  static void takeAsMissing(Genotypes genotypes, int column) {
-    genotypes.setMissing(column);
-    genotypes.carriers()[column >>> 6] &= ~(1L << column);
-    genotypes.homozygous()[column >>> 6] &= ~(1L << column);
   }
 }

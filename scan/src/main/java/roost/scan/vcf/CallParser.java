@@ -1,36 +1,28 @@
 package roost.scan.vcf;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import roost.scan.genotype.Genotypes;
 import roost.scan.text.Names;
 
 /** Parses a record's GT values, and gives the calls for each ALT. */
 final class CallParser {
-  private final DecodeOptions.HalfCall halfCallsAs;
+  private final HardCalls calls;
   private final SampleFields fields;
   private final FormatKeys keys;
   private final CommonCalls commonCalls = new CommonCalls();
   private final Call call = new Call();
-  private final Genotypes firstAlt = new Genotypes();
-  private final Genotypes laterAlt = new Genotypes();
-  private final BitSet halfCalls = new BitSet();
+  private final Genotypes firstAlt;
 
   /** The columns that the fast path left, as a bit set. The others are diploid. */
   private long[] uncommon = {};
 
-  /** A column and its two alleles, for each call that has an allele above 1. */
-  private int[] laterCalls = new int[48];
-
-  private int laterCallsEnd;
   private VcfHeader header = VcfHeader.EMPTY;
   private int alts;
   private boolean unterminated;
   private int haploidCalls;
-  private int polyploidCalls;
 
   CallParser(DecodeOptions.HalfCall halfCallsAs, SampleFields fields, FormatKeys keys) {
-    this.halfCallsAs = halfCallsAs;
+    calls = new HardCalls(halfCallsAs);
+    firstAlt = calls.of(1);
     this.fields = fields;
     this.keys = keys;
   }
@@ -44,11 +36,8 @@ final class CallParser {
     this.header = header;
     this.alts = alts;
     this.unterminated = unterminated;
-    laterCallsEnd = 0;
     haploidCalls = 0;
-    polyploidCalls = 0;
-    halfCalls.clear();
-    firstAlt.resize(header.samples());
+    calls.reset(header.samples());
     if (uncommon.length < firstAlt.words()) {
       uncommon = new long[firstAlt.words()];
     }
@@ -114,63 +103,19 @@ final class CallParser {
       throw header.inColumn(column, e);
     }
     haploidCalls += call.isHaploid() ? 1 : 0;
-    polyploidCalls += call.isPolyploid() ? 1 : 0;
-    if (call.isHalf()) {
-      halfCalls.set(column);
-      call.complete(halfCallsAs);
-    }
-    if (!call.isCalled()) {
-      firstAlt.setMissing(column);
-      return;
-    }
-    if (call.isHaploid()) {
-      firstAlt.setHaploid(column);
-    }
-    firstAlt.setCopies(column, copies(1, call.first(), call.second()));
-    if (call.first() > 1 || call.second() > 1) {
-      keepForLaterAlts(column);
-    }
+    calls.set(column, call);
   }
 
   private boolean looksCut() {
-    return haploidCalls + polyploidCalls == 0 && (call.isHaploid() || call.isHalf());
+    return haploidCalls + calls.polyploidCalls() == 0 && (call.isHaploid() || call.isHalf());
   }
 
-  private void keepForLaterAlts(int column) {
-    if (laterCallsEnd == laterCalls.length) {
-      laterCalls = Arrays.copyOf(laterCalls, 2 * laterCalls.length);
-    }
-    laterCalls[laterCallsEnd++] = column;
-    laterCalls[laterCallsEnd++] = call.first();
-    laterCalls[laterCallsEnd++] = call.second();
-  }
-
-  /** The calls for an ALT, from 1. The result lasts until the next. */
-  Genotypes calls(int alt) {
-    if (alt == 1) {
-      return firstAlt;
-    }
-    laterAlt.resetLike(firstAlt);
-    for (int i = 0; i < laterCallsEnd; i += 3) {
-      laterAlt.setCopies(laterCalls[i], copies(alt, laterCalls[i + 1], laterCalls[i + 2]));
-    }
-    return laterAlt;
+  HardCalls calls() {
+    return calls;
   }
 
   /** After {@link #parseIndexed}, one word of the columns whose GT may not be diploid. */
   long uncommon(int word) {
     return uncommon[word];
-  }
-
-  BitSet halfCalls() {
-    return halfCalls;
-  }
-
-  int polyploidCalls() {
-    return polyploidCalls;
-  }
-
-  private static int copies(int alt, int first, int second) {
-    return (first == alt ? 1 : 0) + (second == alt ? 1 : 0);
   }
 }

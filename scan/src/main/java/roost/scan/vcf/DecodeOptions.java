@@ -41,6 +41,18 @@ public record DecodeOptions(
     }
   }
 
+  /** Whether the values of this key of FORMAT bear on the result. */
+  public boolean reads(String key) {
+    return switch (key) {
+      case "GT", "LEN" -> true;
+      case "DS", "HDS", "GP" -> useDosages;
+      case "FT" -> passOnly;
+      case "DP" -> minDepth > 0;
+      case "GQ" -> minQuality > 0;
+      default -> false;
+    };
+  }
+
   public List<String> toArgs() {
     return List.of(
         Boolean.toString(useDosages),

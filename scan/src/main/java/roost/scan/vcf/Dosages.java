@@ -5,14 +5,17 @@ import java.util.BitSet;
 import roost.scan.genotype.Genotypes;
 
 /** A record's dosages. They are parsed one ALT at a time, so many ALTs need no more memory. */
-final class Dosages {
+final class Dosages implements RecordCalls {
   private final SampleFields fields;
   private final FormatKeys keys;
   private final CallParser calls;
   private final SampleDosage general;
   private final ShortNumbers shortNumbers = new ShortNumbers();
   private final Genotypes result = new Genotypes();
-  private final BitSet without = new BitSet();
+  private long[] without = {};
+  private VcfHeader header = VcfHeader.EMPTY;
+  private int alts;
+  private boolean mayBeHaploid;
   private final OppositeDosages opposites = new OppositeDosages();
   private double[] values = {};
 
@@ -23,20 +26,28 @@ final class Dosages {
     general = new SampleDosage(fields, keys);
   }
 
+  /** Starts on a record. */
+  Dosages in(VcfHeader header, Site site) {
+    this.header = header;
+    alts = site.alts();
+    mayBeHaploid = site.mayBeHaploid();
+    return this;
+  }
+
   /** An ALT's dosages, with its hard calls where there are none. */
-  Genotypes of(VcfHeader header, int alt, Site site) throws MalformedLine {
-    int alts = site.alts();
-    boolean mayBeHaploid = site.mayBeHaploid();
+  @Override
+  public Genotypes of(int alt) throws MalformedLine {
     int samples = header.samples();
     if (values.length < samples + Long.SIZE) {
       values = new double[samples + Long.SIZE];
+      without = new long[Genotypes.wordsFor(samples)];
     }
     result.reset(samples);
     result.setDosages(values);
     if (alt == 1) {
-      without.clear();
+      Arrays.fill(without, 0, result.words(), 0);
     }
-    Genotypes hard = calls.calls(alt);
+    Genotypes hard = calls.calls().of(alt);
     // Without GT, only the number of HDS or GP values tells that a DS is haploid.
     boolean mayHidePloidy =
         keys.gt == FormatKeys.ABSENT
@@ -49,14 +60,10 @@ final class Dosages {
         left &= parseShortNumbers(word, samples) | calls.uncommon(word);
       }
       for (; left != 0; left &= left - 1) {
-        parseColumn(
-            header, word << 6 | Long.numberOfTrailingZeros(left), alt, alts, mayBeHaploid, hard);
+        parseColumn(word << 6 | Long.numberOfTrailingZeros(left), alt, hard);
       }
     }
-    if (opposites.areIn(hard, result, without)) {
-      throw new MalformedLine(
-          "its homozygous calls mostly have the opposite dosage, so a tool seems to have turned REF, ALT and GT round and left DS, HDS or GP as it was; correct the dosages, or scan without --dosage");
-    }
+    opposites.refuse(hard, result, this);
     return result;
   }
 
@@ -85,9 +92,7 @@ final class Dosages {
         : isHds ? shortNumbers.hds(text, values, first) : shortNumbers.gp(text, values, first);
   }
 
-  private void parseColumn(
-      VcfHeader header, int column, int alt, int alts, boolean mayBeHaploid, Genotypes hard)
-      throws MalformedLine {
+  private void parseColumn(int column, int alt, Genotypes hard) throws MalformedLine {
     try {
       values[column] = general.parse(column, alt, alts, mayBeHaploid);
     } catch (MalformedLine e) {
@@ -97,7 +102,7 @@ final class Dosages {
       values[column] = 0;
       result.setMissing(column);
     } else if (Double.isNaN(values[column])) {
-      without.set(column);
+      without[column >>> 6] |= 1L << column;
       values[column] = hard.copies(column);
       if (hard.isMissing(column)) {
         result.setMissing(column);
@@ -109,8 +114,25 @@ final class Dosages {
     }
   }
 
-  /** The columns that had no dosage for some ALT since the first. */
-  BitSet without() {
-    return without;
+  /** Those that had none for some ALT since the first. */
+  @Override
+  public long withoutDosage(int word) {
+    return without[word];
+  }
+
+  /** A half call counts only where it stood in for a dosage. */
+  @Override
+  public int halfCalls() {
+    BitSet half = calls.calls().halfCalled();
+    int count = 0;
+    for (int at = half.nextSetBit(0); at >= 0; at = half.nextSetBit(at + 1)) {
+      count += (int) (without[at >>> 6] >>> at) & 1;
+    }
+    return count;
+  }
+
+  @Override
+  public int polyploidCalls() {
+    return calls.calls().polyploidCalls();
   }
 }

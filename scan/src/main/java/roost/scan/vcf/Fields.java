@@ -1,14 +1,9 @@
 package roost.scan.vcf;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import roost.formats.LittleEndian;
 
 /** Finds the ends of fields. The text must have a newline further on, and padding after that. */
 final class Fields {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long TOP_BITS = EACH_BYTE << 7;
 
@@ -71,7 +66,7 @@ final class Fields {
   }
 
   static long word(byte[] text, int at) {
-    return (long) WORDS.get(text, at);
+    return LittleEndian.word(text, at);
   }
 
   /** Whether a value is empty or a dot. */

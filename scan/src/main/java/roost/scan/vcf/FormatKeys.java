@@ -40,16 +40,6 @@ final class FormatKeys {
     return ds != ABSENT || hds != ABSENT || gp != ABSENT;
   }
 
-  /** Whether the values of the key with this index bear on the result. */
-  boolean isRead(int key, DecodeOptions options) {
-    return key == gt
-        || key == len
-        || (options.useDosages() && (key == ds || key == hds || key == gp))
-        || (options.passOnly() && key == ft)
-        || (options.minDepth() > 0 && key == dp)
-        || (options.minQuality() > 0 && key == gq);
-  }
-
   private static int indexOf(String key, byte[] text, int from, int end) {
     for (int index = 0, at = from; at < end; index++) {
       int keyEnd = Fields.partEnd(text, at, end, ':');

@@ -1,9 +1,15 @@
 package roost.scan.vcf;
 
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import roost.api.Bytes;
+import roost.formats.LineChunks;
+import roost.scan.text.Names;
 
 /**
  * One job's parsed headers, by their text. A batch repeats one header in thousands of files, and
@@ -16,7 +22,7 @@ public final class HeaderCache {
   private final Map<Long, VcfHeader> byChecksum = new HashMap<>();
   private long bytes;
 
-  VcfHeader get(byte[] text, int from, int to) throws MalformedLine {
+  public VcfHeader get(byte[] text, int from, int to) throws MalformedLine {
     CRC32C checksum = new CRC32C();
     checksum.update(text, from, to - from);
     VcfHeader header = find(checksum.getValue());
@@ -25,6 +31,22 @@ public final class HeaderCache {
       add(checksum.getValue(), header);
     }
     return header;
+  }
+
+  /** The header that a VCF of these samples would have. The ids are {@link Names raw} strings. */
+  public VcfHeader ofSamples(List<String> ids) throws BadFile {
+    if (ids.stream().anyMatch(id -> id.contains("\t") || id.contains("\n"))) {
+      throw BadFile.whole("a sample id holds a tab or a line break");
+    }
+    StringJoiner columns = new StringJoiner("\t");
+    VcfHeader.FIXED_COLUMNS.forEach(columns::add);
+    ids.forEach(columns::add);
+    Bytes line = Names.bytes(columns.toString());
+    try {
+      return get(Arrays.copyOf(line.array(), line.length() + LineChunks.PADDING), 0, line.length());
+    } catch (MalformedLine e) {
+      throw BadFile.whole(e.problem());
+    }
   }
 
   private synchronized @Nullable VcfHeader find(long checksum) {

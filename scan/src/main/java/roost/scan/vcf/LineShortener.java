@@ -1,7 +1,10 @@
 package roost.scan.vcf;
 
+import java.util.List;
+import java.util.stream.Stream;
 import roost.formats.ByteSearch;
 import roost.formats.LineChunks;
+import roost.scan.text.Names;
 
 /**
  * Empties the values that the scan doesn't read, in a line that is too long to hold. With 16 ALTs,
@@ -11,7 +14,6 @@ final class LineShortener implements LineChunks.Shortener {
   private static final int COLUMNS_BEFORE_FORMAT = 8;
 
   private final DecodeOptions options;
-  private final FormatKeys keys = new FormatKeys();
 
   LineShortener(DecodeOptions options) {
     this.options = options;
@@ -25,7 +27,8 @@ final class LineShortener implements LineChunks.Shortener {
     if (formatEnd >= lastTab || VcfReader.isHeaderLine(text, 0)) {
       return length;
     }
-    keys.parse(text, format, formatEnd);
+    List<Boolean> read =
+        Stream.of(Names.raw(text, format, formatEnd).split(":", -1)).map(options::reads).toList();
     int kept = formatEnd;
     int key = 0;
     boolean isRead = false;
@@ -33,7 +36,7 @@ final class LineShortener implements LineChunks.Shortener {
       boolean separator = text[at] == '\t' || text[at] == ':';
       if (separator) {
         key = text[at] == '\t' ? 0 : key + 1;
-        isRead = keys.isRead(key, options);
+        isRead = key < read.size() && read.get(key);
       }
       if (separator || isRead) {
         text[kept++] = text[at];

@@ -2,11 +2,11 @@ package roost.scan.vcf;
 
 import java.io.IOException;
 
-/** What is wrong with the current line. {@link VcfReader} adds the place. */
-final class MalformedLine extends IOException {
+/** What is wrong with the current line or record. Its reader adds the place. */
+public final class MalformedLine extends IOException {
   private static final long serialVersionUID = 1;
 
-  MalformedLine(String cause) {
+  public MalformedLine(String cause) {
     super(cause);
   }
 
@@ -15,7 +15,7 @@ final class MalformedLine extends IOException {
         "this is a gVCF reference block, whose samples would count as missing; joint-call the gVCFs first");
   }
 
-  String problem() {
+  public String problem() {
     return String.valueOf(getMessage());
   }
 }

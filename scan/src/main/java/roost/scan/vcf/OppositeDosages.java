@@ -1,36 +1,33 @@
 package roost.scan.vcf;
 
-import java.util.BitSet;
 import roost.scan.genotype.Genotypes;
 
-/** Knows a record whose GT counts one allele while its dosages count the other. */
-final class OppositeDosages {
+/** Refuses a record whose GT counts one allele while its dosages count the other. */
+public final class OppositeDosages {
   /** Poorly imputed dosages lie near 1. So many, all on the wrong side of it, are no accident. */
   private static final int FEWEST_VAGUE = 10;
 
   /** The homozygous and haploid calls that have a dosage. */
   private long[] judged = {};
 
-  /**
-   * Compares one ALT's calls and dosages.
-   *
-   * @param fromGt the columns whose dosage is only their call
-   */
-  boolean areIn(Genotypes calls, Genotypes dosages, BitSet fromGt) {
+  /** Compares one ALT's calls and dosages. */
+  public void refuse(Genotypes calls, Genotypes dosages, RecordCalls record) throws MalformedLine {
     if (judged.length < calls.words()) {
       judged = new long[calls.words()];
     }
-    long[] copied = fromGt.toLongArray();
     int count = 0;
     for (int word = 0; word < calls.words(); word++) {
       long heterozygous = calls.carriers()[word] & ~calls.homozygous()[word];
-      long own = word < copied.length ? ~copied[word] : -1;
+      long own = ~record.withoutDosage(word);
       judged[word] = calls.called(word) & dosages.called(word) & own & ~heterozygous;
       count += Long.bitCount(judged[word]);
     }
-    return count > 0
+    if (count > 0
         && (!agree((count + 1) / 2, 1.5, calls, dosages)
-            || (count >= FEWEST_VAGUE && !agree(1, 1.001, calls, dosages)));
+            || (count >= FEWEST_VAGUE && !agree(1, 1.001, calls, dosages)))) {
+      throw new MalformedLine(
+          "its homozygous calls mostly have the opposite dosage, so a tool seems to have turned REF, ALT and GT round and left DS, HDS or GP as it was; correct the dosages, or scan without --dosage");
+    }
   }
 
   /** Whether at least so many dosages are within a distance of their calls. */

@@ -7,7 +7,7 @@ import roost.scan.text.Contigs;
 import roost.scan.text.Names;
 
 /** A record's first eight columns, and one of its ALT alleles. A view of the reader's text. */
-final class Site {
+public final class Site {
   private static final long MAX_POSITION = (1L << 40) - 1;
   private static final int ABSENT = -1;
 
@@ -168,7 +168,7 @@ final class Site {
     return number(key, text[from] == '-' || text[from] == '+' ? from + 1 : from, end);
   }
 
-  /** The index after this key in INFO. */
+  /** The index after this key in INFO, which must be one of {@link SiteLine#INFO_KEYS}. */
   private int infoKey(String key) {
     int end = infoTextEnd();
     for (int at = ends[FILTER] + 1, partEnd; at < end; at = partEnd + 1) {
@@ -186,7 +186,7 @@ final class Site {
   }
 
   /** Whether ALT is only a dot. */
-  boolean hasNoAlt() {
+  public boolean hasNoAlt() {
     return Fields.is(text, ends[REF] + 1, ends[ALT], ".");
   }
 
@@ -203,7 +203,7 @@ final class Site {
         && infoNumber("END", 0) > (alts == 1 ? position : refEnd());
   }
 
-  boolean mayBeHaploid() {
+  public boolean mayBeHaploid() {
     return Contigs.mayBeHaploid(variant.contig());
   }
 
@@ -224,7 +224,7 @@ final class Site {
     return text;
   }
 
-  int alts() {
+  public int alts() {
     return alts;
   }
 

@@ -16,7 +16,7 @@ import roost.scan.text.Names;
 
 /** A #CHROM line. Immutable. */
 public final class VcfHeader {
-  private static final List<String> FIXED_COLUMNS =
+  static final List<String> FIXED_COLUMNS =
       List.of("#CHROM", "POS", "ID", "REF", "ALT", "QUAL", "FILTER", "INFO", "FORMAT");
   private static final int FIXED_BYTES = String.join("\t", FIXED_COLUMNS).length() + 1;
 

@@ -1,20 +1,16 @@
 package roost.scan.vcf;
 
 import java.io.IOException;
-import java.util.EnumSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Split;
 import roost.formats.ByteSearch;
 import roost.formats.LineChunks;
-import roost.formats.UnreadableText;
 import roost.scan.genotype.Genotypes;
-import roost.scan.text.Counts;
 import roost.scan.text.Names;
 
 /** Reads split after split of VCF files, on one thread. */
-public final class VcfReader implements AutoCloseable {
+public final class VcfReader implements GenotypeReader {
   /** Takes each ALT of each record. What it is given is valid until it returns. */
   @FunctionalInterface
   public interface Sink {
@@ -32,8 +28,7 @@ public final class VcfReader implements AutoCloseable {
   }
 
   private final LineChunks chunks = LineChunks.borrow();
-  private final Counts<ReadCount> counts = new Counts<>(ReadCount.class);
-  private final Set<Sighting> sightings = EnumSet.noneOf(Sighting.class);
+  private final RecordRules rules;
   private final HeaderCache headers;
   private final RecordParser records;
   private String path = "";
@@ -42,19 +37,19 @@ public final class VcfReader implements AutoCloseable {
   private @Nullable VcfHeader header;
 
   public VcfReader(DecodeOptions options, HeaderCache headers) {
-    this.headers = headers;
-    records = new RecordParser(options, counts, sightings);
-    chunks.shortenWith(new LineShortener(options));
+    this(new RecordRules(options), headers);
   }
 
-  /**
-   * Reads the records that start in a split.
-   *
-   * @throws BadFile if the file is to blame; the reader can go on with another split
-   */
+  public VcfReader(RecordRules rules, HeaderCache headers) {
+    this.rules = rules;
+    this.headers = headers;
+    records = new RecordParser(rules);
+    chunks.shortenWith(new LineShortener(rules.options()));
+  }
+
+  @Override
   public void read(Split split, Sink sink) throws IOException {
-    counts.clear();
-    sightings.clear();
+    rules.startSplit();
     if (split.start() == 0 || !split.path().equals(path)) {
       header = null;
       path = split.path();
@@ -65,10 +60,7 @@ public final class VcfReader implements AutoCloseable {
         header(split);
       }
     } catch (BadInputException e) {
-      if (e.getCause() instanceof UnreadableText cause) {
-        throw new BadFile(split.start(), 0, "", cause.problem());
-      }
-      throw e;
+      throw BadFile.ifUnreadable(split, e);
     }
   }
 
@@ -96,10 +88,7 @@ public final class VcfReader implements AutoCloseable {
     }
     int newline = ByteSearch.first(text, start, chunks.end(), '\n');
     if (ignored) {
-      Assembly assembly = Assembly.ofLine(text, start, newline);
-      if (assembly != null) {
-        sightings.add(assembly.sighting());
-      }
+      Assembly.lookAt(text, start, newline, rules.sightings());
     } else if (headerDue) {
       header = VcfHeader.ofLine(text, start, newline, headers::get);
     } else if (!header(split).hasText(text, start, VcfHeader.endOf(text, start, newline))) {
@@ -121,6 +110,7 @@ public final class VcfReader implements AutoCloseable {
   }
 
   /** The header of the file whose split was read last. */
+  @Override
   public VcfHeader header(Split split) throws IOException {
     if (header == null) {
       header = VcfHeader.read(split, headers::get);
@@ -130,15 +120,10 @@ public final class VcfReader implements AutoCloseable {
 
   /** What was counted in the split that was read last. */
   public long count(ReadCount count) {
-    return counts.get(count);
+    return rules.counts().get(count);
   }
 
-  /** What was seen in the split that was read last. */
-  public Set<Sighting> sightings() {
-    return sightings;
-  }
-
-  private static String variantAt(byte[] text, int start) {
+  static String variantAt(byte[] text, int start) {
     int contigEnd = Fields.end(text, start);
     if (text[contigEnd] == '\n') {
       return "";

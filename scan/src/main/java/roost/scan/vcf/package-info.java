@@ -1,4 +1,4 @@
-/** Turns VCF text into packed genotypes. Knows nothing of phenotypes. */
+/** Reads VCF. Its rules for a record also serve the other formats, which give the same rows. */
 @NullMarked
 package roost.scan.vcf;
 

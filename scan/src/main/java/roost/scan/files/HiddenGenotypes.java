@@ -1,4 +1,4 @@
-package roost.scan.vcf;
+package roost.scan.files;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 
@@ -38,7 +38,7 @@ public final class HiddenGenotypes {
   private static final Pattern ARCHIVE =
       Pattern.compile(
           "(?i)\\.(zip|7z|rar|tgz|tbz2?|txz|tar)(?!.*\\.(log|md5|sha\\d+|sig|sign)$)(\\.[^/]*)?$|\\.("
-              + VcfFiles.ENCRYPTED
+              + GenotypeFiles.ENCRYPTED
               + ")$");
 
   /** OpenPGP's and age's armour, and OpenSSL's PEM, S/MIME and Base64. */
@@ -47,7 +47,7 @@ public final class HiddenGenotypes {
           "-----BEGIN (PGP MESSAGE|AGE ENCRYPTED FILE|PKCS7|CMS)-----\\r?\\n|application/(x-)?pkcs7-mime|^U2FsdGVkX1");
 
   private static final Pattern ENCRYPTED_NAME =
-      Pattern.compile("(?i)\\.(" + VcfFiles.ENCRYPTED + ")$");
+      Pattern.compile("(?i)\\.(" + GenotypeFiles.ENCRYPTED + ")$");
 
   /** Pictures, documents and other data whose bytes look random by nature. */
   private static final Pattern DENSE =
@@ -78,11 +78,11 @@ public final class HiddenGenotypes {
     }
     if (BCF.matcher(start).lookingAt()) {
       return Optional.of(
-          "it holds BCF, which is not read, and would be lost; convert it to .vcf.gz");
+          "it holds BCF under a name that is not read, and would be lost; name it .bcf");
     }
     if (PLINK.matcher(start).lookingAt() || BGEN.matcher(start).lookingAt()) {
       return Optional.of(
-          "it holds PLINK or BGEN genotypes, which are not read, and would be lost; convert it to .vcf.gz");
+          "it holds PLINK or BGEN genotypes under a name that is not read, and would be lost; unpack it, and name it .bed, .pgen or .bgen");
     }
     List<String> members = ArchiveMembers.of(bytes);
     boolean looksEncrypted =

@@ -1,24 +1,29 @@
-package roost.scan.vcf;
+package roost.scan.files;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import roost.api.InputFormat;
 import roost.api.Split;
+import roost.scan.bgen.BgenReader;
+import roost.scan.plink.PlinkNames;
 
 /**
- * Chooses a scan's files. Each split is passed on whole, so that a task's one {@link VcfReader}
- * keeps its buffers, and its place in a long line, from split to split.
+ * Chooses a scan's files. Each split is passed on whole, so that a task's reader keeps its buffers,
+ * and its place in a long line, from split to split.
  */
-public final class VcfFiles implements InputFormat<Split> {
+public final class GenotypeFiles implements InputFormat<Split> {
   public static final String SHARDS_ARE_LOST =
       "its folder is named like a VCF file and holds shards, which are not read, and would be lost; join them into one .vcf.gz";
 
   static final String ENCRYPTED = "gpg|pgp|c4gh|cip|age|aes|enc|encrypted|crypt|p7m";
 
-  private static final List<String> READ = List.of(".vcf", ".vcf.gz", ".vcf.bgz");
+  private static final Pattern SIDE_FILE =
+      Pattern.compile("\\.(sample|bim|fam|psam|pvar|pvar\\.zst)$");
+
   private static final String GENOTYPES =
       "\\.(bcf|bgen|pgen|vcf)(\\.(gz|bgz|gzip|bgzf|bgzip|zst|zstd|bz2|xz|lz4|lzma|zip|7z|br|z|deflate|snappy|tar|tgz|tbz2|txz|rar"
           + "|bz|bzip2|lz|lzip|lzo|sz|zz|zlib|brotli|genozip|"
@@ -49,9 +54,9 @@ public final class VcfFiles implements InputFormat<Split> {
   private final List<String> globs;
   private final List<Pattern> excluded;
 
-  public VcfFiles(List<String> excludedGlobs) {
+  public GenotypeFiles(List<String> excludedGlobs) {
     globs = excludedGlobs;
-    excluded = excludedGlobs.stream().map(VcfFiles::compile).toList();
+    excluded = excludedGlobs.stream().map(GenotypeFiles::compile).toList();
   }
 
   private static Pattern compile(String glob) {
@@ -81,7 +86,33 @@ public final class VcfFiles implements InputFormat<Split> {
 
   @Override
   public boolean accepts(String path) {
-    return READ.stream().anyMatch(path::endsWith) && isWanted(path);
+    return Format.of(path) != null && isWanted(path);
+  }
+
+  /** Most files are VCF, which then costs nothing. */
+  @Override
+  public String kind(String name) {
+    Format format = Format.of(name);
+    return format == null || format == Format.VCF ? "" : format.name();
+  }
+
+  @Override
+  public List<String> sideFiles(String name) {
+    Format format = Format.of(name);
+    return format == null ? List.of() : format.sideFiles(name);
+  }
+
+  /** For a side file: the name of the file that it would be read with. */
+  public Optional<String> mainFileOf(String path) {
+    Matcher side = SIDE_FILE.matcher(path);
+    if (!side.find()) {
+      return Optional.empty();
+    }
+    return Stream.of(BgenReader.SUFFIX, PlinkNames.BED, PlinkNames.PGEN)
+        .map(suffix -> path.substring(0, side.start()) + suffix)
+        .filter(main -> accepts(main) && sideFiles(main).contains(path))
+        .map(main -> main.substring(main.lastIndexOf('/') + 1))
+        .findAny();
   }
 
   /** A path also excludes itself, so that one from an error can be pasted whatever is in it. */

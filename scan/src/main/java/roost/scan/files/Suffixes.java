@@ -1,4 +1,4 @@
-package roost.scan;
+package roost.scan.files;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
  * Names the kinds of skipped files. Each is a counter, so they must be few, and the list is fixed
  * so that no name depends on what else a task has met.
  */
-final class Suffixes {
+public final class Suffixes {
   private static final String COMPRESSED = "gz|bgz|zst|bz2|xz";
   private static final String DATA =
       "vcf|gvcf|bcf|bed|gen|haps?|ped|pvar|txt|tsv|csv|json|log|info|tar|fa|fasta|fq|fastq";
@@ -21,7 +21,7 @@ final class Suffixes {
 
   private Suffixes() {}
 
-  static String of(String path) {
+  public static String of(String path) {
     Matcher suffix = KNOWN.matcher(path);
     return suffix.find() ? suffix.group() : "other names";
   }

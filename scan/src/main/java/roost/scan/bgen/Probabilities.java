@@ -1,0 +1,196 @@
+package roost.scan.bgen;
+
+import roost.api.Bytes;
+import roost.formats.LittleEndian;
+import roost.scan.genotype.Genotypes;
+import roost.scan.vcf.MalformedLine;
+import roost.scan.vcf.RecordCalls;
+
+/**
+ * Turns one variant's probabilities into dosages. A sample has one for each genotype, or if phased
+ * one for each allele of each haplotype. The last of each list is left out, since they add up to 1.
+ */
+final class Probabilities implements RecordCalls {
+  private static final int PLOIDY = 0x3F;
+  private static final long MISSING_BITS = 0x8080808080808080L;
+  private static final long EACH_BYTE = 0x0101010101010101L;
+
+  private final Genotypes result = new Genotypes();
+
+  /** By ploidy: how many probabilities a sample has. */
+  private final long[] valuesOf = new long[PLOIDY + 1];
+
+  private double[] dosages = {};
+  private byte[] bytes = {};
+  private int samples;
+  private int alleles;
+  private int ploidiesAt;
+  private int valuesAt;
+  private int bits;
+  private long one;
+  private boolean phased;
+  private boolean allDiploid;
+  private boolean firstIsAlt;
+  private int polyploidCalls;
+
+  /**
+   * Starts on an unpacked block, which eight more bytes follow.
+   *
+   * @param firstIsAlt whether the first of two alleles is the one to count
+   */
+  void open(Bytes block, int samples, int alleles, boolean firstIsAlt) throws MalformedLine {
+    this.samples = samples;
+    this.alleles = alleles;
+    this.firstIsAlt = firstIsAlt;
+    bytes = block.array();
+    ploidiesAt = block.offset() + 8;
+    valuesAt = ploidiesAt + samples + 2;
+    int valueBytes = block.offset() + block.length() - valuesAt;
+    if (valueBytes < 0
+        || LittleEndian.number(bytes, block.offset(), 4) != samples
+        || LittleEndian.number(bytes, block.offset() + 4, 2) != alleles) {
+      throw damaged();
+    }
+    phased = bytes[valuesAt - 2] == 1;
+    bits = bytes[valuesAt - 1];
+    one = (1L << bits) - 1;
+    if ((bytes[valuesAt - 2] & ~1) != 0
+        || bits < 1
+        || bits > Integer.SIZE
+        || Math.ceilDiv(countValues() * bits, Byte.SIZE) != valueBytes) {
+      throw damaged();
+    }
+    dosages = dosages.length < samples ? new double[samples] : dosages;
+  }
+
+  private long countValues() {
+    long others = 0;
+    for (int sample = 0; sample < samples; sample += Long.BYTES) {
+      others |= ((ploidyBytes(sample) & PLOIDY * EACH_BYTE) ^ 2 * EACH_BYTE) & within(sample);
+    }
+    allDiploid = others == 0;
+    long genotypes = 1;
+    for (int ploidy = 1; ploidy <= (allDiploid ? 2 : PLOIDY); ploidy++) {
+      genotypes = Math.min(genotypes * (alleles - 1 + ploidy) / ploidy, Integer.MAX_VALUE);
+      valuesOf[ploidy] = phased ? ploidy * (alleles - 1L) : genotypes - 1;
+    }
+    polyploidCalls = 0;
+    long count = allDiploid ? samples * valuesOf[2] : 0;
+    for (int sample = 0; !allDiploid && sample < samples; sample++) {
+      int flags = bytes[ploidiesAt + sample];
+      count += valuesOf[flags & PLOIDY];
+      polyploidCalls += (flags & PLOIDY) > 2 ? 1 : 0;
+    }
+    return count;
+  }
+
+  private long ploidyBytes(int firstSample) {
+    return LittleEndian.word(bytes, ploidiesAt + firstSample);
+  }
+
+  /** The bytes of a word of ploidies that belong to samples. */
+  private long within(int firstSample) {
+    return -1L >>> (Byte.SIZE * Math.max(0, firstSample + Long.BYTES - samples));
+  }
+
+  @Override
+  public Genotypes of(int alt) throws MalformedLine {
+    result.reset(samples);
+    result.setDosages(dosages);
+    for (int sample = 0; sample < samples; sample += Long.BYTES) {
+      long missing = Long.compress(ploidyBytes(sample) & within(sample), MISSING_BITS);
+      result.missing()[sample >>> 6] |= missing << sample;
+    }
+    boolean usual = allDiploid && alleles == 2 && !firstIsAlt && bits <= Short.SIZE;
+    if (!(usual && readUsual())) {
+      readAny(firstIsAlt ? 0 : alt);
+    }
+    return result;
+  }
+
+  /** The fast path. Returns false if a sample's values exceed 1, as a missing one's may. */
+  private boolean readUsual() {
+    byte[] from = bytes;
+    double[] into = dosages;
+    int width = bits;
+    int most = (int) one;
+    double step = 1.0 / most;
+    // Phased, each value is a haplotype's chance of the first allele.
+    int weightOfFirst = phased ? 1 : 2;
+    int excess = 0;
+    for (int sample = 0; sample < samples; sample++) {
+      int pair = (int) LittleEndian.bits(from, valuesAt, 2L * width * sample, Integer.SIZE);
+      int first = pair & most;
+      int second = pair >>> width & most;
+      excess |= most - first - second;
+      into[sample] = (2 * most - weightOfFirst * first - second) * step;
+    }
+    return phased || excess >= 0;
+  }
+
+  private void readAny(int allele) throws MalformedLine {
+    long next = 0;
+    for (int sample = 0; sample < samples; sample++) {
+      int ploidy = bytes[ploidiesAt + sample] & PLOIDY;
+      if (ploidy == 0 || ploidy > 2) {
+        result.setMissing(sample);
+      } else if (!result.isMissing(sample)) {
+        dosages[sample] = copies(next, allele, ploidy) * (1.0 / one);
+      }
+      if (ploidy == 1) {
+        result.setHaploid(sample);
+      }
+      next += valuesOf[ploidy];
+    }
+  }
+
+  /** In steps of the smallest probability, with a haploid sample's doubled. */
+  private long copies(long from, int allele, int ploidy) throws MalformedLine {
+    if (ploidy == 1) {
+      return 2 * inHaplotype(from, allele);
+    }
+    if (phased) {
+      return inHaplotype(from, allele) + inHaplotype(from + alleles - 1, allele);
+    }
+    long copies = 0;
+    long left = one;
+    long next = from;
+    for (int second = 0; second < alleles; second++) {
+      for (int first = 0; first <= second; first++) {
+        long chance = first == alleles - 1 ? rest(left) : value(next++);
+        left -= chance;
+        copies += chance * ((first == allele ? 1 : 0) + (second == allele ? 1 : 0));
+      }
+    }
+    return copies;
+  }
+
+  private long inHaplotype(long from, int allele) throws MalformedLine {
+    long left = one;
+    for (int other = 0; other < alleles - 1; other++) {
+      left -= value(from + other);
+    }
+    long last = rest(left);
+    return allele < alleles - 1 ? value(from + allele) : allele < alleles ? last : 0;
+  }
+
+  private long value(long index) {
+    return LittleEndian.bits(bytes, valuesAt, index * bits, bits);
+  }
+
+  private static long rest(long left) throws MalformedLine {
+    if (left < 0) {
+      throw new MalformedLine("a sample's probabilities add up to more than 1, so it is damaged");
+    }
+    return left;
+  }
+
+  @Override
+  public int polyploidCalls() {
+    return polyploidCalls;
+  }
+
+  static MalformedLine damaged() {
+    return new MalformedLine("the probabilities of this variant are damaged");
+  }
+}

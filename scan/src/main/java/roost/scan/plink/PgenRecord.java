@@ -1,0 +1,147 @@
+package roost.scan.plink;
+
+import java.util.Arrays;
+import roost.scan.genotype.Genotypes;
+import roost.scan.vcf.DecodeOptions;
+import roost.scan.vcf.HardCalls;
+import roost.scan.vcf.MalformedLine;
+import roost.scan.vcf.RecordCalls;
+import roost.scan.vcf.Site;
+
+/** Decodes the tracks of one record of a .pgen or a .bed. It is reused. */
+final class PgenRecord implements RecordCalls {
+  // The bits of a record's type that say which tracks follow the main one.
+  static final int ALL_DOSAGES = 0x40;
+  static final int PHASED_DOSAGES = 0x80;
+  private static final int LATER_ALTS = 0x08;
+  private static final int PHASES = 0x10;
+  private static final int LISTED_DOSAGES = 0x20;
+  private static final int DOSAGES = LISTED_DOSAGES | ALL_DOSAGES;
+
+  private static final int STEPS_PER_COPY = 1 << 14;
+  private static final int NO_DOSAGE = 0xFFFF;
+
+  private final boolean useDosages;
+  private final MainTrack main = new MainTrack();
+  private final HardCalls calls;
+  private double[] dosages = {};
+  private long[] withDosage = {};
+
+  PgenRecord(DecodeOptions options) {
+    useDosages = options.useDosages();
+    calls = new HardCalls(options.halfCall());
+  }
+
+  /** Decodes only what later records may refer to. */
+  void decodeBase(RecordBytes in, int type, int samples) throws MalformedLine {
+    main.decode(in, type, calls.reset(samples));
+  }
+
+  void decode(RecordBytes in, int type, Site site, SampleFile samples) throws MalformedLine {
+    decodeBase(in, type, samples.header().samples());
+    Genotypes first = calls.of(1);
+    if (site.mayBeHaploid()) {
+      samples.markMalesOnX(first);
+    }
+    int heterozygous = 0;
+    for (int word = 0; (type & PHASES) != 0 && word < first.words(); word++) {
+      heterozygous += Long.bitCount(first.carriers()[word] ^ first.homozygous()[word]);
+    }
+    if ((type & LATER_ALTS) != 0) {
+      heterozygous += LaterAlts.decode(in, site.alts(), calls);
+    }
+    if ((type & PHASES) != 0) {
+      skipPhases(in, heterozygous);
+    }
+    if ((type & DOSAGES) != 0 && site.alts() > 1) {
+      // The specification has yet to define the tracks that would follow.
+      if (useDosages) {
+        throw new MalformedLine(
+            "dosages of several ALTs are not read from a .pgen; split the variant");
+      }
+      return;
+    }
+    if ((type & DOSAGES) != 0) {
+      decodeDosages(in, type, first, useDosages && !site.hasNoAlt());
+    }
+    RecordBytes.require(in.isAtEnd());
+  }
+
+  /** The first bit says whether the next ones tell which calls are phased, or are the phases. */
+  private static void skipPhases(RecordBytes in, int heterozygous) throws MalformedLine {
+    int from = in.takeBits(1L + heterozygous);
+    if (in.element(from, 0, 1) == 1) {
+      in.takeBits(in.countBits(from, 1 + heterozygous) - 1L);
+    }
+  }
+
+  private void decodeDosages(RecordBytes in, int type, Genotypes first, boolean wanted)
+      throws MalformedLine {
+    int count = findDosages(in, type & DOSAGES, first.samples());
+    int from = in.take((long) Character.BYTES * count);
+    if ((type & PHASED_DOSAGES) != 0) {
+      int phased =
+          (type & DOSAGES) == ALL_DOSAGES ? count : in.countBits(in.takeBits(count), count);
+      in.take((long) Character.BYTES * phased);
+    }
+    if (wanted) {
+      dosages = dosages.length < first.samples() ? new double[first.samples()] : dosages;
+      readDosages(in, from, first);
+      first.setDosages(dosages);
+    }
+  }
+
+  /** Marks the samples that have one, and returns their number. */
+  private int findDosages(RecordBytes in, int form, int samples) throws MalformedLine {
+    int words = Genotypes.wordsFor(samples);
+    withDosage = withDosage.length < words ? new long[words] : withDosage;
+    if (form == ALL_DOSAGES) {
+      Arrays.fill(withDosage, 0, words, -1);
+      withDosage[words - 1] >>>= -samples;
+      return samples;
+    }
+    if (form == LISTED_DOSAGES) {
+      Arrays.fill(withDosage, 0, words, 0);
+      int count = in.readList(false);
+      for (int i = 0; i < count; i++) {
+        withDosage[in.listed()[i] >>> 6] |= 1L << in.listed()[i];
+      }
+      return count;
+    }
+    int from = in.takeBits(samples);
+    for (int word = 0; word < words; word++) {
+      withDosage[word] = in.word(from, word, samples);
+    }
+    return in.countBits(from, samples);
+  }
+
+  private void readDosages(RecordBytes in, int from, Genotypes first) throws MalformedLine {
+    Arrays.fill(dosages, 0, first.samples(), 0);
+    for (int word = 0, next = 0; word < first.words(); word++) {
+      for (long left = withDosage[word]; left != 0; left &= left - 1) {
+        int steps = in.element(from, next++, Character.SIZE);
+        if (steps <= 2 * STEPS_PER_COPY) {
+          dosages[word << 6 | Long.numberOfTrailingZeros(left)] = steps * (1.0 / STEPS_PER_COPY);
+        } else {
+          RecordBytes.require(steps == NO_DOSAGE);
+          withDosage[word] ^= Long.lowestOneBit(left);
+        }
+      }
+      for (long left = first.carriers()[word] & ~withDosage[word]; left != 0; left &= left - 1) {
+        int sample = word << 6 | Long.numberOfTrailingZeros(left);
+        dosages[sample] = first.copies(sample);
+      }
+      first.missing()[word] &= ~withDosage[word];
+    }
+  }
+
+  @Override
+  public Genotypes of(int alt) {
+    return calls.of(alt);
+  }
+
+  @Override
+  public long withoutDosage(int word) {
+    return ~withDosage[word];
+  }
+}

@@ -1,0 +1,76 @@
+package roost.scan.plink;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import roost.api.Split;
+import roost.api.TaskContext;
+import roost.scan.vcf.BadFile;
+import roost.scan.vcf.HeaderCache;
+import roost.scan.vcf.SideFileLines;
+
+/** Parses the side files of a job's PLINK files, once for all maps on a machine. Thread-safe. */
+final class SideFiles {
+  record Parsed(SampleFile samples, VariantFile variants) {}
+
+  private static final class Entry {
+    private @Nullable Parsed parsed;
+
+    synchronized Parsed get(TaskContext.Builder<Parsed> parser) throws IOException {
+      if (parsed == null) {
+        parsed = parser.build();
+      }
+      return parsed;
+    }
+  }
+
+  /** Enough for a file of each chromosome. */
+  private static final int MOST_KEPT = 32;
+
+  private final SequencedMap<String, Entry> byPath = new LinkedHashMap<>(MOST_KEPT, 1, true);
+
+  Parsed of(TaskContext context, Split genotypes, HeaderCache headers) throws IOException {
+    return entry(genotypes.path())
+        .get(
+            () ->
+                new Parsed(
+                    new SampleFile(samplesOf(context, genotypes), headers),
+                    new VariantFile(variantsOf(context, genotypes))));
+  }
+
+  private synchronized Entry entry(String path) {
+    if (byPath.size() > MOST_KEPT) {
+      byPath.pollFirstEntry();
+    }
+    return byPath.computeIfAbsent(path, _ -> new Entry());
+  }
+
+  static Split samplesOf(TaskContext context, Split genotypes) throws IOException {
+    return find(context, genotypes, List.of(namesOf(genotypes).samples()), "samples");
+  }
+
+  static Split variantsOf(TaskContext context, Split genotypes) throws IOException {
+    return find(context, genotypes, namesOf(genotypes).variants(), "variants");
+  }
+
+  static PlinkNames namesOf(Split genotypes) {
+    return PlinkNames.of(SideFileLines.nameOf(genotypes));
+  }
+
+  /** As in PLINK 2, a .pvar that was unpacked beside its .pvar.zst comes first. */
+  private static Split find(TaskContext context, Split genotypes, List<String> names, String listed)
+      throws IOException {
+    List<Split> found = new ArrayList<>();
+    for (String name : names) {
+      context.sideFile(genotypes, name).ifPresent(found::add);
+    }
+    if (found.isEmpty()) {
+      throw BadFile.whole(
+          "%s, which lists its %s, is not beside it".formatted(String.join(" or ", names), listed));
+    }
+    return found.getFirst();
+  }
+}

@@ -1,0 +1,22 @@
+package roost.scan.vcf;
+
+import roost.scan.genotype.Genotypes;
+
+/** One record's calls or dosages, in any format. */
+public interface RecordCalls {
+  /** Those of an ALT, from 1. The caller may change the result, which lasts until the next. */
+  Genotypes of(int alt) throws MalformedLine;
+
+  /** Where it gave dosages: one word of the columns that had only a call. */
+  default long withoutDosage(int word) {
+    return 0;
+  }
+
+  default int halfCalls() {
+    return 0;
+  }
+
+  default int polyploidCalls() {
+    return 0;
+  }
+}
