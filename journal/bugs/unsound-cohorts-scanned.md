@@ -8,4 +8,4 @@ Found by independent model testers of the release.
 
 **Fix.** Each is refused. [The design and the thresholds](../unsound-cohorts.md).
 
-**Test.** `UnsoundCohortsTest`, `PlinkBatchesTest`, and a case of each kind. **Cost.** A notice of three bytes for each cell, and half a pass over each record of dosages.
+**Test.** `UnsoundCohortsTest`, `PlinkBatchesTest`, and a case of each kind. **Cost.** A notice of two bytes for each cell, a count of each record's bits, and two passes over each record of dosages.

@@ -20,7 +20,7 @@ import roost.scan.rows.Limits;
  */
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 15;
+  private static final int KEPT_VERSION = 16;
 
   @Override
   public Pipeline<Split, Bytes, Bytes> define(List<String> args) {

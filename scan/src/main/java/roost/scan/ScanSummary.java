@@ -14,8 +14,8 @@ import roost.api.Finisher;
 import roost.api.TaskContext;
 import roost.scan.join.VariantCount;
 import roost.scan.refusals.BadFiles;
-import roost.scan.refusals.CohortSightings;
 import roost.scan.refusals.Conflicts;
+import roost.scan.refusals.VariantSitesOnly;
 import roost.scan.rows.RowTally;
 import roost.scan.table.Phenotype;
 import roost.scan.table.SampleChoice;
@@ -49,10 +49,7 @@ final class ScanSummary {
       tally.add(in);
     }
     conflicts.refuseAny(context);
-    if (counter(CohortSightings.ONLY_CARRIERS) > 0
-        && counter(VariantCount.ABSENT_FROM_A_BATCH.counter()) > 0) {
-      throw new BadInputException(CohortSightings.NOT_JOINT_CALLED);
-    }
+    VariantSitesOnly.refuse(this::counter);
   }
 
   static String write(TaskContext context, ScanOptions options, Finisher.Results results)
@@ -142,6 +139,7 @@ final class ScanSummary {
   private static Optional<String> remarkOn(ReadCount count, DecodeOptions options) {
     Optional<String> plain = Optional.of("");
     return switch (count) {
+      case PROVISIONAL_RECORDS, REFERENCE_CALLS, CARRIER_CALLS, MISSING_CALLS -> Optional.empty();
       case RECORDS -> Optional.of(" read");
       case FAILED_RECORDS, FAILED_CALLS -> plain.filter(_ -> options.passOnly());
       case SHALLOW_CALLS -> plain.filter(_ -> options.minDepth() > 0);

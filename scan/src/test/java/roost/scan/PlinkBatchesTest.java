@@ -97,6 +97,15 @@ class PlinkBatchesTest extends ScanFixture {
   }
 
   @Test
+  void oppositeIndelsThatBothHavePrStayApartAndAreCounted() throws IOException {
+    batch("A B", "1 rs1 C CA . . PR");
+    batch("C D", "1 rs1 C CA . . PR");
+    batch("E F", "1 rs1 CA C . . PR");
+    assertThat(variants()).isEqualTo("rs1 C CA 4 0.25; rs1 CA C 2 0.25");
+    assertThat(counted("Indels with PR that have a row in each direction")).isEqualTo(1);
+  }
+
+  @Test
   void twoProvisionalIndelsWithOtherIdsAreNotPooled() throws IOException {
     batch("A B", "1 rs1 C CA . . PR", "2 rs3 C CA . . PR");
     batch("C D", "1 rs2 C CA . . PR", "2 rs3 C CA . . PR");

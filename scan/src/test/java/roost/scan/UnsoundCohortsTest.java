@@ -3,6 +3,7 @@ package roost.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,24 @@ class UnsoundCohortsTest extends ScanFixture {
     assertFails("no 0/0", "joint-call");
     file("b.vcf", vcf("Z", record(1, "GT 0")));
     assertThat(rows()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"., 0/1 ./. ./., true", "., 0/1 0/1 1/1, false", "PR, 0/1 ./. ./., false"})
+  void strayReferenceCallsExcuseNoCohortOfManyGaps(String info, String calls, boolean refused)
+      throws IOException {
+    String[] records = new String[100];
+    Arrays.setAll(
+        records,
+        i ->
+            "1 %d . A C . . %s GT %s 0/1 1/1 %s"
+                .formatted(1 + i, info, i < 3 ? "0/0" : "./.", calls));
+    records(records);
+    if (refused) {
+      assertFails("only 3 of 0/0", "joint-call");
+    } else {
+      assertThat(rows()).hasSize(records.length);
+    }
   }
 
   @Test

@@ -238,6 +238,22 @@ public final class Locus {
     counts.add(VariantCount.TURNED_ROUND, joined.turnedRound());
     counts.add(VariantCount.DOUBTFUL_INDELS, joined.doubtful());
     counts.add(VariantCount.REF_DISAGREEMENTS, disagreesOnRef() ? 1 : 0);
+    if (hasProvisional && variants.size() > 1) {
+      long rows = variants.keySet().stream().filter(this::mayBeHalfOfAnIndel).count();
+      counts.add(VariantCount.OPPOSITE_INDELS, rows / 2);
+    }
+  }
+
+  /** Even an equal rsID doesn't show it: a repeat's insertion and deletion share one. */
+  private boolean mayBeHalfOfAnIndel(Alleles alleles) {
+    return alleles.isIndel()
+        && isOnlyProvisional(alleles)
+        && isOnlyProvisional(alleles.turnedRound());
+  }
+
+  private boolean isOnlyProvisional(Alleles alleles) {
+    List<Listing> records = variants.get(alleles);
+    return records != null && records.stream().noneMatch(Listing::isCertain);
   }
 
   /** Whether the joined variants differ in the base at this position. N agrees with any. */

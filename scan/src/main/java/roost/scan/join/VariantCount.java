@@ -8,6 +8,7 @@ public enum VariantCount {
   REPEATED("variants repeated within a file"),
   TURNED_ROUND("records with PR that were turned round"),
   DOUBTFUL_INDELS("indels with PR left out for their unknown direction"),
+  OPPOSITE_INDELS("indels with PR that have a row in each direction"),
   REF_DISAGREEMENTS("positions whose rows disagree on the REF base");
 
   private final String counter;

@@ -15,12 +15,6 @@ import roost.scan.vcf.Sighting;
 
 /** Refuses a cohort for what its files show together, though each is sound by itself. */
 public final class CohortSightings {
-  /** A counter that leaves the verdict to the finisher, which knows whether a batch has gaps. */
-  public static final String ONLY_CARRIERS = "cohorts without any 0/0 call";
-
-  public static final String NOT_JOINT_CALLED =
-      "The files have carriers and gaps, but no 0/0 call anywhere, as when each lists only one person's variants. Samples without a variant would count as missing. First joint-call the samples, then scan again.";
-
   /** The least file that shows each. */
   private final Map<Sighting, FileId> examples = new EnumMap<>(Sighting.class);
 
@@ -41,12 +35,6 @@ public final class CohortSightings {
     }
     if (options.minQuality() > 0 && !saw(Sighting.GQ)) {
       faults.add(idleFilter("--min-gq", Sighting.GQ));
-    }
-    if (saw(Sighting.CARRIER) && !saw(Sighting.REFERENCE_CALL)) {
-      context.count(ONLY_CARRIERS, 1);
-      if (saw(Sighting.MISSING_CALL)) {
-        faults.add(NOT_JOINT_CALLED);
-      }
     }
     if (!faults.isEmpty()) {
       throw new BadInputException(String.join("\n", faults));

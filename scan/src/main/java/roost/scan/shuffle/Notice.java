@@ -47,7 +47,7 @@ public sealed interface Notice {
         for (Sighting sighting : sightings) {
           bits |= bitOf(sighting);
         }
-        yield Bytes.of(new byte[] {'S', (byte) (bits >> Byte.SIZE), (byte) bits});
+        yield Bytes.of(new byte[] {'S', (byte) bits});
       }
       case Unread(String path, String problem) -> encode('U', problem + "\t" + path);
       case Calls(FileId file, boolean found) ->
@@ -80,7 +80,7 @@ public sealed interface Notice {
     return switch (in.get()) {
       case 'H' -> new Header(in.getLong());
       case 'S' -> {
-        int bits = in.getChar();
+        int bits = in.get();
         Set<Sighting> sightings = EnumSet.allOf(Sighting.class);
         sightings.removeIf(sighting -> (bits & bitOf(sighting)) == 0);
         yield new Seen(sightings);

@@ -1,41 +1,35 @@
 package roost.scan.vcf;
 
-import java.util.Set;
 import roost.scan.genotype.Genotypes;
+import roost.scan.text.Counts;
 
-/** Looks for a split's first 0/0, and until then for carriers and missing calls. */
+/** Counts the calls of records as 0/0, carriers of any ALT, or missing. */
 final class CallKinds {
-  private final Set<Sighting> sightings;
+  private final Counts<ReadCount> counts;
 
-  /** The called samples that have none of the record's ALTs so far. */
-  private long[] reference = {};
+  /** The samples that have any of the record's ALTs so far. */
+  private long[] carrying = {};
 
-  CallKinds(Set<Sighting> sightings) {
-    this.sightings = sightings;
+  CallKinds(Counts<ReadCount> counts) {
+    this.counts = counts;
   }
 
   /** Takes each ALT of a record in turn, from 1. */
   void look(Genotypes genotypes, int alt, int alts) {
-    if (sightings.contains(Sighting.REFERENCE_CALL)) {
-      return;
+    if (carrying.length < genotypes.words()) {
+      carrying = new long[genotypes.words()];
     }
-    if (reference.length < genotypes.words()) {
-      reference = new long[genotypes.words()];
-    }
+    int carriers = 0;
+    int missing = 0;
     for (int word = 0; word < genotypes.words(); word++) {
-      long called = genotypes.called(word);
-      long carriers = genotypes.above(word, 0.5);
-      reference[word] = (alt == 1 ? called : reference[word]) & ~carriers;
-      if (alt == alts && reference[word] != 0) {
-        sightings.add(Sighting.REFERENCE_CALL);
-        return;
-      }
-      if (carriers != 0) {
-        sightings.add(Sighting.CARRIER);
-      }
-      if (genotypes.missing()[word] != 0) {
-        sightings.add(Sighting.MISSING_CALL);
-      }
+      carrying[word] = (alt == 1 ? 0 : carrying[word]) | genotypes.above(word, 0.5);
+      carriers += Long.bitCount(carrying[word]);
+      missing += Long.bitCount(genotypes.missing()[word] & ~carrying[word]);
+    }
+    if (alt == alts) {
+      counts.add(ReadCount.REFERENCE_CALLS, genotypes.samples() - carriers - missing);
+      counts.add(ReadCount.CARRIER_CALLS, carriers);
+      counts.add(ReadCount.MISSING_CALLS, missing);
     }
   }
 }

@@ -3,6 +3,10 @@ package roost.scan.vcf;
 /** What reading counts, each under the name of a counter of the job. */
 public enum ReadCount {
   RECORDS("records"),
+  PROVISIONAL_RECORDS("records with PR"),
+  REFERENCE_CALLS("calls of 0/0"),
+  CARRIER_CALLS("calls with an ALT allele"),
+  MISSING_CALLS("missing calls"),
   RECORDS_WITHOUT_CALLS("records without GT"),
   FAILED_RECORDS("records left out by --pass-only"),
   FAILED_CALLS("calls left out by --pass-only"),

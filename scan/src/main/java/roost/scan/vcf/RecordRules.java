@@ -15,7 +15,7 @@ public final class RecordRules {
   private final DecodeOptions options;
   private final Counts<ReadCount> counts = new Counts<>(ReadCount.class);
   private final Set<Sighting> sightings = EnumSet.noneOf(Sighting.class);
-  private final CallKinds kinds = new CallKinds(sightings);
+  private final CallKinds kinds = new CallKinds(counts);
   private final RuledOutCalls ruledOut = new RuledOutCalls();
   private final Site site = new Site();
   private VcfHeader header = VcfHeader.EMPTY;
@@ -83,6 +83,7 @@ public final class RecordRules {
       Genotypes genotypes = calls.of(alt);
       kinds.look(genotypes, alt, site.alts());
       if (alt == 1) {
+        counts.add(ReadCount.PROVISIONAL_RECORDS, variant.isProvisional() ? 1 : 0);
         ruledOut.count(genotypes, counts);
         if (variant.isProvisional() && site.alts() > 1) {
           allAlts = sumOfAllAlts(calls);

@@ -5,10 +5,6 @@ package roost.scan.vcf;
  * cohort is unsound. Kept notices hold their ordinals.
  */
 public enum Sighting {
-  REFERENCE_CALL,
-  CARRIER,
-  MISSING_CALL,
-
   /** A call with this field. It is looked for only if a filter needs it. */
   DP,
   GQ,
