@@ -1,5 +1,6 @@
 package roost.api;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reducer without one the job is map-only, and pairs are written as {@code key TAB value}
  * @param keptVersion see {@link #keep}
+ * @param reduceCost see {@link #inPieces}
+ * @param keyRanges see {@link #only}
  */
 public record Pipeline<R, K, V>(
     InputFormat<R> input,
@@ -24,7 +27,11 @@ public record Pipeline<R, K, V>(
     @Nullable Finisher finisher,
     @Nullable Check check,
     @Nullable PerTask<Gatherer> gatherer,
-    @Nullable String keptVersion) {
+    @Nullable String keptVersion,
+    @Nullable PerTask<ReduceCost> reduceCost,
+    @Nullable Trailer trailer,
+    String suffix,
+    List<KeyRange<K>> keyRanges) {
 
   /** A map-only pipeline. */
   public static <R, K, V> Pipeline<R, K, V> map(
@@ -40,7 +47,11 @@ public record Pipeline<R, K, V>(
         null,
         null,
         null,
-        null);
+        null,
+        null,
+        null,
+        "",
+        List.of());
   }
 
   public Pipeline<R, K, V> combine(PerTask<Combiner<K, V>> combiner) {
@@ -88,6 +99,43 @@ public record Pipeline<R, K, V>(
     return with(steps -> steps.keptVersion = version);
   }
 
+  /**
+   * Lets Roost cut each part of a {@link #keep kept} pipeline at any keys, so that all cores are
+   * used however few the parts are, and a failure loses little work. Each piece is a reduce task,
+   * with its own reducer, {@link TaskContext#task number} and note. A part's file is what its
+   * pieces wrote, end to end. The cuts follow from the job and its input, and no failure changes
+   * them.
+   *
+   * @param cost called once, before any map starts. It may read references.
+   */
+  public Pipeline<R, K, V> inPieces(PerTask<ReduceCost> cost) {
+    return with(steps -> steps.reduceCost = cost);
+  }
+
+  /** For a pipeline {@link #inPieces in pieces}. */
+  public Pipeline<R, K, V> trailer(Trailer trailer) {
+    return with(steps -> steps.trailer = trailer);
+  }
+
+  /** Ends the names of the files of {@link TaskContext#output()}, as in {@code part-00000.csv}. */
+  public Pipeline<R, K, V> suffix(String suffix) {
+    if (!suffix.matches("\\.[\\w.-]{1,32}")) {
+      throw new IllegalArgumentException(
+          "A suffix is a dot and up to 32 letters, digits, dots or dashes, not '" + suffix + "'");
+    }
+    return with(steps -> steps.suffix = suffix);
+  }
+
+  /**
+   * Gives the reducers of a {@link #keep kept} pipeline only these keys, and reads no others of
+   * what is kept. The maps, their counters and the gatherer still cover the whole input.
+   *
+   * @param ranges in any order, and they may overlap. With none, the reducers get all keys.
+   */
+  public Pipeline<R, K, V> only(List<KeyRange<K>> ranges) {
+    return with(steps -> steps.keyRanges = List.copyOf(ranges));
+  }
+
   private Pipeline<R, K, V> with(Consumer<Steps<K, V>> change) {
     Steps<K, V> steps = new Steps<>(this);
     change.accept(steps);
@@ -102,7 +150,11 @@ public record Pipeline<R, K, V>(
         steps.finisher,
         steps.check,
         steps.gatherer,
-        steps.keptVersion);
+        steps.keptVersion,
+        steps.reduceCost,
+        steps.trailer,
+        steps.suffix,
+        steps.keyRanges);
   }
 
   /** A pipeline's optional steps, while one of them is changed. */
@@ -114,6 +166,10 @@ public record Pipeline<R, K, V>(
     @Nullable Check check;
     @Nullable PerTask<Gatherer> gatherer;
     @Nullable String keptVersion;
+    @Nullable PerTask<ReduceCost> reduceCost;
+    @Nullable Trailer trailer;
+    String suffix;
+    List<KeyRange<K>> keyRanges;
 
     Steps(Pipeline<?, K, V> from) {
       combiner = from.combiner;
@@ -123,6 +179,10 @@ public record Pipeline<R, K, V>(
       check = from.check;
       gatherer = from.gatherer;
       keptVersion = from.keptVersion;
+      reduceCost = from.reduceCost;
+      trailer = from.trailer;
+      suffix = from.suffix;
+      keyRanges = from.keyRanges;
     }
   }
 }

@@ -21,6 +21,11 @@ public interface TaskContext {
   /** How many tasks this one's phase has. */
   int tasks();
 
+  /** False in all but the first {@link Pipeline#inPieces piece} of a part. */
+  default boolean startsPart() {
+    return true;
+  }
+
   /** The paths of the files that this task reads all or part of, in reading order. */
   default List<String> inputs() {
     return List.of();

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import roost.meta.jobs.JobRecords;
 import roost.meta.jobs.Jobs;
 import roost.meta.tables.Table;
@@ -26,15 +28,18 @@ import roost.wire.proto.Boundaries;
 import roost.wire.proto.Command;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.FileData;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NamedFile;
+import roost.wire.proto.NotesRequest;
 import roost.wire.proto.Phase;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.RedoOpenWork;
 import roost.wire.proto.SetBoundaries;
+import roost.wire.proto.TaskRange;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Upkeep;
 
@@ -312,6 +317,104 @@ class JobsTest {
     assertThat(listed).hasSize(101).isSorted().startsWith(running);
   }
 
+  @Test
+  void aJoinMakesEachFileOfItsPiecesInOrderAndThenTheTrailer() throws IOException {
+    long job = log.submit(spec()).getId();
+    TaskResult second = piece(1, 1, "a/part-0", "part-0", "b/part-0");
+    TaskResult first = piece(0, 1, "part-0", "a/part-0");
+    TaskResult join = join("part-0");
+    record(job, second);
+    assertRefused(INVALID, "Piece 0 has no result", () -> record(job, join));
+    record(job, first);
+    assertRefused(INVALID, "0 of its 2 pieces are joined", () -> succeedInPieces(job));
+    record(job, join);
+    assertThat(
+            records
+                .notes(NotesRequest.newBuilder().setJob(job).setPhase(REDUCE).build())
+                .getNotesList())
+        .containsExactly(first.getNote(), second.getNote());
+
+    succeedInPieces(job);
+    log.reap(100);
+
+    assertThat(log.paths())
+        .containsExactly(
+            "/o/",
+            "/o/out/",
+            "/o/out/a/",
+            "/o/out/a/part-0",
+            "/o/out/b/",
+            "/o/out/b/part-0",
+            "/o/out/part-0");
+    assertThat(log.entries())
+        .containsEntry(
+            "/o/out/part-0", endToEnd(first.getFiles(0), second.getFiles(1), join.getFiles(0)))
+        .containsEntry("/o/out/a/part-0", endToEnd(first.getFiles(1), second.getFiles(0)));
+    assertThat(log.liveBytes()).isEqualTo(6 * 108);
+    assertThat(log.rows(Table.RESULTS)).isZero();
+  }
+
+  @Test
+  void aPieceThatRunsAgainTakesItsJoinBack() throws IOException {
+    long job = log.submit(spec()).getId();
+    record(job, piece(0, 1, "part-0"), piece(1, 1, "part-0", "only-first/part-0"));
+    record(job, join("part-0"));
+    TaskResult first = piece(0, 2, "part-0");
+    TaskResult second = piece(1, 2, "part-0");
+    record(job, first);
+    record(job, second);
+    assertRefused(INVALID, "0 of its 2 pieces are joined", () -> succeedInPieces(job));
+    record(job, join("part-0"));
+    record(job, join());
+
+    succeedInPieces(job);
+    log.reap(100);
+
+    assertThat(log.paths()).containsExactly("/o/", "/o/out/", "/o/out/part-0");
+    assertThat(log.entries())
+        .containsEntry("/o/out/part-0", endToEnd(first.getFiles(0), second.getFiles(0)));
+    assertThat(log.liveBytes()).isEqualTo(2 * 108);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelledJobFreesItsPieces(boolean joined) throws IOException {
+    long job = log.submit(spec()).getId();
+    record(job, piece(0, 1, "part-0", "a/part-0"), piece(1, 1));
+    if (joined) {
+      record(job, join("part-0"));
+    }
+
+    log.cancel(job);
+    log.reap(100);
+
+    assertThat(log.liveBytes()).isZero();
+    assertThat(log.rows(Table.RESULTS)).isZero();
+  }
+
+  private TaskResult piece(int task, long digest, String... files) {
+    return result(REDUCE, task, digest, files).toBuilder()
+        .setPieceOf(0)
+        .setNote(ByteString.copyFromUtf8("note " + task))
+        .build();
+  }
+
+  private TaskResult join(String... trailer) {
+    return result(Phase.JOIN, 0, 0, trailer).toBuilder()
+        .setJoins(TaskRange.newBuilder().setEnd(2))
+        .build();
+  }
+
+  private static FileData endToEnd(NamedFile... files) {
+    FileData.Builder whole = FileData.newBuilder().setSize(100L * files.length);
+    List.of(files).forEach(file -> whole.addAllExtents(file.getData().getExtentsList()));
+    return whole.build();
+  }
+
+  private JobRecord succeedInPieces(long job) throws IOException {
+    return succeed(job, JobReport.newBuilder().setReduces(1).setPieces(2));
+  }
+
   private static JobSpec.Builder spec() {
     return JobSpec.newBuilder().setOutput("/o/out");
   }
@@ -342,12 +445,16 @@ class JobsTest {
   }
 
   private JobRecord succeed(long job, int maps, int reduces) throws IOException {
+    return succeed(job, JobReport.newBuilder().setMaps(maps).setReduces(reduces));
+  }
+
+  private JobRecord succeed(long job, JobReport.Builder report) throws IOException {
     EndJob.Builder end =
         EndJob.newBuilder()
             .setJob(job)
             .setEpoch(log.term)
             .setState(JobState.SUCCEEDED)
-            .setReport(JobReport.newBuilder().setMaps(maps).setReduces(reduces));
+            .setReport(report);
     return log.run(Command.newBuilder().setEndJob(end)).getJob();
   }
 }

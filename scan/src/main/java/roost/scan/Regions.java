@@ -1,49 +1,30 @@
 package roost.scan;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import roost.api.Bytes;
+import roost.api.KeyRange;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.text.ByteWriter;
 import roost.scan.text.RegionText;
 
-/** The positions that --region asks for. It is asked about keys in their order. */
+/** The keys that --region asks for. */
 final class Regions {
-  private static final class Range {
-    private final byte[] first;
-    private final byte[] last;
-
-    Range(String contig, long from, long to) {
-      first = LocusKey.encode(Bytes.of(contig), from, new ByteWriter()).copy();
-      last = LocusKey.encode(Bytes.of(contig), to, new ByteWriter()).copy();
-    }
-  }
-
-  private final List<Range> ranges = new ArrayList<>();
-  private int passed;
-
   private Regions() {}
 
-  static Regions parse(List<String> texts) {
-    Regions regions = new Regions();
-    texts.forEach(text -> regions.ranges.add(range(text)));
-    regions.ranges.sort((a, b) -> LocusKey.compare(Bytes.of(a.first), b.first));
-    return regions;
+  static List<KeyRange<Bytes>> parse(List<String> texts) {
+    return texts.stream().map(RegionText::parse).map(Regions::keysOf).toList();
   }
 
-  private static Range range(String text) {
-    RegionText.Region region = RegionText.parse(text);
-    return new Range(
-        region.contig(),
-        Math.min(region.from(), LocusKey.MAX_POSITION),
-        Math.min(region.to(), LocusKey.MAX_POSITION));
+  private static KeyRange<Bytes> keysOf(RegionText.Region region) {
+    byte[] last = key(region.contig(), region.to());
+    byte[] justAfter = Arrays.copyOf(last, last.length + 1);
+    return new KeyRange<>(Bytes.of(key(region.contig(), region.from())), Bytes.of(justAfter));
   }
 
-  boolean contain(Bytes key) {
-    while (passed < ranges.size() && LocusKey.compare(key, ranges.get(passed).last) > 0) {
-      passed++;
-    }
-    return ranges.isEmpty()
-        || (passed < ranges.size() && LocusKey.compare(key, ranges.get(passed).first) >= 0);
+  private static byte[] key(String contig, long position) {
+    return LocusKey.encode(
+            Bytes.of(contig), Math.min(position, LocusKey.MAX_POSITION), new ByteWriter())
+        .copy();
   }
 }

@@ -1,5 +1,7 @@
 package roost.scan;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import roost.api.Bytes;
 import roost.api.Codec;
@@ -8,8 +10,12 @@ import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.api.Split;
 import roost.scan.files.GenotypeFiles;
+import roost.scan.output.Format;
+import roost.scan.parquet.Footers;
+import roost.scan.parquet.ResultFile;
 import roost.scan.rows.Budget;
 import roost.scan.rows.Limits;
+import roost.scan.text.StoredFile;
 
 /**
  * The association scan. Its arguments come from {@link ScanOptions#toArgs}.
@@ -26,16 +32,30 @@ public final class ScanJob implements Job {
   public Pipeline<Split, Bytes, Bytes> define(List<String> args) {
     ScanOptions options = ScanOptions.fromArgs(args);
     GenotypeFiles files = new GenotypeFiles(options.excluded());
-    return Pipeline.<Split, Bytes, Bytes>map(
-            files,
-            Codec.BYTES,
-            Codec.BYTES,
-            context -> new ScanMapper(context, files, options.decoding()))
-        .check(context -> Limits.check(options.readTable(context), Budget.of(context)))
-        .partition(new Partitioner.ByRange<>())
-        .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
-        .gather(context -> new ScanGatherer(context, options.decoding()))
-        .reduce(context -> new ScanReducer(context, options))
-        .finish((context, results) -> ScanSummary.write(context, options, results));
+    Pipeline<Split, Bytes, Bytes> scan =
+        Pipeline.<Split, Bytes, Bytes>map(
+                files,
+                Codec.BYTES,
+                Codec.BYTES,
+                context -> new ScanMapper(context, files, options.decoding()))
+            .check(context -> Limits.check(options.readTable(context), Budget.of(context)))
+            .partition(new Partitioner.ByRange<>())
+            .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
+            .gather(context -> new ScanGatherer(context, options.decoding()))
+            .reduce(context -> new ScanReducer(context, options))
+            .only(Regions.parse(options.regions()))
+            .inPieces(context -> ScanCost.of(options.readTable(context), options))
+            .finish((context, results) -> ScanSummary.write(context, options, results));
+    return options.format() == Format.PARQUET
+        ? scan.suffix(ResultFile.SUFFIX).trailer((_, pieces, out) -> joinParquet(pieces, out))
+        : scan;
+  }
+
+  private static void joinParquet(List<Split> pieces, OutputStream out) throws IOException {
+    Footers.join(
+        pieces.stream()
+            .map(piece -> new StoredFile(piece.path(), piece.fileSize(), piece::read))
+            .toList(),
+        out);
   }
 }

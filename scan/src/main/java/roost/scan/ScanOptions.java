@@ -37,6 +37,11 @@ public record ScanOptions(
     Regions.parse(regions); // Refuses a bad one before the job is submitted.
   }
 
+  /** How many files each reducer writes. */
+  public int filesPerPart(int phenotypes) {
+    return (format == Format.TSV ? phenotypes : 1) + (filters.writesPoints() ? phenotypes : 0);
+  }
+
   /** Reads the table once on each machine. */
   Table readTable(TaskContext context) throws IOException {
     return context.shared(

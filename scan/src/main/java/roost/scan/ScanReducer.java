@@ -45,7 +45,6 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   private final TaskContext context;
   private final Table table;
   private final SampleClasses classes;
-  private final Regions regions;
   private final Locus locus;
   private final RowWriter rows;
   private final Seen listsSeen;
@@ -64,7 +63,6 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     Study study =
         context.shared(
             Study.class, () -> Study.build(table, lists.rows(), Budget.of(context), context));
-    regions = Regions.parse(options.regions());
     locus = new Locus(lists);
     rows = new RowWriter(study, options.filters(), options.format(), context);
     listsSeen = new Seen(lists.rows().size());
@@ -120,10 +118,6 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   /** Joins the locus, counts what that did, and returns the variants to test. */
   private Map<Alleles, List<Listing>> join(Bytes key) {
     Map<Alleles, List<Listing>> variants = locus.join();
-    if (!regions.contain(key)) {
-      counts.add(VariantCount.OUTSIDE_REGIONS, variants.size());
-      return Map.of();
-    }
     locus.count(counts);
     noteGvcfs(key, variants.keySet());
     return variants;

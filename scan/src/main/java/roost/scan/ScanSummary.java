@@ -71,11 +71,10 @@ final class ScanSummary {
    * other.
    */
   private void checkSomethingWasTested() throws BadInputException {
-    long outside = counter(VariantCount.OUTSIDE_REGIONS.counter());
-    if (counter(VariantCount.VARIANTS.counter()) == 0 && outside > 0) {
+    if (counter(VariantCount.VARIANTS.counter()) == 0 && !options.regions().isEmpty()) {
       throw new BadInputException(
-          "None of the %d variants is in --region %s. Check the contig's name and the positions."
-              .formatted(outside, String.join(" or ", options.regions())));
+          "No variant is in --region %s. Check the contig's name and the positions."
+              .formatted(String.join(" or ", options.regions())));
     }
     List<String> reasons = new ArrayList<>();
     for (int phenotype = 0; phenotype < table.phenotypes().size(); phenotype++) {
@@ -126,9 +125,7 @@ final class ScanSummary {
           "Samples left out by --keep or --remove", inBoth - lists.genotyped().cardinality());
     }
     for (VariantCount count : VariantCount.values()) {
-      if (count != VariantCount.OUTSIDE_REGIONS || !options.regions().isEmpty()) {
-        counted(count.counter(), "");
-      }
+      counted(count.counter(), "");
     }
     List<String> covariates = table.covariates().names();
     text.note("Covariates: " + (covariates.isEmpty() ? "none" : String.join(", ", covariates)));

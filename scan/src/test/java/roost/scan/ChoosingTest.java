@@ -154,9 +154,9 @@ class ChoosingTest extends ScanFixture {
             .map(site -> site + " . . . " + CALLS)
             .toArray(String[]::new));
     assertThat(firstColumns(2)).containsExactly("1 10", "1 500", "1 1000", "X 5", "HLA-A*01:01 7");
-    assertThat(counted("Variants left out by --region")).isEqualTo(4);
+    assertThat(counted("Variants")).isEqualTo(5);
     flags = "--pheno-name Y --region 2";
-    assertFails("None of the 9 variants is in --region 2");
+    assertFails("No variant is in --region 2");
   }
 
   @ParameterizedTest

@@ -164,7 +164,8 @@ final class MemoryJob implements Finisher.Results {
   }
 
   private void reduce(int reduces) throws IOException {
-    List<Map.Entry<byte[], List<Value>>> groups = List.copyOf(shuffled.entrySet());
+    List<Map.Entry<byte[], List<Value>>> groups =
+        shuffled.entrySet().stream().filter(group -> isWanted(group.getKey())).toList();
     for (int task = 0; task < reduces; task++) {
       Context context = new Context(task, reduces);
       Reducer<Bytes, Bytes> reducer = requireNonNull(pipeline.reducer()).create(context);
@@ -176,6 +177,15 @@ final class MemoryJob implements Finisher.Results {
       }
       reducer.finish();
     }
+  }
+
+  private boolean isWanted(byte[] key) {
+    return pipeline.keyRanges().isEmpty()
+        || pipeline.keyRanges().stream()
+            .anyMatch(
+                range ->
+                    Arrays.compareUnsigned(range.from().copy(), key) <= 0
+                        && Arrays.compareUnsigned(key, range.to().copy()) < 0);
   }
 
   /** A copy in the middle of an array, as the engine hands them out. */

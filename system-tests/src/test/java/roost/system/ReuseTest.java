@@ -2,6 +2,7 @@ package roost.system;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static roost.system.UserJars.tool;
 
 import com.google.gson.JsonObject;
 import java.io.File;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
-import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,6 +60,11 @@ class ReuseTest {
     String expected = scan(input + " --no-reuse").text();
 
     assertThat(scan(input + " --maps=7")).isEqualTo(new Answer(expected, 0));
+    String[] row = expected.lines().skip(100).findFirst().orElseThrow().split("\t", -1);
+    String followUp = "%s --region=%s:%s-%3$s".formatted(input, row[0].replace("|", ""), row[1]);
+    String found = scan(followUp + " --no-reuse").text();
+    assertThat(found).contains(String.join("\t", List.of(row).subList(1, row.length)));
+    assertThat(reusedBy(followUp, found)).isEqualTo(size);
     assertThat(reusedBy(input + " --maps=23", expected)).isEqualTo(size);
     String inParts = input.replace("--reduces=4", "--reduces=7");
     assertThat(reusedBy(inParts, scan(inParts + " --no-reuse").text())).isEqualTo(size);
@@ -199,11 +204,6 @@ class ReuseTest {
     tool("javac", "-cp", path, "-d", classes, changed.toString());
     tool("jar", "-c", "-f", jar, "-e", "Lengths", "-C", classes, ".");
     assertThat(run(command, "1")).isEqualTo(new Answer("2\n4\n|", 0));
-  }
-
-  private static void tool(String name, String... args) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, args))
-        .isZero();
   }
 
   private static String vcf(int position, String id, String firstCall) {

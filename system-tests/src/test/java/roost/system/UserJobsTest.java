@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,28 +24,9 @@ class UserJobsTest {
 
   @BeforeAll
   static void start() throws IOException {
-    jar = scratch.resolve("jobs.jar");
-    String classes = scratch.resolve("classes").toString();
-    String sources = "src/test/resources/user-jobs/";
-    String path = System.getProperty("java.class.path");
-    tool(
-        "javac",
-        "-cp",
-        path,
-        "-d",
-        classes,
-        sources + "Troubled.java",
-        sources + "OneKey.java",
-        sources + "StalledCheck.java",
-        sources + "Message.java");
-    tool("jar", "-c", "-f", jar.toString(), "-e", "Troubled", "-C", classes, ".");
+    jar = UserJars.build(scratch, "Troubled", "OneKey", "StalledCheck", "Message");
     cluster = TestCluster.start(scratch);
     cluster.ok("put", Files.writeString(scratch.resolve("in"), "a\nb\n"), "/in");
-  }
-
-  private static void tool(String name, String... args) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, args))
-        .isZero();
   }
 
   @AfterAll

@@ -1,12 +1,16 @@
 package roost.wire;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.wire.proto.Boundaries;
 import roost.wire.proto.JobRecord;
+import roost.wire.proto.NamedFile;
+import roost.wire.proto.TaskResult;
 
 /**
  * How a job's map output is cut into partitions, and which of them each reduce reads.
@@ -15,8 +19,14 @@ import roost.wire.proto.JobRecord;
  * that began it, while a job's parts depend on its own input alone. A reduce then reads its range
  * of keys from each partition that overlaps it. The notices for a gatherer make one more partition,
  * the last.
+ *
+ * <p>A reduce usually writes a whole part. In a job in pieces, several neighbours make one.
  */
 public final class Layout {
+  /** Some of a partition's keys. */
+  public record Read(int partition, KeyRanges.Range keys) {}
+
+  private final KeyRanges wanted;
   private final Boundaries boundaries;
   private final int reduces;
   private final boolean gathers;
@@ -24,7 +34,9 @@ public final class Layout {
   /** A job that is partitioned by range must have its boundaries. */
   public Layout(JobRecord job, int reduces) {
     this.boundaries = job.getBoundaries();
-    this.reduces = reduces;
+    this.reduces =
+        boundaries.getPartEndsCount() > 0 ? boundaries.getPartEndsList().getLast() : reduces;
+    this.wanted = new KeyRanges(job.getSpec());
     this.gathers = job.getSpec().getHasGatherer();
   }
 
@@ -54,6 +66,34 @@ public final class Layout {
     return reduces;
   }
 
+  public int parts() {
+    return isJoined() ? boundaries.getPartEndsCount() : reduces;
+  }
+
+  /** Whether some part has several pieces. */
+  public boolean isJoined() {
+    return boundaries.getPartEndsCount() > 0 && boundaries.getPartEndsCount() < reduces;
+  }
+
+  public int partOf(int reduce) {
+    return isJoined()
+        ? Math.abs(Collections.binarySearch(boundaries.getPartEndsList(), reduce) + 1)
+        : reduce;
+  }
+
+  /** The reduce that begins a part. The part after the last begins at {@link #reduces}. */
+  public int startOf(int part) {
+    return isJoined() && part > 0 ? boundaries.getPartEnds(part - 1) : part;
+  }
+
+  /** A piece's file at the top of the output, if it has one. Only that can get a trailer. */
+  public static List<NamedFile> mainOutput(TaskResult piece) {
+    return piece.getFilesList().stream()
+        .filter(file -> !file.getPath().contains("/"))
+        .limit(1)
+        .toList();
+  }
+
   /** With the notices' partition, if there is one. */
   public int partitions() {
     return notices() + (gathers ? 1 : 0);
@@ -77,18 +117,26 @@ public final class Layout {
   }
 
   /** In the order of their keys. None for a part that is empty because the sample had few keys. */
-  public List<Integer> partitionsOf(int reduce) {
+  public List<Read> readsOf(int reduce) {
     if (!boundaries.hasKept()) {
-      return List.of(reduce);
+      return List.of(new Read(reduce, KeyRanges.Range.ALL));
     }
     if (reduce > boundaries.getKeysCount()) {
       return List.of();
     }
-    ByteString from = from(reduce);
-    ByteString to = to(reduce);
-    int first = from == null ? 0 : keysBelow(from, true);
-    int last = to == null ? notices() - 1 : keysBelow(to, false);
-    return IntStream.rangeClosed(first, last).boxed().toList();
+    List<Read> reads = new ArrayList<>();
+    ByteString from = Objects.requireNonNullElse(from(reduce), ByteString.EMPTY);
+    for (KeyRanges.Range keys : wanted.within(new KeyRanges.Range(from, to(reduce)))) {
+      ByteString to = keys.to();
+      int first = KeyRanges.countBelow(partitionKeys(), keys.from(), true);
+      int last = to == null ? notices() - 1 : KeyRanges.countBelow(partitionKeys(), to, false);
+      IntStream.rangeClosed(first, last).forEach(partition -> reads.add(new Read(partition, keys)));
+    }
+    return reads;
+  }
+
+  public List<Integer> partitionsOf(int reduce) {
+    return readsOf(reduce).stream().map(Read::partition).distinct().toList();
   }
 
   /** The reduce's least key, or null if it takes its first partition from the start. */
@@ -98,15 +146,8 @@ public final class Layout {
 
   /** The least key beyond the reduce, or null if it takes its last partition to the end. */
   public @Nullable ByteString to(int reduce) {
-    return boundaries.hasKept() && reduce < boundaries.getKeysCount()
+    return boundaries.hasKept() && reduce < Math.min(boundaries.getKeysCount(), reduces - 1)
         ? boundaries.getKeys(reduce)
         : null;
-  }
-
-  private int keysBelow(ByteString key, boolean orEqual) {
-    int at =
-        Collections.binarySearch(
-            partitionKeys(), key, ByteString.unsignedLexicographicalComparator());
-    return at < 0 ? -at - 1 : at + (orEqual ? 1 : 0);
   }
 }

@@ -31,6 +31,8 @@ final class JobJson {
     json.addProperty("reduces", report.getReduces());
     json.addProperty("maps_done", report.getMapsDone());
     json.addProperty("reduces_done", report.getReducesDone());
+    json.addProperty("pieces", report.getPieces());
+    json.addProperty("pieces_done", report.getPiecesDone());
     json.addProperty("map_share", report.getMapShare());
     json.addProperty("reduce_share", report.getReduceShare());
     json.addProperty(

@@ -40,7 +40,7 @@ public final class JobOptions {
   @Option(
       names = "--reduces",
       paramLabel = "N",
-      description = "The number of reduce tasks, and so of parts. 0 is map-only.")
+      description = "The number of parts in the output. 0 is map-only.")
   @Nullable Integer reduces;
 
   @Option(
@@ -56,13 +56,7 @@ public final class JobOptions {
 
   @Mixin Submission submission = new Submission();
 
-  private double reduceCost;
   private int filesPerReduce;
-
-  /** How many times as long as simple ones the job's reduces take, so that it gets more. */
-  public void setReduceCost(double reduceCost) {
-    this.reduceCost = reduceCost;
-  }
 
   /** How many files each of the job's reduces writes, so that it doesn't get too many. */
   public void setFilesPerReduce(int filesPerReduce) {
@@ -129,7 +123,8 @@ public final class JobOptions {
             .setRangePartitioned(pipeline.partitioner() instanceof Partitioner.ByRange)
             .setHasFinisher(pipeline.finisher() != null)
             .setHasGatherer(pipeline.gatherer() != null)
-            .setReduceCost(reduceCost)
+            .setInPieces(pipeline.reduceCost() != null)
+            .addAllKeyRanges(RangeEdges.of(pipeline))
             .setFilesPerReduce(filesPerReduce)
             .setTaskTimeoutSeconds(atLeast(0, taskTimeoutSeconds, "--task-timeout"));
     if (!inputs.isEmpty()) {

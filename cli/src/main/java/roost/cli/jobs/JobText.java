@@ -126,7 +126,8 @@ final class JobText {
         + report.getReducesDone()
         + "/"
         + report.getReduces()
-        + " reduces";
+        + " reduces"
+        + (report.getPieces() > 0 ? " in " + report.getPieces() + " pieces" : "");
   }
 
   /** Without a formatter, whose locale data take longer to load than a small job takes to run. */

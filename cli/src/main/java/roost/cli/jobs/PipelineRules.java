@@ -22,7 +22,12 @@ final class PipelineRules {
       require(reduces, "keeps its map output", reducer);
       require(ranged, "keeps its map output", "Partitioner.ByRange");
       require(pipeline.combiner() == null, "keeps its map output", "to do without a combiner");
+    } else {
+      require(pipeline.reduceCost() == null, "is reduced in pieces", "keep()");
+      require(pipeline.keyRanges().isEmpty(), "reduces only some keys", "keep()");
     }
+    require(
+        pipeline.trailer() == null || pipeline.reduceCost() != null, "has a trailer", "inPieces()");
   }
 
   private static void require(boolean met, String step, String need) {

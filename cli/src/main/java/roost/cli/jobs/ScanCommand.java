@@ -15,7 +15,6 @@ import picocli.CommandLine.Option;
 import roost.client.RoostClient;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
-import roost.scan.output.Format;
 import roost.scan.table.MissingCodes;
 import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
@@ -148,9 +147,7 @@ public final class ScanCommand implements Callable<Integer> {
     try (RoostClient client = job.connection.open()) {
       new ScanInputs(client, job.inputs).check(options.excluded());
       int tested = allPhenotypes ? mostPhenotypesInTable(client) : phenotypes.size();
-      job.setReduceCost(1 + (tested - 1) / 4.0);
-      int parts = options.format() == Format.TSV ? tested : 1;
-      job.setFilesPerReduce(options.filters().writesPoints() ? parts + tested : parts);
+      job.setFilesPerReduce(options.filesPerPart(tested));
       int exitCode =
           job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);
       if (exitCode == 0 && plotFolder != null) {

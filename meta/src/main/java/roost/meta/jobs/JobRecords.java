@@ -102,7 +102,7 @@ public final class JobRecords {
 
   /** In the order of phase and task. Together they may name more files than a heap holds. */
   public void readResults(long job, Consumer<TaskResult> reader) {
-    try (View.Cursor cursor = Table.RESULTS.scan(view, job, new byte[0])) {
+    try (View.Cursor cursor = Results.scan(view, job)) {
       while (cursor.next()) {
         reader.accept(Values.parse(TaskResult.parser(), cursor.value()));
       }
@@ -119,6 +119,11 @@ public final class JobRecords {
       TaskResult result = Values.find(view, key, TaskResult.parser());
       if (result == null) {
         break;
+      }
+      if (result.hasPieceOf()) {
+        byte[] note = Results.key(request.getJob(), Pieces.NOTES, task);
+        bytesRead += result.getSerializedSize();
+        result = Values.orEmpty(view, note, TaskResult.parser());
       }
       page.addNotes(result.getNote());
       bytesRead += result.getSerializedSize();

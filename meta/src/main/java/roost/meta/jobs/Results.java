@@ -29,6 +29,7 @@ import roost.wire.proto.JobReport;
 import roost.wire.proto.JobSpec;
 import roost.wire.proto.NamedFile;
 import roost.wire.proto.Phase;
+import roost.wire.proto.TaskRange;
 import roost.wire.proto.TaskResult;
 
 /**
@@ -93,26 +94,51 @@ final class Results {
     }
     List<NamedFile> files = new ArrayList<>();
     for (TaskResult result : fresh.values()) {
-      if (!Task.of(result).equals(GATHERER)) {
-        output.create(List.of(), result.getFilesList());
-      }
       files.addAll(result.getFilesList());
-      store.put(key(Task.of(result)), result.toByteArray());
+      store.put(key(Task.of(result)), link(result).toByteArray());
     }
     blocks.commit(files);
+  }
+
+  /** Names a result's files, and returns what to store of it. */
+  private TaskResult link(TaskResult result) throws RoostException {
+    if (result.hasPieceOf()) {
+      return pieces().add(result);
+    }
+    if (result.hasJoins()) {
+      pieces().join(result);
+    } else if (!Task.of(result).equals(GATHERER)) {
+      output.create(List.of(), result.getFilesList());
+    }
+    return result;
+  }
+
+  private Pieces pieces() {
+    return new Pieces(store, job, output);
+  }
+
+  /** In the order of phase and task. */
+  static View.Cursor scan(View view, long job) {
+    return view.scan(key(job, 0, 0), key(job, Pieces.NOTES, 0));
   }
 
   /** Refuses output that lacks a task's part, has a stray part, or mixes attempts of a map. */
   void requireWhole(JobSpec spec, JobReport report) throws RoostException {
     Phase last = report.getReduces() > 0 ? Phase.REDUCE : Phase.MAP;
-    int tasks = report.getReduces() > 0 ? report.getReduces() : report.getMaps();
+    int reduces = Math.max(report.getReduces(), report.getPieces());
+    int tasks = reduces > 0 ? reduces : report.getMaps();
+    int joined = 0;
     int planned = 0;
     int stray = 0;
     Set<Long> digests = new HashSet<>();
     // One at a time: together they may name more files than a heap holds.
-    try (View.Cursor results = Table.RESULTS.scan(store, job, new byte[0])) {
+    try (View.Cursor results = scan(store, job)) {
       while (results.next()) {
         Task task = Task.at(results.key());
+        if (task.phase == Phase.JOIN_VALUE) {
+          TaskRange pieces = Values.parse(TaskResult.parser(), results.value()).getJoins();
+          joined += pieces.getEnd() - pieces.getStart();
+        }
         if (task.phase == last.getNumber()) {
           planned += task.isAmong(tasks) ? 1 : 0;
           stray += task.isAmong(tasks) ? 0 : 1;
@@ -126,6 +152,9 @@ final class Results {
       throw notWhole(
           "%d of its %d %s tasks have results, and so do %d others"
               .formatted(planned, tasks, last, stray));
+    }
+    if (joined != report.getPieces()) {
+      throw notWhole("%d of its %d pieces are joined".formatted(joined, report.getPieces()));
     }
     if (digests.size() > 1) {
       throw notWhole("its reduces read different map outputs");
@@ -198,16 +227,28 @@ final class Results {
   private @Nullable TaskResult withdraw(Task task) throws RoostException {
     TaskResult earlier = find(task);
     if (earlier != null) {
-      for (NamedFile file : earlier.getFilesList()) {
-        if (task.equals(GATHERER)) {
-          blocks.free(file.getData());
-        } else {
-          output.purgeAndPrune(FilePath.parseRelative(file.getPath()));
-        }
-      }
+      unlink(earlier);
       store.delete(key(task));
     }
     return earlier;
+  }
+
+  private void unlink(TaskResult result) throws RoostException {
+    if (result.hasPieceOf()) {
+      withdraw(new Task(Phase.JOIN_VALUE, result.getPieceOf()));
+      pieces().remove(result.getAttempt().getTask());
+      return;
+    }
+    if (result.hasJoins()) {
+      pieces().separate(result);
+    }
+    for (NamedFile file : result.getFilesList()) {
+      if (result.hasJoins() || Task.of(result).equals(GATHERER)) {
+        blocks.free(file.getData());
+      } else {
+        output.purgeAndPrune(FilePath.parseRelative(file.getPath()));
+      }
+    }
   }
 
   private @Nullable TaskResult find(Task task) {

@@ -142,12 +142,21 @@ public final class Namespace {
 
   /** Purges a file, and the folders that held nothing else. */
   public void purgeAndPrune(FilePath file) throws RoostException {
+    unlinkAndPrune(file, true);
+  }
+
+  /** The same, but its bytes stay live. The caller must give them to another file. */
+  public void takeAndPrune(FilePath file) throws RoostException {
+    unlinkAndPrune(file, false);
+  }
+
+  private void unlinkAndPrune(FilePath file, boolean freesBytes) throws RoostException {
     for (Place place : placesDownTo(file).reversed()) {
       if (place.link.hasFolder() && !tree.isEmpty(place.link.getFolder())) {
         break;
       }
       unlink(place);
-      keepInHistory(place, true);
+      keepInHistory(place, freesBytes || place.link.hasFolder());
     }
     totals.save();
   }

@@ -15,6 +15,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import roost.api.PerTask;
 import roost.api.Pipeline;
+import roost.api.Split;
 import roost.api.TaskContext;
 import roost.client.ReadMeter;
 import roost.folders.Room;
@@ -26,8 +27,11 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
+import roost.wire.proto.FoundInputFile;
+import roost.wire.proto.GroupLocation;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.TaskResult;
 import roost.wire.proto.Usage;
 
@@ -93,6 +97,7 @@ public final class Attempt {
       progress.step();
       Pipeline<?, ?, ?> pipeline = job.enter(faults);
       selectInput(pipeline);
+      context.suffix = pipeline.suffix();
       work.run(this, pipeline);
       closeJobObjects();
       ended.setResult(finish());
@@ -142,7 +147,7 @@ public final class Attempt {
 
   private TaskResult finish() throws IOException {
     faults.check();
-    if (context.writesParts() && outputFiles.isEmpty()) {
+    if (context.writesParts() && context.startsPart() && outputFiles.isEmpty()) {
       context.output();
     }
     result.addAllFiles(outputFiles.finish());
@@ -206,6 +211,17 @@ public final class Attempt {
       jobObjects.push(closeable);
     }
     return object;
+  }
+
+  /** A whole stored file that is no part of the task's input. */
+  public Split open(NamedFile file, long index, List<GroupLocation> locations) {
+    return context.whole(
+        FoundInputFile.newBuilder()
+            .setFile(file)
+            .setFileIndex(index)
+            .addAllLocations(locations)
+            .build(),
+        false);
   }
 
   /** Closes the objects made so far. */

@@ -18,6 +18,7 @@ import roost.api.TaskContext;
 import roost.client.FileReader;
 import roost.client.ReadMeter;
 import roost.shuffle.records.KeyGroups;
+import roost.wire.Layout;
 import roost.wire.RoostException;
 import roost.wire.methods.SchedulerMethods;
 import roost.wire.proto.ErrorCode;
@@ -48,6 +49,8 @@ final class AttemptContext implements TaskContext {
   @Nullable FileId file;
   @Nullable KeyGroups<?> values;
 
+  String suffix = "";
+  private @Nullable String partName;
   private final RunnerJob setup;
   private final Phase phase;
   private final List<String> inputs;
@@ -67,10 +70,17 @@ final class AttemptContext implements TaskContext {
   @Override
   public int tasks() {
     return switch (phase) {
-      case REDUCE -> setup.getReduces();
+      case REDUCE -> attempt.job().layout().reduces();
+      case JOIN -> attempt.job().layout().parts();
       case GATHER, FINISH -> 1;
       default -> setup.getMaps();
     };
+  }
+
+  @Override
+  public boolean startsPart() {
+    Layout layout = attempt.job().layout();
+    return phase != Phase.REDUCE || layout.startOf(layout.partOf(task())) == task();
   }
 
   @Override
@@ -157,7 +167,7 @@ final class AttemptContext implements TaskContext {
     }
   }
 
-  private Split whole(FoundInputFile found, boolean shared) {
+  Split whole(FoundInputFile found, boolean shared) {
     FileData data = found.getFile().getData();
     InputSplit whole =
         InputSplit.newBuilder()
@@ -229,24 +239,37 @@ final class AttemptContext implements TaskContext {
 
   @Override
   public OutputStream output() throws IOException {
-    return phase == Phase.GATHER ? attempt.outputFiles().open("gathered") : part("");
+    return phase == Phase.GATHER
+        ? attempt.outputFiles().open("gathered")
+        : part(partName() + suffix);
   }
 
   @Override
   public OutputStream output(String folder) throws IOException {
-    return part(OutputFiles.checkPath(folder) + "/");
+    return part(OutputFiles.checkPath(folder) + "/" + partName());
   }
 
   boolean writesParts() {
     return phase == Phase.REDUCE || (phase == Phase.MAP && setup.getReduces() == 0);
   }
 
-  private OutputStream part(String folder) throws IOException {
+  private String partName() {
+    if (partName == null) {
+      Layout layout = attempt.job().layout();
+      partName =
+          phase == Phase.REDUCE
+              ? OutputFiles.partName(layout.partOf(task()), layout.parts())
+              : OutputFiles.partName(task(), tasks());
+    }
+    return partName;
+  }
+
+  private OutputStream part(String path) throws IOException {
     if (!writesParts()) {
       throw new IllegalStateException(
           "Only reducers, and the mappers of a map-only job, have a part of the output");
     }
-    return attempt.outputFiles().open(folder + OutputFiles.partName(task(), tasks()));
+    return attempt.outputFiles().open(path);
   }
 
   @Override

@@ -89,7 +89,8 @@ public final class OutputFiles implements Closeable {
     return open(path);
   }
 
-  synchronized OutputStream open(String path) throws IOException {
+  /** Starts a part, or returns it if it is open. */
+  public synchronized OutputStream open(String path) throws IOException {
     PartStream file = files.get(path);
     if (file == null) {
       if (files.size() == MOST_FILES) {

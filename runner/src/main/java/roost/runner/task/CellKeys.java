@@ -3,6 +3,7 @@ package roost.runner.task;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import roost.wire.proto.CellNotes;
 import roost.wire.proto.TaskResult;
 
@@ -14,18 +15,14 @@ import roost.wire.proto.TaskResult;
 record CellKeys(List<ByteString> keys, long weight) {
   private static final int FEWEST_KEYS = 8;
 
-  /** The keys grow with the root of the output, since a worker keeps those of 170,000 cells. */
-  private static final int ROOT_BYTES_PER_KEY = 48;
-
   /**
    * Beyond this it is a whole file that can't be split, whose keys stand for those of many cells.
    */
   private static final long MOST_USUAL_WEIGHT = 32 << 20;
 
   static CellKeys of(KeySample sample) {
-    long most = (long) Math.sqrt((double) sample.weight()) / ROOT_BYTES_PER_KEY;
     return new CellKeys(
-        sample.keys(Math.clamp(most, FEWEST_KEYS, KeySample.KEYS)), sample.weight());
+        sample.keys(Math.max(FEWEST_KEYS, sample.keysForWeight())), sample.weight());
   }
 
   static CellKeys of(CellNotes cell) {
@@ -36,11 +33,14 @@ record CellKeys(List<ByteString> keys, long weight) {
    * Gives each key with some chance. Nothing but the cell decides which, so the parts don't depend
    * on how the input is cut into maps.
    */
-  void draw(double share, long seed, TaskResult.Builder into) {
-    double chance = Math.min(1, share * Math.max(1, (double) weight / MOST_USUAL_WEIGHT));
+  void draw(double share, long seed, Predicate<ByteString> wanted, TaskResult.Builder into) {
+    double cells = Math.max(1, (double) weight / MOST_USUAL_WEIGHT);
+    // The share was reckoned for cells with few keys.
+    double surplus = Math.max(1, (double) keys.size() / KeySample.KEYS);
+    double chance = Math.min(1, share * cells / surplus);
     SplittableRandom random = new SplittableRandom(seed);
     for (ByteString key : keys) {
-      if (random.nextDouble() < chance) {
+      if (random.nextDouble() < chance && wanted.test(key)) {
         into.addSampledKeys(key).addKeyWeights(Math.round((double) weight / keys.size() / chance));
       }
     }

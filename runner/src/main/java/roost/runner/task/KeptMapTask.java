@@ -20,6 +20,7 @@ import roost.runner.input.CellLedger;
 import roost.shuffle.records.Keys;
 import roost.shuffle.records.Origin;
 import roost.shuffle.task.Digest;
+import roost.wire.KeyRanges;
 import roost.wire.proto.CellNotes;
 import roost.wire.proto.JobRecord;
 
@@ -32,6 +33,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   private final Pipeline<R, K, V> pipeline;
   private final ShuffleWriter shuffle;
   private final Partitions<K> partitions;
+  private final KeyRanges reduced;
   private final CellLedger ledger = new CellLedger();
   private final Bytes heldKey = new Bytes();
 
@@ -47,6 +49,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
     this.attempt = attempt;
     this.pipeline = pipeline;
     this.shuffle = shuffle;
+    reduced = new KeyRanges(attempt.job().setup().getJob().getSpec());
     partitions = Partitions.of(pipeline.partitioner(), attempt.job().layout());
   }
 
@@ -99,7 +102,7 @@ final class KeptMapTask<R, K, V> implements Emitter<K, V> {
   }
 
   private void report(Cell cell, CellKeys keys) {
-    keys.draw(attempt.launch().getKeyShare(), ~cell.check(), attempt.result());
+    keys.draw(attempt.launch().getKeyShare(), ~cell.check(), reduced::contain, attempt.result());
   }
 
   private void map(List<Cell> cells) throws IOException {

@@ -8,6 +8,11 @@ import roost.api.Bytes;
 /** Keeps evenly spaced keys from a stream of unknown length, and weighs the stream. */
 final class KeySample {
   static final int KEYS = 32;
+
+  /** A heavy stream keeps more, so that a job of one file can be cut into many pieces. */
+  private static final int WEIGHT_PER_KEY = 16 << 10;
+
+  private static final int MOST_KEYS = 2048;
   // The start of a key is as good a boundary as all of it, unless many keys share that much.
   private static final int MOST_KEY_BYTES = 256;
 
@@ -32,7 +37,7 @@ final class KeySample {
     if (((seen++ ^ phase) & (stride - 1)) == 0) {
       kept.add(
           ByteString.copyFrom(key.array(), key.offset(), Math.min(key.length(), MOST_KEY_BYTES)));
-      thinTo(KEYS);
+      thinTo(Math.max(KEYS, keysForWeight()));
     }
   }
 
@@ -44,6 +49,10 @@ final class KeySample {
       }
       kept.subList(count, kept.size()).clear();
     }
+  }
+
+  int keysForWeight() {
+    return (int) Math.min(weight / WEIGHT_PER_KEY, MOST_KEYS);
   }
 
   boolean isEmpty() {

@@ -35,13 +35,7 @@ final class ReduceTask {
     if (!layout.isCut()) {
       throw new IllegalStateException("A reduce was launched before its part was known");
     }
-    int task = attempt.id().getTask();
-    List<Integer> partitions = layout.partitionsOf(task);
-    ReadPartition.Builder request = request(attempt);
-    if (!partitions.isEmpty()) {
-      Optional.ofNullable(layout.from(task)).ifPresent(request::setFromKey);
-      Optional.ofNullable(layout.to(task)).ifPresent(request::setToKey);
-    }
+    List<Layout.Read> reads = layout.readsOf(attempt.id().getTask());
     Reducer<K, V> reducer =
         attempt.create(Objects.requireNonNull(pipeline.reducer(), "The job has no reducer"));
     Function<Bytes, V> decode =
@@ -49,12 +43,12 @@ final class ReduceTask {
           attempt.progress().advance();
           return pipeline.values().decode(value);
         };
-    for (int i = 0; i < partitions.size(); i++) {
+    for (int i = 0; i < reads.size(); i++) {
       int done = i;
       read(
           attempt,
-          request.setPartition(partitions.get(i)).build(),
-          fraction -> attempt.progress().reached((done + fraction) / partitions.size()),
+          request(attempt, reads.get(i)),
+          fraction -> attempt.progress().reached((done + fraction) / reads.size()),
           decode,
           key -> {
             if (pipeline.keptVersion() != null) {
@@ -64,7 +58,7 @@ final class ReduceTask {
           });
     }
     reducer.finish();
-    attempt.result().setDigest(request.getDigest());
+    attempt.result().setDigest(attempt.launch().getDigest());
   }
 
   static void gather(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
@@ -93,6 +87,15 @@ final class ReduceTask {
     return ReadPartition.newBuilder()
         .setJob(attempt.id().getJob())
         .setDigest(attempt.launch().getDigest());
+  }
+
+  private static ReadPartition request(Attempt attempt, Layout.Read read) {
+    ReadPartition.Builder request = request(attempt).setPartition(read.partition());
+    if (!read.keys().from().isEmpty()) {
+      request.setFromKey(read.keys().from());
+    }
+    Optional.ofNullable(read.keys().to()).ifPresent(request::setToKey);
+    return request.build();
   }
 
   private static <V> void read(

@@ -6,9 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import roost.api.Finisher;
 import roost.api.Pipeline;
+import roost.api.ReduceCost;
+import roost.api.Split;
+import roost.api.Trailer;
 import roost.runner.attempt.Attempt;
+import roost.wire.proto.Launch;
 
 /** Runs an attempt by its phase. */
 public final class Tasks {
@@ -21,6 +27,7 @@ public final class Tasks {
       case SAMPLE -> {
         if (attempt.id().getTask() == 0) {
           check(attempt, pipeline);
+          estimate(attempt, pipeline);
         }
         Sampling.run(attempt, pipeline);
       }
@@ -35,6 +42,7 @@ public final class Tasks {
       }
       case GATHER -> ReduceTask.gather(attempt, pipeline);
       case REDUCE -> ReduceTask.reduce(attempt, pipeline);
+      case JOIN -> join(attempt, pipeline.trailer());
       case FINISH -> finish(attempt, Objects.requireNonNull(pipeline.finisher(), "No finisher"));
       case UNRECOGNIZED -> throw new IllegalArgumentException("Unknown phase in " + attempt.id());
     }
@@ -43,6 +51,31 @@ public final class Tasks {
   public static void check(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
     if (pipeline.check() != null) {
       pipeline.check().check(attempt.context());
+    }
+  }
+
+  private static void estimate(Attempt attempt, Pipeline<?, ?, ?> pipeline) throws IOException {
+    if (pipeline.reduceCost() != null) {
+      ReduceCost cost = attempt.create(pipeline.reduceCost());
+      attempt
+          .result()
+          .getPieceCostBuilder()
+          .setStartNanos(cost.start().toNanos())
+          .setNanosPerByte(cost.nanosPerByte())
+          .setFiles(cost.files());
+    }
+  }
+
+  /** Writes only the trailer. The log joins the files, when it records this task's result. */
+  private static void join(Attempt attempt, @Nullable Trailer trailer) throws IOException {
+    Launch launch = attempt.launch();
+    if (trailer != null && launch.getPiecesCount() > 1) {
+      List<Split> pieces =
+          IntStream.range(0, launch.getPiecesCount())
+              .mapToObj(i -> attempt.open(launch.getPieces(i), i, launch.getLocationsList()))
+              .toList();
+      trailer.append(
+          attempt.context(), pieces, attempt.outputFiles().open(pieces.getFirst().path()));
     }
   }
 

@@ -57,10 +57,23 @@ class CellKeysTest {
     assertThat(weights(List.of(new CellKeys(keys, 32L << 30)), 0.01, 1, 32)).containsOnly(1 << 30);
   }
 
+  @Test
+  void aHeavyCellHasManyKeysButGivesThemOnlyWhereCellsAreFew() {
+    CellKeys cell = CellKeys.of(sample(0, 99_000, 1));
+    TaskResult.Builder alone = TaskResult.newBuilder();
+    TaskResult.Builder amongMany = TaskResult.newBuilder();
+
+    cell.draw(500, 1, _ -> true, alone);
+    cell.draw(0.5, 1, _ -> true, amongMany);
+
+    assertThat(alone.getSampledKeysCount()).isGreaterThan(100);
+    assertThat(amongMany.getSampledKeysCount()).isBetween(4, 32);
+  }
+
   private static double[] weights(List<CellKeys> cells, double share, int width, int stretches) {
     TaskResult.Builder drawn = TaskResult.newBuilder();
     for (int i = 0; i < cells.size(); i++) {
-      cells.get(i).draw(share, i, drawn);
+      cells.get(i).draw(share, i, _ -> true, drawn);
     }
     List<Integer> keys = numbers(drawn.getSampledKeysList());
 

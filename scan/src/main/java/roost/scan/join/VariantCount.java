@@ -3,7 +3,6 @@ package roost.scan.join;
 /** What reducers count as they join records, each under the name of a counter of the job. */
 public enum VariantCount {
   VARIANTS("variants"),
-  OUTSIDE_REGIONS("variants left out by --region"),
   ABSENT_FROM_A_BATCH("variants absent from some batch"),
   REPEATED("variants repeated within a file"),
   TURNED_ROUND("records with PR that were turned round"),

@@ -16,6 +16,7 @@ import roost.wire.proto.GroupLocation;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.Launch;
+import roost.wire.proto.NamedFile;
 import roost.wire.proto.RecordResults;
 import roost.wire.proto.SchedulerOrder;
 import roost.wire.proto.WorkerInfo;
@@ -35,8 +36,12 @@ public sealed interface Action {
     /** Adds the splits of the input, and where all that it reads lies. This may read a disk. */
     public Launch whole(IntFunction<GroupLocation> locator) throws IOException {
       List<InputSplit> splits = input == null ? List.of() : input.splits();
+      Stream<FileData> written =
+          Stream.concat(
+              Stream.of(launch.getGathered()),
+              launch.getPiecesList().stream().map(NamedFile::getData));
       List<Integer> groups =
-          Stream.concat(splits.stream().flatMap(Start::blocksOf), blocksOf(launch.getGathered()))
+          Stream.concat(splits.stream().flatMap(Start::blocksOf), written.flatMap(Start::blocksOf))
               .map(Frames::group)
               .distinct()
               .toList();

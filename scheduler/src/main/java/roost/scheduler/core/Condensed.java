@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import roost.wire.Layout;
 import roost.wire.proto.Phase;
 import roost.wire.proto.TaskResult;
 
@@ -29,14 +30,18 @@ public final class Condensed implements Consumer<TaskResult> {
         result.toBuilder().clearCounters().clearNote().clearUsage().clearHandover();
     if (result.getAttempt().getPhase() != Phase.GATHER && result.getFilesCount() > 0) {
       long bytes = result.getFilesList().stream().mapToLong(file -> file.getData().getSize()).sum();
-      outline.clearFiles().setFileBytes(bytes);
+      outline.clearFiles().setFileBytes(Math.max(bytes, result.getFileBytes()));
+      if (result.hasPieceOf()) {
+        outline.addAllFiles(Layout.mainOutput(result));
+      }
     }
     return outline.build();
   }
 
   /** What a logged result shares with all those that are taken back whenever it is. */
   static long cohortDigest(TaskResult result) {
-    return result.getAttempt().getPhase() == Phase.REDUCE ? result.getDigest() : 0;
+    Phase phase = result.getAttempt().getPhase();
+    return phase == Phase.REDUCE || phase == Phase.JOIN ? result.getDigest() : 0;
   }
 
   @Override

@@ -31,6 +31,7 @@ final class Homes {
   private final Map<Worker, SortedSet<Integer>> byHome = new HashMap<>();
   private final Map<Integer, Long> readyDigests = new HashMap<>();
   private final Map<Worker, Map<Integer, Long>> bytesByReduce = new HashMap<>();
+  private final Map<Worker, Long> bytesByHome = new HashMap<>();
 
   /** The partitions from {@code notices} on are tiny, and count for nothing in the balance. */
   Homes(long job, Crew crew, int notices, int partitions) {
@@ -67,14 +68,14 @@ final class Homes {
 
   /** What all reduces will read at this home. */
   long bytesAt(Worker home) {
-    return bytesByReduce.getOrDefault(home, Map.of()).values().stream()
-        .mapToLong(Long::longValue)
-        .sum();
+    return bytesByHome.getOrDefault(home, 0L);
   }
 
   /** Replaces what the home last said. */
   void setReady(Worker home, PartitionsReady ready) {
     bytesByReduce.put(home, ready.getBytesByReduceMap());
+    bytesByHome.put(
+        home, ready.getBytesByReduceMap().values().stream().mapToLong(Long::longValue).sum());
     Set<Integer> whole = Set.copyOf(ready.getPartitionsList());
     for (int partition : partitionsOn(home)) {
       readyDigests.compute(partition, (p, _) -> whole.contains(p) ? ready.getDigest() : null);

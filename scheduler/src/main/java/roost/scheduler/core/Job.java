@@ -25,7 +25,7 @@ import roost.wire.proto.WorkerInfo;
  * A planned job, and the rule for which of its stages are open.
  *
  * <p>It succeeds only when the gatherer and every reduce have read the same map outputs, the
- * finisher has seen exactly those reduces, and the log holds all their results.
+ * finisher and the joins have seen exactly those reduces, and the log holds all their results.
  */
 final class Job {
   private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
@@ -35,6 +35,7 @@ final class Job {
   final Plan plan;
   final Crew crew;
   final TaskTable tasks;
+  final Parts parts;
   final ShuffleTracker shuffle;
   final Recorder recorder;
   final Tally tally;
@@ -78,10 +79,11 @@ final class Job {
             each ->
                 new Stage(
                     context, roster, timeline, counterNames, each, this::placeOf, this::canStart));
+    parts = new Parts(tasks, crew, this.record);
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
-    ranges = new Ranges(plan, tasks, shuffle.kept);
+    ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept);
     space = new Space(context, roster, crew, tasks, shuffle);
-    recorder = new Recorder(context, id, tasks);
+    recorder = new Recorder(context, id, tasks, parts);
   }
 
   /** The workers that have what a task reads; none if it is the same from everywhere. */
@@ -112,9 +114,12 @@ final class Job {
   }
 
   private boolean canStart(Task task) {
-    return task.phase == Phase.SAMPLE
-        ? ranges.needs(task)
-        : !task.readsShuffle() || shuffle.isReady(task);
+    return switch (task.phase) {
+      case SAMPLE -> ranges.needs(task);
+      case GATHER, REDUCE -> shuffle.isReady(task);
+      case JOIN -> parts.canStart(task);
+      default -> true;
+    };
   }
 
   /** Of the map outputs that reducers must read, while that is known. */
@@ -153,14 +158,12 @@ final class Job {
 
   JobReport.Builder figures() {
     JobReport.Builder report =
-        tally
-            .report()
+        parts
+            .count(tally.report())
             .setMaps(tasks.maps.tasks.size())
-            .setReduces(tasks.reduces.tasks.size())
             .setMapsDone(partsDone() ? tasks.maps.tasks.size() : tasks.maps.done())
             .setMapShare(partsDone() ? 1 : tasks.maps.shareDone())
             .setReduceShare(tasks.reduces.shareDone())
-            .setReducesDone(tasks.reduces.done())
             .setAttemptsRunning(tasks.attemptsRunning())
             .addAllCounters(counters());
     if (tasks.finisher.complete()) {
@@ -175,6 +178,7 @@ final class Job {
     all.add(mapTotals != null ? mapTotals : tasks.maps.counters.toList());
     all.add(tasks.gatherer.counters.toList());
     all.add(tasks.reduces.counters.toList());
+    all.add(tasks.joins.counters.toList());
     all.add(tasks.finisher.counters.toList());
     return all.toList();
   }
@@ -223,6 +227,7 @@ final class Job {
   void replied(Reply reply) {
     if (recorder.awaitsBoundaries() && !reply.hasFailure()) {
       record = reply.getJob();
+      parts.setRecord(record);
       shuffle.setRecord(record);
     }
     recorder
@@ -342,19 +347,21 @@ final class Job {
     }
     if (!tasks.gatherer.complete() && tasks.reduces.done() > 0) {
       // They read what an earlier attempt gathered. The log drops them with it.
-      tasks.reduces.tasks.forEach(tasks.reduces::undo);
+      tasks.reduces.tasks.forEach(parts::undo);
     }
     boolean partsDone = partsDone();
     boolean gathered = tasks.gatherer.tasks.stream().allMatch(recorder::hasLogged);
     tasks.maps.setOpen(!partsDone);
     tasks.gatherer.setOpen(digest().isPresent());
     tasks.reduces.setOpen(digest().isPresent() && gathered && !record.getBoundaries().getUncut());
+    tasks.joins.setOpen(tasks.reduces.isOpen() || partsDone);
     // It reads the parts' notes from the log.
-    tasks.finisher.setOpen(partsDone && recorder.hasLogged(tasks.parts()));
+    tasks.finisher.setOpen(
+        partsDone && tasks.joins.complete() && recorder.hasLogged(tasks.parts()));
     if (!partsDone) {
       tasks.finisher.tasks.forEach(tasks.finisher::undo);
       shuffle.announceOutputs();
-    } else if (tasks.finisher.complete() && recorder.idle()) {
+    } else if (tasks.joins.complete() && tasks.finisher.complete() && recorder.idle()) {
       recorder.end(JobState.SUCCEEDED, figures().build());
     }
   }
@@ -367,7 +374,7 @@ final class Job {
       stage.setOpen(false);
       for (Task task : stage.tasks) {
         if (task.result != null && task.result.getDigest() != digest) {
-          stage.undo(task);
+          parts.undo(task);
         }
       }
     }

@@ -43,6 +43,19 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
     return candidates.stream().anyMatch(each -> each.sharedBytes >= inputBytes / 4 * 3);
   }
 
+  /** One that has all the input and little else. No sample could tell more about it. */
+  Optional<KeptLayout> ofTheSameInput(int partitions) {
+    return candidates.stream()
+        .filter(each -> each.sharedBytes >= inputBytes && each.coveredBytes / 2 <= inputBytes)
+        .filter(each -> hasEnoughPartitions(each, partitions))
+        .min(Comparator.comparingLong(Candidate::coveredBytes))
+        .map(Candidate::layout);
+  }
+
+  private boolean hasEnoughPartitions(Candidate kept, int wanted) {
+    return 2 * (kept.layout.getKeysCount() + 1) >= Math.min(wanted, workers);
+  }
+
   Optional<KeptLayout> best(List<ByteString> sampled, double outputPerByte) {
     Boundaries parts = Boundaries.newBuilder().addAllKeys(sampled).build();
     return candidates.stream()
@@ -75,6 +88,6 @@ record KeptChoice(List<Candidate> candidates, long inputBytes, int workers, long
     int most = Arrays.stream(partsWithin).max().orElseThrow();
     boolean even = most * busy <= (long) MOST_CROWDING * reduces;
     boolean quicker = outputBytes * most / reduces <= (double) kept.sharedBytes / workers;
-    return 2L * layout.notices() >= busy && (even || quicker);
+    return hasEnoughPartitions(kept, reduces) && (even || quicker);
   }
 }

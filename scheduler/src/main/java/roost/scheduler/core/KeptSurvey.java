@@ -144,6 +144,11 @@ final class KeptSurvey {
     return !mirrored.isEmpty();
   }
 
+  /** Whether the job maps much of its input into a shuffle that is kept. */
+  boolean gainsMuch(Plan plan) {
+    return chosen != 0 && (sources().isEmpty() || !choice(plan).coversMostOfTheInput());
+  }
+
   /** The log has this one for the job; 0 is none. */
   void setChosen(long id) {
     chosen = id;

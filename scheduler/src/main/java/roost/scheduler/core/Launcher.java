@@ -42,6 +42,8 @@ final class Launcher {
       kept = task.adoptsNothing ? Map.of() : job.shuffle.kept.sourcesByGroup();
     } else if (task.readsShuffle()) {
       launch.setDigest(job.digest().orElseThrow());
+    } else if (task.phase == Phase.JOIN) {
+      launch.addAllPieces(job.parts.mainFilesOf(task));
     } else if (task.phase == Phase.FINISH) {
       launch.addAllCounters(job.counters());
     }

@@ -27,6 +27,7 @@ final class Outcomes {
         job.failedStarts.clear();
         job.shuffle.fullWorkers.attemptSucceeded(worker);
         TaskResult.Builder result = ended.getResult().toBuilder().setAttempt(attempt.id);
+        job.parts.label(attempt.task, result);
         boolean noteIsRead =
             attempt.stage.equals(job.tasks.parts()) && !job.tasks.finisher.tasks.isEmpty();
         succeeded(

@@ -3,8 +3,10 @@ package roost.scheduler.core;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import roost.scheduler.plan.PartCutter;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
 import roost.scheduler.plan.Sample;
@@ -30,12 +32,15 @@ final class Ranges {
   private final Plan plan;
   private final TaskTable tasks;
   private final KeptSurvey kept;
+  private final boolean followUp;
+  private boolean surveyed;
   private boolean glanced;
 
   /** The kept shuffle that a glance found to suit the job. */
   private @Nullable KeptLayout suiting;
 
-  Ranges(Plan plan, TaskTable tasks, KeptSurvey kept) {
+  Ranges(Plan plan, JobSpec spec, TaskTable tasks, KeptSurvey kept) {
+    followUp = spec.getKeyRangesCount() > 0;
     this.plan = plan;
     this.tasks = tasks;
     this.kept = kept;
@@ -43,40 +48,48 @@ final class Ranges {
 
   /** The boundaries to log now, if any. They may be worked out on any thread. */
   @Nullable Supplier<Boundaries> due(JobRecord job) {
-    Boundaries logged = job.getBoundaries();
-    if (logged.getUncut()) {
-      return tasks.maps.complete() ? parts(logged) : null;
+    if (job.getBoundaries().getUncut()) {
+      return tasks.maps.complete() ? parts(job) : null;
     }
-    if (!Planner.needsBoundaries(job, reduces()) || !kept.settled()) {
+    if (!Planner.needsBoundaries(job, plan.reduces()) || !kept.settled()) {
       return null;
     }
     KeptLayout layout = suiting;
     if (layout != null) {
-      return tasks.samples.tasks.getFirst().done() ? () -> uncut(layout) : null;
+      TaskResult check = tasks.samples.tasks.getFirst().result;
+      return check == null ? null : () -> uncut(layout, check);
     }
     return tasks.samples.complete() ? fromSample(job.getSpec()) : null;
   }
 
   private Supplier<Boundaries> fromSample(JobSpec spec) {
     List<TaskResult> results = tasks.samples.results();
-    Supplier<List<ByteString>> keys = () -> plan.sample().weigh(results).cut(reduces());
+    Supplier<List<ByteString>> keys = () -> plan.sample().weigh(results).cut(partitions());
     if (spec.getKeptForm().isEmpty()) {
       return () -> Boundaries.newBuilder().addAllKeys(keys.get()).build();
     }
     KeptChoice choice = kept.choice(plan);
-    return () -> uncut(choice.choose(keys.get(), Sample.outputPerByte(results)));
+    return () ->
+        uncut(choice.choose(keys.get(), Sample.outputPerByte(results)), results.getFirst());
   }
 
-  /** The first sample task runs the job's check, which maps wait for in any case. */
+  /**
+   * The first sample task runs the job's check, which maps wait for in any case. A job with key
+   * ranges most likely finds its input kept, so it waits to hear of that before it reads any.
+   */
   boolean needs(Task sample) {
-    return suiting == null || sample.index == 0;
+    return sample.index == 0 || (suiting == null && (surveyed || !followUp));
   }
 
-  /** Looks once, when some of the sample is in, and drops the rest if a kept shuffle suits. */
+  /** Drops the rest of the sample as soon as a kept shuffle is seen to suit. */
   void glance() {
     Stage samples = tasks.samples;
+    if (!surveyed && kept.settled()) {
+      surveyed = true;
+      settle(kept.choice(plan).ofTheSameInput(partitions()));
+    }
     int enough = Math.max(FEWEST_GLANCED_TASKS, samples.tasks.size() / TASKS_PER_GLANCED_TASK);
-    if (glanced || samples.done() < enough || samples.complete() || !kept.settled()) {
+    if (!surveyed || glanced || suiting != null || samples.done() < enough || samples.complete()) {
       return;
     }
     glanced = true;
@@ -84,33 +97,34 @@ final class Ranges {
     if (choice.coversMostOfTheInput()) {
       List<TaskResult> results =
           samples.tasks.stream().map(task -> task.result).filter(Objects::nonNull).toList();
-      suiting =
-          choice
-              .best(Sample.weighSome(results).cut(reduces()), Sample.outputPerByte(results))
-              .orElse(null);
+      settle(
+          choice.best(Sample.weighSome(results).cut(partitions()), Sample.outputPerByte(results)));
     }
-    for (Task task : samples.tasks) {
+  }
+
+  private void settle(Optional<KeptLayout> found) {
+    suiting = found.orElse(null);
+    for (Task task : tasks.samples.tasks) {
       if (!needs(task)) {
-        List.copyOf(task.attempts).forEach(samples::kill);
-        samples.reconsider(task, task.cost);
+        List.copyOf(task.attempts).forEach(tasks.samples::kill);
+      }
+      if (found.isPresent() || followUp) {
+        tasks.samples.reconsider(task, task.cost);
       }
     }
   }
 
-  private Supplier<Boundaries> parts(Boundaries logged) {
+  private Supplier<Boundaries> parts(JobRecord job) {
     List<TaskResult> maps = tasks.maps.results();
-    return () ->
-        logged.toBuilder()
-            .clearUncut()
-            .addAllKeys(WeightedKeys.ofMaps(maps).cut(reduces()))
-            .build();
+    return () -> PartCutter.cut(job, plan.shape(), WeightedKeys.ofMaps(maps));
   }
 
-  private int reduces() {
-    return plan.reduces();
+  private int partitions() {
+    return plan.shape().partitions();
   }
 
-  private static Boundaries uncut(KeptLayout partitions) {
-    return Boundaries.newBuilder().setKept(partitions).setUncut(true).build();
+  private static Boundaries uncut(KeptLayout partitions, TaskResult check) {
+    Boundaries.Builder uncut = Boundaries.newBuilder().setKept(partitions).setUncut(true);
+    return (check.hasPieceCost() ? uncut.setPieceCost(check.getPieceCost()) : uncut).build();
   }
 }

@@ -75,9 +75,12 @@ final class Reconciler {
       return false;
     }
     // A result that may have been in the log, and was replaced since, has lost its bytes. And
-    // nothing tells which results a finisher was given.
+    // nothing tells which results a finisher or a join was given.
     return job.tasks.isLogged(job.tasks.of(task))
-        ? task.phase != Phase.FINISH && !task.wasDone && id.getEpoch() < context.epoch
+        ? task.phase != Phase.FINISH
+            && task.phase != Phase.JOIN
+            && !task.wasDone
+            && id.getEpoch() < context.epoch
         : task.phase == Phase.MAP || job.needsBoundaries();
   }
 

@@ -33,6 +33,9 @@ final class Recorder {
   /** A folder may take two bytes of a path, and as much work as a file. */
   private static final int BYTES_FOR_A_FOLDER = 16;
 
+  /** The log reads the piece's list of files again. */
+  private static final long BYTES_FOR_A_JOINED_PIECE = 16 << 10;
+
   private static final Set<ErrorCode> PASSING =
       Set.of(
           ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.FENCED);
@@ -47,6 +50,7 @@ final class Recorder {
   private final Context context;
   private final long job;
   private final TaskTable tasks;
+  private final Parts parts;
   private final SequencedMap<Task, Unlogged> waiting = new LinkedHashMap<>();
   private final Map<Task, Unlogged> batch = new LinkedHashMap<>();
   private long unloggedBytes;
@@ -54,7 +58,8 @@ final class Recorder {
   private Command.@Nullable KindCase inFlight;
   private long retryAt;
 
-  Recorder(Context context, long job, TaskTable tasks) {
+  Recorder(Context context, long job, TaskTable tasks, Parts parts) {
+    this.parts = parts;
     this.context = context;
     this.job = job;
     this.tasks = tasks;
@@ -149,6 +154,8 @@ final class Recorder {
                 : result);
         batch.put(next.task, next);
         bytes += result.getSerializedSize() + BYTES_FOR_A_FOLDER * mostFolders(result);
+        bytes +=
+            BYTES_FOR_A_JOINED_PIECE * (result.getJoins().getEnd() - result.getJoins().getStart());
       }
     }
     if (!batch.isEmpty()) {
@@ -193,6 +200,7 @@ final class Recorder {
   private void logged(Unlogged done) {
     if (done.counts()) {
       tasks.of(done.task).logged(done.task);
+      parts.logged(done.task);
     }
     context.send(done.worker, SchedulerOrder.newBuilder().setLogged(done.result.getAttempt()));
   }

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import roost.scheduler.plan.Plan;
 import roost.scheduler.plan.Planner;
@@ -34,6 +35,11 @@ final class ShuffleTracker {
   /** Every home makes new plans from each change, so small ones are gathered. */
   private static final long OUTPUTS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** About what a map or a simple reducer takes for a byte. */
+  private static final double NANOS_PER_COST = 10;
+
+  private static final int MOST_TIMES_USUAL_PIECE = 3;
+
   final MapSources sources;
   final Briefings briefings;
   final KeptSurvey kept;
@@ -42,6 +48,7 @@ final class ShuffleTracker {
   private final Roster roster;
   private final Crew crew;
   private final TaskTable tasks;
+  private final Plan plan;
   private final SortedSet<Worker> mappers = new TreeSet<>(Comparator.comparing(Worker::name));
 
   /** Outputs that their holders could not deliver, and may yet offer again at an attach. */
@@ -62,6 +69,7 @@ final class ShuffleTracker {
     this.roster = roster;
     this.crew = crew;
     this.tasks = tasks;
+    this.plan = plan;
     this.record = record;
     sources = new MapSources(record.getId(), tasks.maps.tasks.size());
     briefings = new Briefings(context, record.getId());
@@ -105,20 +113,37 @@ final class ShuffleTracker {
   void startCollecting() {
     if (!collecting) {
       collecting = true;
-      boolean begunEarlier = !homes.isEmpty();
-      kept.bestHomes().forEach(homes::keep);
       kept.sources().forEach(this::addMapper);
-      Set<Integer> homeless = Set.copyOf(homes.homeless(_ -> true));
-      // While a source is gone, only a partition's own home has that source's part of it.
-      boolean sourceIsGone =
-          kept.leansOnMirrors()
-              || homeless.stream().anyMatch(partition -> partition < homes.notices());
-      houseHomeless();
-      if (!begunEarlier && !crew.inService().isEmpty()) {
-        homes.evenOut(crew.inService(), sourceIsGone ? homeless::contains : _ -> true);
+      if (record.getSpec().getKeyRangesCount() > 0 && !kept.gainsMuch(plan)) {
+        houseOnlyWhatIsRead();
+      } else {
+        houseAll();
       }
       setupChanged = true;
       announceSetup();
+    }
+  }
+
+  /** The other partitions stay as they are kept, and the next job that reads them catches up. */
+  private void houseOnlyWhatIsRead() {
+    Map<Integer, Worker> best = kept.bestHomes();
+    best.keySet().removeIf(partition -> partition >= homes.notices() || !isNeeded(partition));
+    best.forEach(homes::keep);
+    houseHomeless();
+  }
+
+  private void houseAll() {
+    boolean begunEarlier = !homes.isEmpty();
+    kept.bestHomes().forEach(homes::keep);
+    Set<Integer> homeless = Set.copyOf(homes.homeless(_ -> true));
+    // While a source is gone, only a partition's own home has that source's part of it.
+    boolean sourceIsGone =
+        kept.leansOnMirrors()
+            || homeless.stream().anyMatch(partition -> partition < homes.notices());
+    // Those outside the job's key ranges are collected for later jobs.
+    house(partition -> isNeeded(partition) || (!begunEarlier && readersOf(partition).isEmpty()));
+    if (!begunEarlier && !crew.inService().isEmpty()) {
+      homes.evenOut(crew.inService(), sourceIsGone ? homeless::contains : _ -> true);
     }
   }
 
@@ -156,7 +181,14 @@ final class ShuffleTracker {
   long bytesOf(Task task) {
     return task.phase == Phase.GATHER
         ? 0
-        : homesOf(task).mapToLong(home -> homes.bytesAt(home, task.index)).sum();
+        : homesOf(task).mapToLong(home -> bytesAt(home, task)).sum();
+  }
+
+  /** A home counts all that it holds in memory of a partition, for each piece of it. */
+  private long bytesAt(Worker home, Task reduce) {
+    long said = homes.bytesAt(home, reduce.index);
+    long usual = record.getBoundaries().getPieceBytes();
+    return usual == 0 ? said : Math.min(said, MOST_TIMES_USUAL_PIECE * usual);
   }
 
   /** What all reduces will read at the fullest of this one's homes. */
@@ -210,7 +242,8 @@ final class ShuffleTracker {
   }
 
   private void reconsiderReaders(int partition) {
-    double costPerByte = Math.max(1, record.getSpec().getReduceCost());
+    double costPerByte =
+        Math.max(1, record.getBoundaries().getPieceCost().getNanosPerByte() / NANOS_PER_COST);
     for (Task task : readersOf(partition)) {
       long cost = (long) (costPerByte * bytesOf(task)) + bytesAcrossRacks(task);
       tasks.of(task).reconsider(task, Math.max(TaskTable.SMALL_COST, cost));
@@ -225,8 +258,7 @@ final class ShuffleTracker {
       return 0;
     }
     Map<String, Long> byRack = new HashMap<>();
-    homesOf(task)
-        .forEach(home -> byRack.merge(home.rack(), homes.bytesAt(home, task.index), Long::sum));
+    homesOf(task).forEach(home -> byRack.merge(home.rack(), bytesAt(home, task), Long::sum));
     return bytesOf(task) - byRack.values().stream().mapToLong(Long::longValue).max().orElse(0);
   }
 
@@ -350,7 +382,11 @@ final class ShuffleTracker {
 
   /** One that no task needs stays without a home, as filling it could make maps run again. */
   void houseHomeless() {
-    List<Integer> homeless = collecting ? homes.homeless(this::isNeeded) : List.of();
+    house(this::isNeeded);
+  }
+
+  private void house(IntPredicate wanted) {
+    List<Integer> homeless = collecting ? homes.homeless(wanted) : List.of();
     List<Worker> workers = homeless.isEmpty() ? List.of() : crew.inService();
     if (!workers.isEmpty()) {
       homes.house(homeless, workers);

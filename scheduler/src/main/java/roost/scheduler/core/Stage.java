@@ -46,10 +46,9 @@ final class Stage {
     }
   }
 
-  final List<Task> tasks;
+  final List<Task> tasks = new ArrayList<>();
   final Backlog backlog;
   final Counters counters = new Counters();
-  private final double totalCost;
   private final Context context;
   private final Roster roster;
   private final Chronicle chronicle;
@@ -65,6 +64,7 @@ final class Stage {
   private boolean open;
   private long openedAt;
   private int done;
+  private double totalCost;
   private double doneCost;
   private long resultBytes;
   private final Pace pace = new Pace();
@@ -83,9 +83,17 @@ final class Stage {
     this.roster = roster;
     this.chronicle = chronicle;
     this.counterNames = counterNames;
-    this.tasks = tasks;
-    this.totalCost = tasks.stream().mapToDouble(task -> task.plannedCost).sum();
     this.backlog = new Backlog(roster, holdersOf, worker -> worker.costLeftIn(this));
+    setTasks(tasks);
+  }
+
+  void setTasks(List<Task> all) {
+    if (open || done > 0 || !running.isEmpty()) {
+      throw new IllegalStateException("A stage's tasks can't change once it has begun");
+    }
+    tasks.clear();
+    tasks.addAll(all);
+    totalCost = all.stream().mapToDouble(task -> task.plannedCost).sum();
   }
 
   boolean isOpen() {

@@ -24,6 +24,7 @@ final class Stragglers {
 
   private static final double SLOWNESS = 1.5;
   private static final int TASKS_PER_BACKUP = 8;
+  private static final int MOST_COMPARED_REDUCES = 2000;
   private static final int FEWEST_BACKUPS = 4;
   private static final int WORKERS_PER_STRAGGLER = 8;
 
@@ -83,9 +84,11 @@ final class Stragglers {
    * The first reduces to end are those of the emptiest homes, and a backup shares a home's disk.
    */
   private void dropThoseAtFullerHomes(Job job, List<Attempt> slow, double pace) {
+    int stride = Math.ceilDiv(job.tasks.reduces.tasks.size(), MOST_COMPARED_REDUCES);
     double usual =
         job.tasks.reduces.tasks.stream()
             .filter(Task::done)
+            .filter(task -> task.index % stride == 0)
             .mapToLong(job.shuffle::bytesAtHomeOf)
             .filter(bytes -> bytes > 0)
             .average()

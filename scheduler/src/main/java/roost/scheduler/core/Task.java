@@ -73,6 +73,10 @@ final class Task {
     return result != null;
   }
 
+  boolean logged() {
+    return done() && counters == null;
+  }
+
   int group() {
     return input == null ? PlannedTask.NO_GROUP : input.group();
   }

@@ -16,9 +16,10 @@ final class TaskTable {
   final Stage maps;
   final Stage gatherer;
   final Stage reduces;
+  final Stage joins;
   final Stage finisher;
 
-  /** In the order in which they run, which is also their priority: lost maps go before reduces. */
+  /** In the order of their priority: lost maps, and joins, go before reduces. */
   final List<Stage> stages;
 
   TaskTable(Plan plan, JobSpec spec, Crew crew, Function<List<Task>, Stage> stageOf) {
@@ -27,8 +28,9 @@ final class TaskTable {
     maps = stageOf.apply(reading(Phase.MAP, plan.maps(), crew));
     gatherer = stageOf.apply(alike(Phase.GATHER, gatherers, crew));
     reduces = stageOf.apply(alike(Phase.REDUCE, plan.reduces(), crew));
+    joins = stageOf.apply(List.of());
     finisher = stageOf.apply(alike(Phase.FINISH, spec.getHasFinisher() ? 1 : 0, crew));
-    stages = List.of(samples, maps, gatherer, reduces, finisher);
+    stages = List.of(samples, maps, gatherer, joins, reduces, finisher);
   }
 
   private static List<Task> reading(Phase phase, List<PlannedTask> inputs, Crew crew) {
@@ -37,7 +39,7 @@ final class TaskTable {
         .toList();
   }
 
-  private static List<Task> alike(Phase phase, int count, Crew crew) {
+  static List<Task> alike(Phase phase, int count, Crew crew) {
     return IntStream.range(0, count)
         .mapToObj(i -> new Task(phase, i, SMALL_COST, null, crew))
         .toList();
@@ -53,6 +55,7 @@ final class TaskTable {
       case MAP -> maps;
       case GATHER -> gatherer;
       case REDUCE -> reduces;
+      case JOIN -> joins;
       case FINISH -> finisher;
       case UNRECOGNIZED -> throw new IllegalArgumentException("An unknown phase");
     };
@@ -65,7 +68,7 @@ final class TaskTable {
 
   /** Whether this stage's results go into the log. Other results are soft state. */
   boolean isLogged(Stage stage) {
-    return stage.equals(parts()) || stage.equals(gatherer) || stage.equals(finisher);
+    return stage.equals(parts()) || !(stage.equals(samples) || stage.equals(maps));
   }
 
   int attemptsRunning() {

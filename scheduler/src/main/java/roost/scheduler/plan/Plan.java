@@ -14,7 +14,7 @@ import roost.wire.proto.InputSplit;
 /** A job's tasks. Closing it frees its scratch file, after which splits can't be read. */
 public final class Plan implements AutoCloseable {
   private final List<PlannedTask> maps;
-  private final int reduces;
+  private final ReduceShape shape;
   private final Sample sample;
   private final double keyShare;
   private final List<FileStart> probes;
@@ -24,7 +24,7 @@ public final class Plan implements AutoCloseable {
 
   Plan(
       List<PlannedTask> maps,
-      int reduces,
+      ReduceShape shape,
       Sample sample,
       double keyShare,
       List<FileStart> probes,
@@ -32,10 +32,10 @@ public final class Plan implements AutoCloseable {
     this.probes = probes;
     this.keyShare = keyShare;
     this.maps = List.copyOf(maps);
-    this.reduces = reduces;
+    this.shape = shape;
     this.sample = sample;
     this.spool = spool;
-    long hash = reduces;
+    long hash = shape.parts();
     for (PlannedTask map : maps) {
       hash = (hash * 31 + map.cost()) * 0x9e3779b97f4a7c15L + map.label().hashCode();
       for (int group : map.starts().groups()) {
@@ -47,15 +47,26 @@ public final class Plan implements AutoCloseable {
 
   /** Stands in for the plan of a job that could not be planned. */
   public static Plan empty() {
-    return new Plan(List.of(), 0, Sample.NONE, 1, List.of(), new Spool(Path.of(""), 0));
+    return new Plan(
+        List.of(),
+        ReduceShape.withoutInput(0),
+        Sample.NONE,
+        1,
+        List.of(),
+        new Spool(Path.of(""), 0));
   }
 
   public List<PlannedTask> maps() {
     return maps;
   }
 
+  /** Before any part is cut into pieces. */
   public int reduces() {
-    return reduces;
+    return shape.parts();
+  }
+
+  public ReduceShape shape() {
+    return shape;
   }
 
   /** The share of their cells' keys that a kept pipeline's maps give, to cut its parts from. */

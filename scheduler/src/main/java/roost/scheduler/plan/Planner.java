@@ -24,29 +24,11 @@ import roost.wire.proto.JobSpec;
  */
 public final class Planner {
   private static final int MOST_MAPS = 1_000_000;
-  private static final int MOST_REDUCES = 100_000;
-
-  /** Each output file is a name that passes through the log. See journal/default-reduces.md. */
-  private static final int MOST_OUTPUT_FILES = 100_000_000;
-
-  private static final int MOST_OUTPUT_FILES_BY_DEFAULT = 20_000_000;
-
   private static final int MAPS_PER_GROUP = 3;
   private static final long SMALLEST_MAP = 4 << 20;
 
-  /** A worker has about eight groups, and so four reduces: the units in which work is moved. */
-  private static final int GROUPS_PER_REDUCE = 2;
-
-  /**
-   * Costly reduces are bound by cores, so each slot needs a few. See journal/default-reduces.md.
-   */
-  private static final double MOST_REDUCES_FOR_COST = 4;
-
-  private static final long SMALLEST_REDUCE = 32 << 20;
-
   // A large input in a few groups still needs enough tasks to keep its holders' slots busy.
   private static final int FEWEST_MAPS = 96;
-  private static final int FEWEST_REDUCES = 12;
 
   /** Nothing is known of a task that reads no input, so it counts as a long one. */
   private static final long UNKNOWN_COST = 1 << 30;
@@ -79,8 +61,8 @@ public final class Planner {
   public Plan plan(JobRecord job, Input input) throws IOException {
     JobSpec spec = job.getSpec();
     checkRange("maps", spec.hasMaps() ? spec.getMaps() : 1, 1, MOST_MAPS);
-    checkRange("reduces", spec.getReduces(), 0, MOST_REDUCES);
-    checkOutputFiles(spec);
+    checkRange("reduces", spec.getReduces(), 0, ReduceShape.MOST_REDUCES);
+    ReduceShape.checkOutputFiles(spec);
     // Many plans are kept at once, but few are made at once.
     Spool tasks = new Spool(scratch, memoryBytes / 8);
     if (spec.getInput().isEmpty()) {
@@ -88,7 +70,7 @@ public final class Planner {
       List<PlannedTask> maps = Collections.nCopies(Math.max(1, spec.getMaps()), task);
       int reduces = spec.hasReduces() ? spec.getReduces() : 1;
       Sample sample = needsBoundaries(job, reduces) ? Sample.of(job, List.of()) : Sample.NONE;
-      return new Plan(maps, reduces, sample, 1, List.of(), tasks);
+      return new Plan(maps, ReduceShape.withoutInput(reduces), sample, 1, List.of(), tasks);
     }
     try (Spool pieces = new Spool(scratch, 0)) {
       Buckets buckets = new Buckets(spec.getSplittable(), pieces, memoryBytes);
@@ -111,10 +93,11 @@ public final class Planner {
     Arrays.setAll(costBefore, i -> i == 0 ? 0 : costBefore[i - 1] + buckets.get(i - 1).cost());
     int[] counts =
         apportion(buckets, spec.hasMaps() ? spec.getMaps() : defaultMaps(input.groups(), cost));
-    int reduces =
-        spec.hasReduces() ? spec.getReduces() : defaultReduces(input.groups(), bytes, spec);
+    ReduceShape shape = ReduceShape.of(spec, input.groups(), bytes);
     Sampler sampler =
-        needsBoundaries(job, reduces) ? new Sampler(spec.getSplittable(), bytes, reduces) : null;
+        needsBoundaries(job, shape.parts())
+            ? new Sampler(spec.getSplittable(), bytes, shape.partitions())
+            : null;
 
     Function<Integer, Cut> cutBucket =
         i -> {
@@ -146,9 +129,9 @@ public final class Planner {
     long files = (cost - bytes) / Piece.FILE_COST;
     return new Plan(
         maps,
-        reduces,
+        shape,
         sample,
-        WeightedKeys.shareOfCellKeys(files, bytes, reduces),
+        WeightedKeys.shareOfCellKeys(files, bytes, shape.partitions()),
         cuts.stream().flatMap(cut -> cut.probes.stream()).toList(),
         spool);
   }
@@ -156,33 +139,6 @@ public final class Planner {
   private static int defaultMaps(int groups, long cost) {
     int wanted = Math.clamp((long) MAPS_PER_GROUP * groups, FEWEST_MAPS, MOST_MAPS);
     return Math.clamp(cost / SMALLEST_MAP, 1, wanted);
-  }
-
-  private static int defaultReduces(int groups, long bytes, JobSpec spec) {
-    double cost = spec.getReduceCost() > 1 ? spec.getReduceCost() : 1;
-    double wanted =
-        Math.max(groups / GROUPS_PER_REDUCE, FEWEST_REDUCES)
-            * Math.min(Math.sqrt(cost), MOST_REDUCES_FOR_COST);
-    int most = reducesThatWrite(MOST_OUTPUT_FILES_BY_DEFAULT, spec);
-    return (int) Math.clamp(bytes * cost / SMALLEST_REDUCE, 1, Math.min(wanted, most));
-  }
-
-  private static int reducesThatWrite(int files, JobSpec spec) {
-    return Math.clamp(files / Math.max(1, spec.getFilesPerReduce()), 1, MOST_REDUCES);
-  }
-
-  private static void checkOutputFiles(JobSpec spec) throws RoostException {
-    int most = reducesThatWrite(MOST_OUTPUT_FILES, spec);
-    if (spec.getReduces() > most) {
-      throw new RoostException(
-          ErrorCode.INVALID,
-          "%,d reduces would write %,d files, and a job may write %,d. Give --reduces %d or fewer, or leave it out."
-              .formatted(
-                  spec.getReduces(),
-                  (long) spec.getReduces() * spec.getFilesPerReduce(),
-                  MOST_OUTPUT_FILES,
-                  most));
-    }
   }
 
   /** Gives each further task to the bucket whose tasks are the longest so far. */

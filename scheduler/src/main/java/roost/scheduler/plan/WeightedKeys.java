@@ -3,8 +3,10 @@ package roost.scheduler.plan;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import roost.wire.proto.TaskResult;
 
 /** Keys that each stand for some of a job's map output, and the way from them to even ranges. */
@@ -17,6 +19,9 @@ public final class WeightedKeys {
 
   /** Parts then differ by about 5%. See journal/parts-after-maps.md. */
   private static final int KEYS_PER_PART = 1000;
+
+  /** Enough for the pieces of a job with one part. */
+  private static final int FEWEST_KEYS = 8000;
 
   // Roughly what runners make of the input.
   private static final int BYTES_PER_CELL = 4 << 20;
@@ -31,7 +36,7 @@ public final class WeightedKeys {
   /** The share of their cells' keys that a kept pipeline's maps should give. */
   static double shareOfCellKeys(long files, long bytes, int reduces) {
     double keys = (files + (double) bytes / BYTES_PER_CELL) * KEYS_PER_CELL;
-    return Math.min(MOST_KEYS, KEYS_PER_PART * reduces) / Math.max(1, keys);
+    return Math.clamp((long) KEYS_PER_PART * reduces, FEWEST_KEYS, MOST_KEYS) / Math.max(1, keys);
   }
 
   /** What a kept pipeline's maps gave. */
@@ -57,7 +62,7 @@ public final class WeightedKeys {
     entries.sort(
         Comparator.comparing(Entry::key, ByteString.unsignedLexicographicalComparator())
             .thenComparingDouble(Entry::weight));
-    double weightLeft = entries.stream().mapToDouble(Entry::weight).sum();
+    double weightLeft = weight();
     List<ByteString> starts = new ArrayList<>();
     double inRange = 0;
     ByteString previous = ByteString.EMPTY;
@@ -73,6 +78,24 @@ public final class WeightedKeys {
       previous = each.key;
     }
     return starts;
+  }
+
+  /** About how many bytes of map output they stand for. */
+  double weight() {
+    return entries.stream().mapToDouble(Entry::weight).sum();
+  }
+
+  /** The keys before the first start, and those from each start on. */
+  List<WeightedKeys> splitAt(List<ByteString> starts) {
+    List<WeightedKeys> ranges =
+        Stream.generate(WeightedKeys::new).limit(starts.size() + 1L).toList();
+    for (Entry each : entries) {
+      int found =
+          Collections.binarySearch(
+              starts, each.key, ByteString.unsignedLexicographicalComparator());
+      ranges.get(Math.abs(found + 1)).entries.add(each);
+    }
+    return ranges;
   }
 
   /** A boundary outlasts the file that it came from, so it holds no more of a key than it must. */

@@ -152,7 +152,7 @@ class KeptShuffleTest {
   @Test
   void aLaterNightsMapsWaitForTheCheckButNotForMostOfTheSample() {
     KeptLayout layout = layout(1, "b", "d", "f");
-    source("a1", layout, GIB);
+    source("a1", layout, GIB / 100 * 98);
     Run check = glanceAtTheSample();
     assertThat(script.runs).containsExactly(check);
     assertThat(script.proposed).isEmpty();
@@ -164,6 +164,37 @@ class KeptShuffleTest {
 
     assertThat(log().getUncut()).isFalse();
     assertThat(script.running(REDUCE)).isNotEmpty();
+  }
+
+  @Test
+  void aFollowUpSamplesNothingAndUsesOnlyTheHomesOfItsKeys() {
+    KeptLayout layout = layout(1, "b", "d", "f");
+    source("a1", layout, GIB);
+    for (int partition = 0; partition < 4; partition++) {
+      holding(WORKERS.get(partition), layout).putOutputsByPartition(partition, 9);
+    }
+    job = script.submit(kept(4).addAllKeyRanges(keys("c", "d", "x", "y")));
+    Run check = script.only(SAMPLE);
+    WORKERS.forEach(this::answer);
+    assertThat(script.runs).containsExactly(check);
+    script.finish(check);
+
+    assertThat(log().getKept()).isEqualTo(layout);
+    finishMaps();
+
+    assertThat(script.setupOf("a1").getHomesList())
+        .extracting(home -> home.getWorker().getName() + home.getPartitionsList())
+        .containsExactly("a2[1]", "b2[3]");
+  }
+
+  @Test
+  void aJobWithKeyRangesThatBeginsAShuffleCollectsAllOfIt() {
+    job = script.submit(kept(4).addAllKeyRanges(keys("c", "d")));
+    WORKERS.forEach(this::answer);
+    finishSample();
+    log();
+
+    assertThat(script.setupOf("a1").getHomesList()).hasSize(4);
   }
 
   @Test

@@ -105,15 +105,16 @@ class PlannerTest {
     assertThat((double) costs.getMax()).isLessThan(1.05 * costs.getAverage());
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 100", "4, 200", "5000, 400"})
-  void costlyReducesAreMoreButBounded(double cost, int reduces) {
+  @Test
+  void aJobInPiecesGetsPartitionsForAllWorkersHoweverFewItsParts() {
     List<NamedFile> files =
         IntStream.range(0, 200)
             .mapToObj(i -> file("/in/" + i, extent(1 + i, 1, 0, 100 * MIB)))
             .toList();
 
-    assertThat(plan(spec().setReduceCost(cost), files).reduces()).isEqualTo(reduces);
+    assertThat(plan(spec().setReduces(1).setInPieces(true), files).shape())
+        .isEqualTo(new ReduceShape(1, 100, 200));
+    assertThat(plan(spec().setReduces(1), files).shape().partitions()).isEqualTo(1);
   }
 
   @Test
@@ -195,15 +196,14 @@ class PlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 9600", "10000, 2000", "20000, 1000"})
+  @CsvSource({"1000, 2400", "10000, 2000", "20000, 1000"})
   void theDefaultReducesOf600WorkersWriteABoundedNumberOfFiles(int filesEach, int reduces) {
     List<NamedFile> files =
         IntStream.range(0, 4800)
             .mapToObj(i -> file("/in/" + i, extent(1 + i, 1, 0, 100 * MIB)))
             .toList();
 
-    assertThat(plan(spec().setReduceCost(250).setFilesPerReduce(filesEach), files).reduces())
-        .isEqualTo(reduces);
+    assertThat(plan(spec().setFilesPerReduce(filesEach), files).reduces()).isEqualTo(reduces);
   }
 
   @Test

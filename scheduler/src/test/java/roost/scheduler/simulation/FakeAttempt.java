@@ -27,12 +27,15 @@ final class FakeAttempt {
   /** As logged at the launch, which is the earliest that a finisher can read them. */
   private final List<ByteString> notes;
 
+  private final boolean inPieces;
+
   FakeAttempt(Launch launch, PlannedTask input, FakeLog log) {
     this.launch = launch;
     this.id = launch.getAttempt();
     this.input = input;
     work = input == null ? 8 * MIB : input.cost();
     workLeft = work;
+    inPieces = log.jobs.get(id.getJob()).getSpec().getInPieces();
     notes = id.getPhase() == Phase.FINISH ? log.notes(id.getJob()) : List.of();
   }
 
@@ -56,7 +59,11 @@ final class FakeAttempt {
               .setDigest(launch.getDigest())
               .setSummary(read.isEmpty() ? "" : "" + read.hashCode());
       case FINISH -> result.setSummary(finisherSummary(launch.getCountersList(), notes));
+      case JOIN -> result.setSummary(launch.getPiecesList().toString());
       default -> {
+        if (inPieces) {
+          result.getPieceCostBuilder().setNanosPerByte(1e9);
+        }
         if (input.group() != PlannedTask.NO_GROUP) {
           result.addKeysPerSplit(1).addSampledKeys(ByteString.copyFromUtf8("k" + id.getTask()));
         }

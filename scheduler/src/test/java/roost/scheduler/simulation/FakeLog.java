@@ -1,5 +1,8 @@
 package roost.scheduler.simulation;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -114,16 +117,28 @@ final class FakeLog {
       if (old != null && !old.getAttempt().equals(id)) {
         world.reached("a replaced " + id.getPhase());
         replaced.add(old.getAttempt());
+        if (old.hasPieceOf()) {
+          withdrawJoin(id.getJob(), old.getPieceOf());
+        }
       }
     }
     return Reply.getDefaultInstance();
   }
 
+  private void withdrawJoin(long job, int part) {
+    TaskResult join = resultsByTask(job).remove(new Key(Phase.JOIN, part));
+    if (join != null) {
+      world.reached("a replaced JOIN");
+      replaced.add(join.getAttempt());
+    }
+  }
+
   private void judge(JobRecord job, JobReport report) {
     Map<Key, TaskResult> recorded = resultsByTask(job.getId());
     Phase last = report.getReduces() == 0 ? Phase.MAP : Phase.REDUCE;
+    int reduces = Math.max(report.getReduces(), report.getPieces());
     List<TaskResult> parts =
-        IntStream.range(0, last == Phase.MAP ? report.getMaps() : report.getReduces())
+        IntStream.range(0, last == Phase.MAP ? report.getMaps() : reduces)
             .mapToObj(task -> recorded.get(new Key(last, task)))
             .toList();
     assertThat(parts).as("the job's parts").doesNotContainNull();
@@ -134,7 +149,8 @@ final class FakeLog {
         FileData gathered = recorded.get(GATHERER).getFiles(0).getData();
         assertThat(recorded.values())
             .as("what the reduces and the finisher were given of the gatherer")
-            .filteredOn(result -> result.getAttempt().getPhase() != Phase.GATHER)
+            .filteredOn(
+                result -> result.getAttempt().getPhase() != Phase.GATHER && !result.hasJoins())
             .allMatch(result -> result.getFiles(1).getData().equals(gathered));
         readers.add(recorded.get(GATHERER));
         once.add(Counter.newBuilder().setName("GATHER").setValue(1).build());
@@ -143,11 +159,22 @@ final class FakeLog {
           .as("the map outputs that reducers read")
           .hasSize(1);
     }
+    if (report.getPieces() > 0) {
+      parts.stream()
+          .collect(
+              groupingBy(TaskResult::getPieceOf, mapping(piece -> piece.getFiles(0), toList())))
+          .forEach(
+              (part, files) ->
+                  assertThat(recorded.get(new Key(Phase.JOIN, part)).getSummary())
+                      .as("what a join was given")
+                      .isEqualTo(files.toString()));
+      once.add(Counter.newBuilder().setName("JOIN").setValue(report.getReduces()).build());
+    }
     if (report.getMaps() > 0) {
       once.add(Counter.newBuilder().setName("MAP").setValue(report.getMaps()).build());
     }
     if (report.getReduces() > 0) {
-      once.add(Counter.newBuilder().setName("REDUCE").setValue(report.getReduces()).build());
+      once.add(Counter.newBuilder().setName("REDUCE").setValue(reduces).build());
     }
     assertThat(report.getCountersList()).as("counters").containsAll(once);
     if (job.getSpec().getHasFinisher()) {

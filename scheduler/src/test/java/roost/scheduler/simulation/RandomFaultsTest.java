@@ -43,6 +43,7 @@ class RandomFaultsTest {
             "a replaced REDUCE",
             "a replaced FINISH",
             "a replaced GATHER",
+            "a replaced JOIN",
             "a reduce away from its home",
             "a kept source that failed",
             "a worker left out");
@@ -130,6 +131,7 @@ class RandomFaultsTest {
             .setReduces(random.nextInt(4) * random.nextInt(1, 12))
             .setRangePartitioned(random.nextBoolean())
             .setKeptForm(random.nextBoolean() ? "form" : "")
+            .setInPieces(files.size() % 4 > 0)
             .setHasGatherer(random.nextBoolean())
             .setHasFinisher(random.nextBoolean());
     world.submit(spec, files);

@@ -24,7 +24,8 @@ import roost.wire.proto.TaskResult;
 
 /** Judges one job by the input that it was submitted on. */
 final class JobJudge {
-  record Output(long content, long size) {}
+  /** What one task wrote. */
+  private record Output(long content, long size) {}
 
   /** The frames that the job must be able to read until it ends. */
   final Set<Place> pinned;
@@ -47,7 +48,7 @@ final class JobJudge {
   }
 
   void recorded(TaskResult result) {
-    if (!recordedParts.add(result.getFiles(0).getPath())) {
+    if (!recordedParts.add(result.getAttempt().getPhase() + " " + result.getAttempt().getTask())) {
       boolean gathers = result.getAttempt().getPhase() == Phase.GATHER;
       world.reach(gathers ? RarePath.GATHERED_AGAIN : RarePath.RECORDED_PART_REPLACED);
     }
@@ -55,6 +56,7 @@ final class JobJudge {
         !spec.getHasGatherer()
             || spec.getReduces() == 0
             || result.getAttempt().getPhase() == Phase.GATHER
+            || result.getAttempt().getPhase() == Phase.JOIN
             || result.getSummary().equals(Integer.toString(records.size())),
         "Reduces and the finisher read each map's notice once",
         result);
@@ -70,37 +72,72 @@ final class JobJudge {
   }
 
   /** {@code output} is in name order. */
-  void succeeded(JobReport report, Map<String, Output> output) {
+  void succeeded(JobReport report, Map<String, List<Frame>> output) {
     int count = spec.getReduces() > 0 ? spec.getReduces() : report.getMaps();
     List<String> names =
         new ArrayList<>(IntStream.range(0, count).mapToObj(Sums::partName).toList());
-    List<Long> parts = output.values().stream().limit(count).map(Output::content).toList();
     if (spec.getHasFinisher()) {
       names.add(Sums.SUMMARY);
     }
     require(List.copyOf(output.keySet()).equals(names), "Output is whole", output.keySet(), names);
+    List<Output> written = new ArrayList<>();
+    for (String part : names.subList(0, count)) {
+      written.addAll(piecesOf(output.get(part), report.getPieces() > 0));
+    }
+    require(
+        written.size() == Math.max(count, report.getPieces()), "Each piece is there once", spec);
+    List<Long> parts = written.stream().map(Output::content).toList();
+    List<Frame> reduced =
+        records.stream()
+            .filter(each -> spec.getReduces() == 0 || Sums.isReduced(each, spec))
+            .toList();
+    if (reduced.size() < records.size()) {
+      world.reach(RarePath.KEYS_LEFT_OUT);
+    }
     require(
         parts.stream().mapToLong(Long::longValue).sum()
-            == records.stream().mapToLong(Sums::value).sum(),
+            == reduced.stream().mapToLong(Sums::value).sum(),
         "Each record counts once",
         spec);
     if (spec.getReduces() > 0 && !spec.getArgsList().contains(Sums.FICKLE)) {
       require(
-          parts.equals(Sums.parts(records, count, boundaries)),
+          parts.equals(Sums.parts(reduced, written.size(), boundaries)),
           "Parts are those of a clean run",
           spec);
     }
     long counted = report.getCountersList().stream().mapToLong(Counter::getValue).sum();
     require(counted == records.size(), "Counters count each task once", counted, records.size());
     List<Long> notes =
-        Stream.concat(
-                output.values().stream().limit(count).map(part -> part.content + part.size),
-                Stream.of(counted))
+        Stream.concat(written.stream().map(part -> part.content + part.size), Stream.of(counted))
             .toList();
     require(
-        !spec.getHasFinisher() || output.get(Sums.SUMMARY).content == Sums.hash(notes),
+        !spec.getHasFinisher() || output.get(Sums.SUMMARY).equals(Frame.of(Sums.hash(notes), 1)),
         "The finisher saw these very parts",
         spec);
     world.reach(RarePath.JOB_SUCCEEDED);
+  }
+
+  private List<Output> piecesOf(List<Frame> file, boolean joined) {
+    List<Output> pieces = new ArrayList<>();
+    for (Frame frame : file) {
+      long before = frame.position() == 0 || pieces.isEmpty() ? 0 : pieces.removeLast().size;
+      pieces.add(new Output(frame.content(), before + frame.length()));
+    }
+    require(
+        pieces.stream()
+            .flatMap(each -> Frame.of(each.content, each.size).stream())
+            .toList()
+            .equals(file),
+        "Pieces are whole",
+        spec);
+    if (joined) {
+      long trailer = pieces.removeLast().content;
+      require(
+          trailer == Sums.hash(pieces.stream().map(Output::size).toList()),
+          "The trailer saw these very pieces",
+          spec);
+      world.reach(RarePath.PIECES_JOINED);
+    }
+    return pieces;
   }
 }

@@ -168,16 +168,14 @@ final class Oracle implements MetaService.Witness {
       judge.failed(job.getReport(), names.isFree(output));
     } else {
       require(names.create(output, Names.Item.FOLDER), "Output overwrites nothing", output);
-      Map<String, JobJudge.Output> contents = new TreeMap<>();
+      Map<String, List<Frame>> contents = new TreeMap<>();
       files
           .subMap(output + "/", output + "0")
           .forEach(
               (path, data) -> {
-                long content = durability.framesOf(data).getFirst().content();
-                contents.put(
-                    path.substring(output.length() + 1),
-                    new JobJudge.Output(content, data.getSize()));
-                names.create(path, new Names.Item(false, Frame.of(content, data.getSize())));
+                List<Frame> frames = durability.framesOf(data);
+                contents.put(path.substring(output.length() + 1), frames);
+                names.create(path, new Names.Item(false, frames));
               });
       judge.succeeded(job.getReport(), contents);
       if (submissionTerms.get(job.getId()) != meta.term()) {

@@ -134,9 +134,22 @@ final class User {
         .setSplittable(world.chance(0.7))
         .setRangePartitioned(kept || world.chance(0.3))
         .setKeptForm(kept ? "sums " + fickle : "")
+        .setInPieces(kept && world.chance(0.7))
+        .addAllKeyRanges(kept && !fickle && world.chance(0.4) ? anyKeyRanges() : List.of())
         .setHasGatherer(world.chance(0.4))
         .setHasFinisher(world.chance(0.5))
         .addArgs(world.chance(0.04) ? Sums.DOOMED : fickle ? Sums.FICKLE : "");
+  }
+
+  private List<ByteString> anyKeyRanges() {
+    return world
+        .random
+        .ints(0, 256)
+        .distinct()
+        .limit(4)
+        .sorted()
+        .mapToObj(edge -> ByteString.copyFrom(new byte[] {(byte) edge}))
+        .toList();
   }
 
   private String anyPath() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import roost.simulation.world.RarePath;
+import roost.wire.KeyRanges;
 import roost.wire.Layout;
 import roost.wire.proto.Launch;
 import roost.wire.proto.Phase;
@@ -20,9 +21,7 @@ final class Fetch {
   private final HostedJob job;
   private final Launch launch;
   private final Consumer<OptionalLong> done;
-  private final Iterator<Integer> partitions;
-  private final ByteString from;
-  private final ByteString to;
+  private final Iterator<Layout.Read> reads;
   private long sum;
 
   /** {@code done} gets nothing if a home did not deliver. */
@@ -34,33 +33,33 @@ final class Fetch {
     Layout layout = job.layout();
     int task = launch.getAttempt().getTask();
     boolean gathers = launch.getAttempt().getPhase() == Phase.GATHER;
-    partitions = (gathers ? List.of(layout.notices()) : layout.partitionsOf(task)).iterator();
-    from = gathers || !partitions.hasNext() ? null : layout.from(task);
-    to = gathers ? null : layout.to(task);
+    Layout.Read notices = new Layout.Read(layout.notices(), KeyRanges.Range.ALL);
+    reads = (gathers ? List.of(notices) : layout.readsOf(task)).iterator();
   }
 
   void next() {
-    if (!partitions.hasNext()) {
+    if (!reads.hasNext()) {
       done.accept(OptionalLong.of(sum));
       return;
     }
-    int partition = partitions.next();
+    Layout.Read read = reads.next();
     job.setup.getHomesList().stream()
-        .filter(home -> home.getPartitionsList().contains(partition))
+        .filter(home -> home.getPartitionsList().contains(read.partition()))
         .findAny()
         .ifPresentOrElse(
-            home -> read(partition, agent.agents.get(home.getWorker().getName())),
+            home -> read(read, agent.agents.get(home.getWorker().getName())),
             () -> done.accept(OptionalLong.empty()));
   }
 
-  private void read(int partition, Agent home) {
+  private void read(Layout.Read read, Agent home) {
     agent.meta.service.network.<List<Output.Entry>>call(
         agent.node,
         home.node,
         TIMEOUT,
         reply -> {
           HostedJob there = home.jobs.get(job.id());
-          reply.accept(there == null ? null : there.home.read(partition, launch.getDigest()));
+          reply.accept(
+              there == null ? null : there.home.read(read.partition(), launch.getDigest()));
         },
         entries -> {
           if (entries == null) {
@@ -70,13 +69,17 @@ final class Fetch {
           if (!home.equals(agent)) {
             agent.node.world.reach(RarePath.PARTITION_READ_AWAY_FROM_ITS_HOME);
           }
-          sum += entries.stream().filter(this::inRange).mapToLong(Output.Entry::value).sum();
+          sum +=
+              entries.stream()
+                  .filter(entry -> inRange(entry, read.keys().from(), read.keys().to()))
+                  .mapToLong(Output.Entry::value)
+                  .sum();
           next();
         });
   }
 
-  private boolean inRange(Output.Entry entry) {
-    return (from == null || Sums.KEY_ORDER.compare(from, entry.key()) <= 0)
+  private boolean inRange(Output.Entry entry, ByteString from, ByteString to) {
+    return Sums.KEY_ORDER.compare(from, entry.key()) <= 0
         && (to == null || Sums.KEY_ORDER.compare(entry.key(), to) < 0);
   }
 }

@@ -21,6 +21,8 @@ import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.AttemptId;
 import roost.wire.proto.AttemptProgress;
 import roost.wire.proto.Counter;
+import roost.wire.proto.Extent;
+import roost.wire.proto.FileData;
 import roost.wire.proto.InputSplit;
 import roost.wire.proto.Launch;
 import roost.wire.proto.MapOutputs;
@@ -85,6 +87,7 @@ final class Run {
       }
       case GATHER -> fetch(records -> write("gathered", records, 1));
       case REDUCE -> withGathered(() -> fetch(this::writePart));
+      case JOIN -> join();
       default -> withGathered(this::summarize);
     }
   }
@@ -115,17 +118,25 @@ final class Run {
   private List<Place> input() {
     List<Place> places = new ArrayList<>();
     for (InputSplit split : launch.getSplitsList()) {
-      places.addAll(
-          Place.of(split.getFile().getData())
-              .subList(
-                  (int) Math.ceilDiv(split.getStart(), Frames.DATA_BYTES),
-                  (int) Math.ceilDiv(split.getEnd(), Frames.DATA_BYTES)));
+      long position = 0;
+      for (Extent extent : split.getFile().getData().getExtentsList()) {
+        long end = position + extent.getLength();
+        for (Place place : Place.of(FileData.newBuilder().addExtents(extent).build())) {
+          if (split.getStart() <= position && position < split.getEnd()) {
+            places.add(place);
+          }
+          position = Math.min(end, position + Frames.DATA_BYTES);
+        }
+      }
     }
     return places;
   }
 
   /** Its keys are random, so that boundaries from another sample would give other parts. */
   private void sample() {
+    if (job.setup.getJob().getSpec().getInPieces()) {
+      result.getPieceCostBuilder().setNanosPerByte(1e8).setFiles(1);
+    }
     for (int i = 0; i < launch.getSplitsCount(); i++) {
       result.addKeysPerSplit(1).addSampledKeys(agent.meta.newId());
     }
@@ -166,7 +177,14 @@ final class Run {
   private void writePart(long sum) {
     long size = world.random.nextLong(1, 90_000);
     result.setNote(ByteString.copyFromUtf8(Long.toString(sum + size)));
-    write(Sums.partName(id.getTask()), sum, size);
+    write(Sums.partName(job.layout().partOf(id.getTask())), sum, size);
+  }
+
+  /** The trailer tells exactly which pieces it was given. */
+  private void join() {
+    List<Long> sizes =
+        launch.getPiecesList().stream().map(piece -> piece.getData().getSize()).toList();
+    write(Sums.partName(id.getTask()), Sums.hash(sizes), 1);
   }
 
   /** The summary tells exactly which parts and totals the finisher was given. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import roost.simulation.store.Frame;
 import roost.wire.proto.Boundaries;
+import roost.wire.proto.JobSpec;
 
 /**
  * The job that the simulation runs. Each frame of the input is a record with a 64-bit value, and
@@ -35,6 +36,12 @@ public final class Sums {
   /** {@code salt} is 0 unless the job is fickle. */
   static ByteString key(Frame record, long salt) {
     return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(0, mix(value(record) + salt)));
+  }
+
+  /** Whether a job that is not fickle gives this record to a reducer. */
+  public static boolean isReduced(Frame record, JobSpec spec) {
+    return spec.getKeyRangesCount() == 0
+        || partOf(key(record, 0), spec.getKeyRangesList(), 0) % 2 == 1;
   }
 
   /** By range, or by hash if there are no boundaries. */

@@ -1,0 +1,44 @@
+package roost.scan;
+
+import java.time.Duration;
+import roost.api.ReduceCost;
+import roost.scan.table.Phenotype;
+import roost.scan.table.Table;
+
+/** About what a scan's reducer costs, so that its parts are cut into pieces of a useful length. */
+final class ScanCost {
+  private static final double BIOBANK_SAMPLES = 500_000;
+
+  /** An amount that grows evenly with the samples. */
+  private record Amount(double withFew, double inABiobank) {
+    double at(int samples) {
+      return withFew + (inABiobank - withFew) * samples / BIOBANK_SAMPLES;
+    }
+  }
+
+  private static final Amount BYTES_PER_VARIANT = new Amount(100, 20_000);
+  private static final Amount NANOS_PER_VARIANT = new Amount(3_000, 200_000);
+  private static final Amount NANOS_PER_LINEAR_ROW = new Amount(2_000, 25_000);
+
+  /** In a small cohort more rows need a full fit. */
+  private static final Amount NANOS_PER_CASE_CONTROL_ROW = new Amount(50_000, 50_000);
+
+  /** Its files, and a first pass over its values. */
+  private static final Amount START_NANOS_PER_PHENOTYPE = new Amount(100_000, 1_000_000);
+
+  private ScanCost() {}
+
+  static ReduceCost of(Table table, ScanOptions options) {
+    int samples = table.rows();
+    int phenotypes = table.phenotypes().size();
+    double nanos = NANOS_PER_VARIANT.at(samples);
+    for (Phenotype phenotype : table.phenotypes()) {
+      boolean linear = phenotype.kind() == Phenotype.Kind.LINEAR;
+      nanos += (linear ? NANOS_PER_LINEAR_ROW : NANOS_PER_CASE_CONTROL_ROW).at(samples);
+    }
+    return new ReduceCost(
+        Duration.ofNanos((long) (phenotypes * START_NANOS_PER_PHENOTYPE.at(samples))),
+        nanos / BYTES_PER_VARIANT.at(samples),
+        options.filesPerPart(phenotypes));
+  }
+}

@@ -1,0 +1,141 @@
+package roost.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A part that is reduced in pieces is one file, with the same bytes whatever fails. */
+class PiecesTest {
+  private static final int NUMBERS = 12_000;
+
+  @TempDir static Path scratch;
+  private static TestCluster cluster;
+  private static Path jar;
+
+  @BeforeAll
+  static void start() throws IOException {
+    jar = UserJars.build(scratch, "Numbers");
+    cluster = TestCluster.start(scratch, "--racks=2", "--workers-per-rack=2");
+    cluster.ok("put", Files.writeString(scratch.resolve("in"), lines(0, NUMBERS)), "/in");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void finishedPiecesOutliveAWorkerAndTheLeader() throws Exception {
+    String id =
+        cluster
+            .ok(
+                "run",
+                jar,
+                "--input=/in",
+                "--output=/all",
+                "--reduces=1",
+                "--detach",
+                "--",
+                "/gate")
+            .out()
+            .strip();
+    TestCluster.await(
+        () -> figure(id, "pieces") > 20 && figure(id, "pieces_done") == figure(id, "pieces") - 1);
+    Matcher waiting = Pattern.compile("on (\\w+): at the gate").matcher("");
+    TestCluster.await(() -> waiting.reset(cluster.ok("job", "status", id).out()).find());
+    String leader =
+        cluster.nodes().stream()
+            .filter(node -> node.has("leader") && node.get("leader").getAsBoolean())
+            .map(node -> node.get("name").getAsString())
+            .findAny()
+            .orElseThrow();
+
+    TestCluster.kill(cluster.processes(List.of(waiting.group(1), leader)));
+    cluster.ok("put", scratch.resolve("in"), "/gate");
+
+    JsonObject report = cluster.ok("job", "wait", id, "--json").json();
+    cluster.startNodes();
+    assertThat(report.getAsJsonObject("counters").get("ended after the gate").getAsInt())
+        .isEqualTo(1);
+    assertThat(cluster.ok("cat", "/all/part-00000.txt").out())
+        .isEqualTo("start\n" + lines(0, NUMBERS) + (NUMBERS + 1) + " lines\n");
+    assertThat(cluster.ok("cat", "/all/copy/part-00000").out()).isEqualTo(lines(0, NUMBERS));
+    assertThat(cluster.ok("ls", "/all").out().lines()).hasSize(2);
+    cluster.ok("run", jar, "--input=/all/copy", "--output=/again", "--maps=7", "--", "/in");
+    assertThat(cluster.ok("cat", "/again/copy").out()).isEqualTo(lines(0, NUMBERS));
+  }
+
+  @Test
+  void reducersGetEachKeyOfOverlappingRangesOnce() {
+    cluster.ok(
+        "run",
+        jar,
+        "--input=/in",
+        "--output=/some",
+        "--reduces=3",
+        "--",
+        "/in",
+        "9000-9001",
+        "20-900",
+        "5-30",
+        "25-26",
+        "900-901");
+
+    assertThat(cluster.ok("cat", "/some/copy").out()).isEqualTo(lines(5, 901) + "9000\n");
+    assertThat(cluster.roost("run", jar, "--input=/in", "--output=/no", "--", "/in", "5-5").err())
+        .contains("must end after its start");
+  }
+
+  @Test
+  void aScanOfOneFileGivesTheSameRowsInAnyPiecesAndEitherFormat() {
+    Path cohort = scratch.resolve("cohort");
+    cluster.ok(
+        "generate",
+        cohort,
+        "--put=/cohort",
+        "--shape=regions",
+        "--files=1",
+        "--bytes=2m",
+        "--samples=400",
+        "--case-control=8",
+        "--case-rate=0.3");
+
+    JsonObject onePart = scan("--output=/one --reduces=1");
+    JsonObject parquet = scan("--output=/parquet --reduces=1 --format=parquet");
+    JsonObject uncut = scan("--output=/many --reduces=40");
+
+    assertThat(onePart.get("pieces").getAsInt()).isGreaterThan(1);
+    assertThat(parquet.get("pieces").getAsInt()).isGreaterThan(1);
+    assertThat(uncut.get("pieces").getAsInt()).isZero();
+    assertThat(cluster.ok("cat", "/one/CASE8").out())
+        .isEqualTo(cluster.ok("cat", "/many/CASE8").out());
+    assertThat(cluster.ok("results", "/parquet").out().lines().sorted().toList())
+        .isEqualTo(cluster.ok("results", "/many").out().lines().sorted().toList());
+  }
+
+  private static JsonObject scan(String flags) {
+    String diseases = IntStream.rangeClosed(1, 8).mapToObj(i -> "CASE" + i).collect(joining(","));
+    String command = "scan --json --input=/cohort/vcf --pheno=/cohort/pheno.tsv --pheno-name=";
+    return cluster.ok((Object[]) (command + diseases + " " + flags).split(" ")).json();
+  }
+
+  private static int figure(String job, String name) {
+    return cluster.ok("job", "status", job, "--json").json().get(name).getAsInt();
+  }
+
+  private static String lines(int from, int to) {
+    return IntStream.range(from, to).mapToObj(number -> number + "\n").collect(joining());
+  }
+}

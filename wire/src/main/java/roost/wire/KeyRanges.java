@@ -1,0 +1,53 @@
+package roost.wire;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import roost.wire.proto.JobSpec;
+
+/** The keys that a job's reducers get. */
+public final class KeyRanges {
+  static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+
+  /** From a key up to, but without, another; or to the end if that is null. */
+  public record Range(ByteString from, @Nullable ByteString to) {
+    public static final Range ALL = new Range(ByteString.EMPTY, null);
+  }
+
+  /** Start, end, start, end. The last end may be missing. */
+  private final List<ByteString> edges;
+
+  public KeyRanges(JobSpec spec) {
+    edges = spec.getKeyRangesCount() == 0 ? List.of(ByteString.EMPTY) : spec.getKeyRangesList();
+  }
+
+  public boolean contain(ByteString key) {
+    return countBelow(edges, key, true) % 2 == 1;
+  }
+
+  /** Their parts that lie in a range, in order. */
+  List<Range> within(Range outer) {
+    List<Range> found = new ArrayList<>();
+    for (int i = countBelow(edges, outer.from, true) / 2 * 2; i < edges.size(); i += 2) {
+      ByteString from = Collections.max(List.of(outer.from, edges.get(i)), ORDER);
+      if (!isBefore(from, outer.to)) {
+        break;
+      }
+      boolean endsWithin = i + 1 < edges.size() && isBefore(edges.get(i + 1), outer.to);
+      found.add(new Range(from, endsWithin ? edges.get(i + 1) : outer.to));
+    }
+    return found;
+  }
+
+  private static boolean isBefore(ByteString key, @Nullable ByteString end) {
+    return end == null || ORDER.compare(key, end) < 0;
+  }
+
+  static int countBelow(List<ByteString> sorted, ByteString key, boolean orEqual) {
+    int at = Collections.binarySearch(sorted, key, ORDER);
+    return at < 0 ? -at - 1 : at + (orEqual ? 1 : 0);
+  }
+}
