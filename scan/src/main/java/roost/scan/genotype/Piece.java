@@ -37,6 +37,19 @@ public final class Piece {
     return count;
   }
 
+  /**
+   * Reads only the counts of a piece, and returns the most copies of the allele that it can hold.
+   */
+  public int mostCopies(ByteReader in, int samples) {
+    SetReader.skip(in, open(in, samples), samples);
+    int carriers = in.getCount();
+    if (carriers == 0) {
+      return 0;
+    }
+    SetReader.skip(in, carriers, samples);
+    return carriers + (dosages ? carriers : in.getCount());
+  }
+
   /** Returns how many carriers follow: called columns that have any of the allele. */
   public int listMissing(ByteReader in, int base, int[] into, int first) {
     sets.list(in, count, samples, base, into, first);

@@ -44,6 +44,25 @@ final class SetReader {
     return words;
   }
 
+  /** Passes over a set, by counting the marks that end its gaps. */
+  static void skip(ByteReader in, int count, int universe) {
+    if (SetCoder.isDense(count, universe)) {
+      in.skip(BitString.bytesFor(universe));
+    } else if (count > 0) {
+      int highsAt = count * SetCoder.lowBits(count, universe);
+      int wordAt = highsAt & ~7;
+      long highs = in.peek(wordAt >>> 3) & -1L << (highsAt & 7);
+      int left = count;
+      while (Long.bitCount(highs) < left) {
+        left -= Long.bitCount(highs);
+        wordAt += Long.SIZE;
+        highs = in.peek(wordAt >>> 3);
+      }
+      int last = wordAt + Long.numberOfTrailingZeros(Long.expand(1L << (left - 1), highs));
+      in.skip(BitString.bytesFor(last + 1));
+    }
+  }
+
   private static void readGaps(ByteReader in, int count, int low, int base, int[] into, int first) {
     int mask = (1 << low) - 1;
     int highsAt = count * low;

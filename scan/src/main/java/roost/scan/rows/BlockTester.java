@@ -48,6 +48,9 @@ final class BlockTester {
 
   /** Hands each row to its phenotype's part. */
   void test(List<Variant> block, DoubleStore.Buffer buffer, List<Part> parts) throws IOException {
+    if (groups.isEmpty()) {
+      return;
+    }
     sums.take(Block.of(block.stream().map(Variant::calls).toList()));
     for (TraitGroup group : groups) {
       Panel panel = group.panel(buffer);

@@ -59,12 +59,13 @@ final class Part {
   }
 
   private @Nullable Count filter(Alleles alleles) {
-    if ((double) (trait.usable() - alleles.samples()) / trait.usable() > filters.maxMissing()) {
-      return Count.MAX_MISSING;
-    }
     if (alleles.minorCount() < filters.minMac()) {
       return Count.MIN_MAC;
     }
+    if ((double) (trait.usable() - alleles.samples()) / trait.usable() > filters.maxMissing()) {
+      return Count.MAX_MISSING;
+    }
+
     return alleles.minorFrequency() < filters.minMaf() ? Count.MIN_MAF : null;
   }
 

@@ -33,9 +33,15 @@ public final class RowWriter {
   public static final String POINTS_FOLDER = "_summary.points";
 
   /** With this much of genotypes for each phenotype, a panel's rows are used many times a visit. */
-  private static final long BLOCK_BYTES_PER_PHENOTYPE = 64 << 20;
+  private static final long BLOCK_BYTES_PER_PHENOTYPE = 128 << 20;
 
   private static final int MAX_BLOCK_VARIANTS = 4096;
+
+  /**
+   * A phenotype without any call is an error, so --min-mac skips no variant until each has had one.
+   * A first block of so many mostly shows that.
+   */
+  private static final int FIRST_BLOCK = 16;
 
   private final TaskContext context;
   private final Study study;
@@ -43,6 +49,8 @@ public final class RowWriter {
   private final RowOutput output;
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
+  private final RarePieces pieces;
+  private final double minMac;
   private final BlockTester tester;
   private final @Nullable DiseaseTester diseases;
   private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
@@ -51,6 +59,7 @@ public final class RowWriter {
   private final int maxBlockVariants;
   private long blockBytes;
   private long tested;
+  private long tooRare;
 
   /** Opens the parts. */
   public RowWriter(Study study, RowFilters filters, RowOutput.Opener format, TaskContext context)
@@ -62,6 +71,8 @@ public final class RowWriter {
     tally = new RowTally(traits.size());
     output = format.open(traits.stream().map(Part::shown).toList(), context);
     calls = new CallsBuilder(study.lists());
+    pieces = new RarePieces(study.lists(), calls);
+    minMac = filters.minMac();
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
     Diseases fitted = study.diseases();
     diseases =
@@ -102,13 +113,13 @@ public final class RowWriter {
 
   /**
    * Reads one piece of the next variant. Its pieces may come in any order, and no usable sample may
-   * be in two of them.
+   * be in two of them. Their bytes must stay until the variant ends.
    *
    * @param list its file's samples, as a place in the study's lists
    * @param flipped whether its REF is the variant's ALT
    */
   public void add(int list, ByteReader piece, boolean flipped) {
-    calls.add(list, piece, flipped);
+    pieces.add(list, piece, flipped);
   }
 
   /**
@@ -119,6 +130,10 @@ public final class RowWriter {
    * @param halved whether g counts half, as on Y and MT
    */
   public void endVariant(Bytes site, long end, boolean halved) throws IOException {
+    if (pieces.endVariant()) {
+      tooRare++;
+      return;
+    }
     Calls built = calls.build();
     hold(new Variant(site(site, end), halved, false, built, calls.takeHaploids(built)));
   }
@@ -136,7 +151,9 @@ public final class RowWriter {
   private void hold(Variant variant) throws IOException {
     block.add(variant);
     blockBytes += variant.bytes();
-    if (blockBytes >= maxBlockBytes || block.size() == maxBlockVariants) {
+    if (blockBytes >= maxBlockBytes
+        || block.size() == maxBlockVariants
+        || (minMac > 0 && tested == 0 && block.size() == FIRST_BLOCK)) {
       testBlock();
     }
   }
@@ -153,6 +170,11 @@ public final class RowWriter {
     block.clear();
     calls.release();
     blockBytes = 0;
+    if (parts.stream()
+        .map(Part::trait)
+        .allMatch(trait -> trait.usable() == 0 || tally.calls(trait.index()) > 0)) {
+      pieces.demand(minMac);
+    }
   }
 
   /** Writes the last rows. */
@@ -160,6 +182,7 @@ public final class RowWriter {
     if (!block.isEmpty()) {
       testBlock();
     }
+    parts.forEach(part -> tally.count(part.trait().index(), RowTally.Count.MIN_MAC, tooRare));
     output.finish();
     return tally;
   }

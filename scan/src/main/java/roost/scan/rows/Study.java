@@ -74,6 +74,10 @@ public final class Study {
     int width = width(onHeap ? spare : budget.panel());
     int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
     long listBytesEach = listSumsRoom.get() / Math.max(1, linear.length);
+    if (linear.length >= LEAST_IN_PANEL) {
+      // Vector code is very slow until it is compiled, and one thread is enough to get it there.
+      var _ = new NullModel(linear[0], phenotypes.get(linear[0]), rowOfSlot, design);
+    }
     for (int from = 0; from < linear.length; from += width) {
       context.status("Fitting the model of " + phenotypes.get(linear[from]).name());
       addGroups(

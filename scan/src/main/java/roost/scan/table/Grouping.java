@@ -22,6 +22,9 @@ final class Grouping {
 
     /** Takes the text of a number. */
     static Form of(byte[] text, int from, int to) {
+      if (to - from == 1) {
+        return WHOLE;
+      }
       int start = text[from] == '-' || text[from] == '+' ? from + 1 : from;
       int point = afterDigits(text, start, to);
       if (point == to) {

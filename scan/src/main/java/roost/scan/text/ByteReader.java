@@ -18,6 +18,11 @@ public final class ByteReader {
     return this;
   }
 
+  /** Another reader, at the same place in the same bytes. */
+  public ByteReader copy() {
+    return new ByteReader().open(array, position);
+  }
+
   public int position() {
     return position;
   }

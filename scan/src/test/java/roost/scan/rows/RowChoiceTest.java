@@ -189,4 +189,27 @@ class RowChoiceTest {
     reduction.filters = new RowFilters(0, 0, 1, 1e-8, true);
     assertThat(reduction.run().text(RowWriter.POINTS_FOLDER + "/phenotype")).startsWith("1\t0\t");
   }
+
+  /** Reducers with few variants decode them all, and so are the oracle. */
+  @Test
+  void variantsThatMinMacSkipsUnreadAreCountedAlike() throws IOException {
+    cohort = new Cohort(900, 1);
+    cohort.batches(5, 140, 900);
+    cohort.phenotype("Y", _ -> cohort.sometimesMissing(0.1, cohort.random.nextGaussian()));
+    for (int variant = 0; variant < 300; variant++) {
+      double frequency = cohort.logUniform(0.0005, 0.01);
+      double missing = cohort.logUniform(0.0005, 0.5);
+      double copies = variant % 3 == 0 ? 2 : variant % 3 == 1 ? 1 : 1.7;
+      cohort.variant(
+          _ -> cohort.sometimesMissing(missing, cohort.call(frequency) > 0 ? copies : 0));
+    }
+    Reduction skipping = new Reduction(cohort, folder);
+    skipping.filters = new RowFilters(6, 0, 0.3, 1, false);
+    Reduction decoding = new Reduction(cohort, folder);
+    decoding.filters = skipping.filters;
+    decoding.reducers = 30;
+    assertThat(skipping.run().text("Y")).isEqualTo(decoding.run().text("Y"));
+    assertThat(skipping.counts("Y")).isEqualTo(decoding.counts("Y"));
+    assertThat(skipping.tally().calls(0)).isLessThan(decoding.tally().calls(0));
+  }
 }
