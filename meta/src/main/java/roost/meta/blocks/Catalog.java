@@ -87,7 +87,8 @@ public final class Catalog {
     try (View.Cursor cursor =
         view.scan(table.key(Frames.blockId(group, 0)), table.key(Frames.blockId(group + 1, 0)))) {
       while (cursor.next()) {
-        action.accept(Table.number(cursor.key()), StoredRanges.Range.at(cursor));
+        long block = Table.number(cursor.key());
+        StoredRanges.Range.at(cursor).forEach(range -> action.accept(block, range));
       }
     }
   }

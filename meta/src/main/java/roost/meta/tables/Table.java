@@ -41,7 +41,7 @@ public enum Table {
   ERAS('S'),
   /** Block id to BlockRecord, for blocks with live bytes. */
   BLOCKS('B'),
-  /** Block id and the end of a live range, to its start. */
+  /** Block id and the end of a live range, to its start. The last ranges share one key. */
   RANGES('E'),
   /** The same for the freed ranges of blocks that are open or held. */
   FREED('e'),
