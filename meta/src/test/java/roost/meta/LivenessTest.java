@@ -6,6 +6,7 @@ import static roost.meta.Refusals.assertRefused;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import roost.meta.blocks.Catalog;
 import roost.wire.proto.BlockState;
@@ -31,10 +32,31 @@ class LivenessTest {
     TestCluster wide = new TestCluster(2, 6, 1);
 
     for (int i = 0; i < 100; i++) {
-      List<String> witnesses = wide.leader.witnesses();
+      wide.failOver();
+      wide.run(1);
+      List<String> witnesses = wide.leader.witnesses(Set.of());
       assertThat(witnesses).hasSize(3).doesNotHaveDuplicates();
       assertThat(TestCluster.racks(witnesses)).isEqualTo(2);
     }
+  }
+
+  @Test
+  void aWitnessStaysUntilItIsSlowOrSilent() throws IOException {
+    TestCluster wide = new TestCluster(4, 6, 1);
+    List<String> first = wide.leader.witnesses(Set.of());
+    wide.run(5);
+    assertThat(wide.leader.witnesses(Set.of())).containsExactlyInAnyOrderElementsOf(first);
+
+    assertThat(wide.leader.witnesses(Set.of(first.get(0))))
+        .doesNotContain(first.get(0))
+        .contains(first.get(1), first.get(2));
+    wide.stop(first.get(1));
+    wide.run(4);
+
+    assertThat(wide.leader.witnesses(Set.of()))
+        .hasSize(3)
+        .doesNotContain(first.get(1))
+        .contains(first.get(2));
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 import org.apache.commons.io.function.IOPredicate;
 import org.jspecify.annotations.Nullable;
 import roost.store.disk.Disk;
@@ -52,6 +51,9 @@ final class IdMemory implements EraWitness {
   /** How many of the {@link #changes} each folder has. */
   private final Map<Path, Long> savedChanges = new ConcurrentHashMap<>();
 
+  /** Guarded by {@link #saving}. */
+  private final Map<Path, AppliedIndexFile> indexFiles = new HashMap<>();
+
   private Horizon horizon = Horizon.getDefaultInstance();
   private Era lastListed = Era.getDefaultInstance();
   private long appliedIndex;
@@ -80,7 +82,7 @@ final class IdMemory implements EraWitness {
     for (Path folder : folders) {
       SpentIds stored = SpentIdsFile.read(folder);
       reach(stored.getHorizon());
-      learnApplied(stored.getAppliedIndex());
+      learnApplied(Math.max(stored.getAppliedIndex(), indexFile(folder).read()));
       for (Era era : stored.getErasList()) {
         if (clashOf(era) == null) {
           note(era);
@@ -146,7 +148,8 @@ final class IdMemory implements EraWitness {
     try {
       List<IOException> failures = new ArrayList<>();
       for (Path folder : folders) {
-        if (trySave(folder, failures)) {
+        if ((!behind().contains(folder) || trySave(folder, failures))
+            && trySaveIndex(folder, failures)) {
           return;
         }
       }
@@ -154,6 +157,29 @@ final class IdMemory implements EraWitness {
     } finally {
       saving.unlock();
     }
+  }
+
+  private void saveIndexEverywhere(List<IOException> failures) {
+    saving.lock();
+    try {
+      folders.forEach(folder -> trySaveIndex(folder, failures));
+    } finally {
+      saving.unlock();
+    }
+  }
+
+  private boolean trySaveIndex(Path folder, List<IOException> failures) {
+    try {
+      indexFile(folder).write(appliedIndex());
+      return true;
+    } catch (IOException e) {
+      failures.add(e);
+      return false;
+    }
+  }
+
+  private AppliedIndexFile indexFile(Path folder) {
+    return indexFiles.computeIfAbsent(folder, AppliedIndexFile::new);
   }
 
   private static RoostException noRoom() {
@@ -195,7 +221,7 @@ final class IdMemory implements EraWitness {
     return disk.start(
         () -> {
           List<IOException> failures = new ArrayList<>();
-          if (!saveWherePossible(this::behind, failures)) {
+          if (!saveWherePossible(failures)) {
             throw failures.isEmpty() ? noRoom() : failures.getFirst();
           }
         });
@@ -203,13 +229,15 @@ final class IdMemory implements EraWitness {
 
   /** For a chore: saves what has changed, and now and then the applied index. */
   void refresh() throws IOException {
-    boolean withIndex = takeIndexIfDue();
-    if (withIndex || !behind().isEmpty()) {
-      List<IOException> failures = new ArrayList<>();
-      disk.run(() -> saveWherePossible(() -> withIndex ? folders : behind(), failures));
-      if (!failures.isEmpty()) {
-        throw failures.getFirst();
-      }
+    List<IOException> failures = new ArrayList<>();
+    if (!behind().isEmpty()) {
+      disk.run(() -> saveWherePossible(failures));
+    }
+    if (takeIndexIfDue()) {
+      disk.run(() -> saveIndexEverywhere(failures));
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
     }
   }
 
@@ -262,10 +290,10 @@ final class IdMemory implements EraWitness {
   }
 
   /** Returns whether some disk has all that was noted before the call. */
-  private boolean saveWherePossible(Supplier<List<Path>> wanted, List<IOException> failures) {
+  private boolean saveWherePossible(List<IOException> failures) {
     saving.lock();
     try {
-      List<Path> due = wanted.get();
+      List<Path> due = behind();
       boolean saved = due.size() < folders.size();
       for (Path folder : due) {
         saved |= trySave(folder, failures);

@@ -7,6 +7,7 @@ import static roost.store.TestCluster.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -155,6 +156,33 @@ class IdMemoryTest {
       ids.witness(index);
       assertThat(reportOf(root).getAppliedIndex()).isEqualTo(index);
     }
+  }
+
+  @Test
+  void aTornWriteOfTheIndexLeavesTheOneBefore() throws IOException {
+    IdMemory ids = new IdMemory(List.of(root), new Disk(), List.of());
+    Path file = root.resolve(AppliedIndexFile.NAME);
+    ids.witness(76);
+    Object inode = Files.getAttribute(file, "fileKey");
+    for (long index = 77; index < 80; index++) {
+      byte[] before = Files.readAllBytes(file);
+      ids.witness(index);
+      byte[] after = Files.readAllBytes(file);
+      byte[] torn = after.clone();
+      torn[Arrays.mismatch(before, after)] ^= (byte) 0x80;
+
+      Files.write(file, torn);
+      assertThat(reportOf(root).getAppliedIndex()).isEqualTo(index - 1);
+      Files.write(file, after);
+    }
+    assertThat(Files.getAttribute(file, "fileKey")).as("written in place").isEqualTo(inode);
+  }
+
+  @Test
+  void theIndexThatTheLastReleaseStoredIsRead() throws IOException {
+    SpentIdsFile.write(root, SpentIds.newBuilder().setAppliedIndex(77).build());
+
+    assertThat(reportOf(root).getAppliedIndex()).isEqualTo(77);
   }
 
   @Test

@@ -94,6 +94,10 @@ final class Metrics {
     gauge("groups_repairing", "Groups being copied to replace a lost holder.", list.getRepairing());
     gauge("groups_draining", "Groups being copied off a draining worker.", list.getDraining());
     gauge("groups_rebalancing", "Groups being copied to even out space.", list.getRebalancing());
+    gauge(
+        "saves_unwitnessed",
+        "Saves that no worker witnessed, since the leader's election.",
+        (double) list.getUnwitnessedSaves());
     Function<WorkerState, Labels> byName =
         w -> Labels.of("node", w.getWorker().getName(), "rack", w.getWorker().getRack());
     var workers = new Each<>(list.getWorkersList(), byName);

@@ -1,11 +1,8 @@
 package roost.meta.leader;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +12,6 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
@@ -29,6 +25,7 @@ import roost.meta.liveness.OpenWrites;
 import roost.meta.liveness.Roster;
 import roost.meta.liveness.Roster.Status;
 import roost.meta.liveness.StopCheck;
+import roost.meta.liveness.WitnessPanel;
 import roost.meta.placement.Placement;
 import roost.meta.repair.Moves;
 import roost.meta.repair.RoomNeeds;
@@ -70,10 +67,10 @@ public final class Controller {
   private final Topology topology;
   private final Settings settings;
   private final LongSupplier monotonicMillis;
-  private final RandomGenerator random;
   private final Roster roster;
   private final Copies copies;
   private final LinkChecks links;
+  private final WitnessPanel panel;
   private final Leases leases;
   private final OpenWrites writes;
   private final CommitCheck commits;
@@ -85,12 +82,12 @@ public final class Controller {
     this.topology = topology;
     this.settings = settings;
     this.monotonicMillis = monotonicMillis;
-    this.random = random;
     roster =
         new Roster(
             topology, 2 * settings.blockSize, settings.repairDelay, monotonicMillis.getAsLong());
     copies = new Copies(topology, roster);
     links = new LinkChecks(topology, roster, random);
+    panel = new WitnessPanel(topology, roster, random);
     leases = new Leases(topology, settings.deleteDelay);
     writes = new OpenWrites(topology, roster, leases.length());
     commits = new CommitCheck(topology, roster);
@@ -370,29 +367,10 @@ public final class Controller {
     return copies.hasStrayOfMissingBlock();
   }
 
-  /**
-   * The addresses of a few workers that have reported to this leader, and work. They share as few
-   * machines and racks as can be, so that no one fault silences all.
-   */
-  public List<String> witnesses() {
+  /** See {@link WitnessPanel#addresses}. */
+  public List<String> witnesses(Set<String> slow) {
     readClock();
-    List<WorkerInfo> left = new ArrayList<>(working().map(topology::info).toList());
-    Collections.shuffle(left, random);
-    Set<String> machines = new HashSet<>();
-    Set<String> racks = new HashSet<>();
-    Comparator<WorkerInfo> bestFirst =
-        Comparator.comparing((WorkerInfo worker) -> roster.cutOff().contains(worker.getName()))
-            .thenComparing(worker -> machines.contains(worker.getMachine()))
-            .thenComparing(worker -> racks.contains(worker.getRack()));
-    List<String> addresses = new ArrayList<>();
-    while (addresses.size() < Groups.COPIES && !left.isEmpty()) {
-      WorkerInfo next = Collections.min(left, bestFirst);
-      left.remove(next);
-      machines.add(next.getMachine());
-      racks.add(next.getRack());
-      addresses.add(next.getAddress());
-    }
-    return addresses;
+    return panel.addresses(slow);
   }
 
   private WorkerInfo withHint(WorkerInfo worker) {

@@ -31,6 +31,7 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     Term current = leadership.term();
     try (View.Snapshot snapshot = log.readLocal()) {
       WorkerList.Builder workers = current.callWithLog(Controller::workers).toBuilder();
+      workers.setUnwitnessedSaves(current.unwitnessedSaves());
       TrashListing.totals(snapshot).ifPresent(workers::setRemoved);
       if (Restoration.mayHaveLostChanges(snapshot, log.lastRecovery())) {
         workers.setDeletionObstacle(Restoration.WHY_NOTHING_IS_DELETED);

@@ -195,8 +195,13 @@ final class Term implements AutoCloseable {
     AppliedIndex applied = ids.applied();
     // An index from a later term would look like a loss to that term's leader.
     if (over.getCount() > 0) {
-      witnesses.tell(call(Controller::witnesses), applied);
+      Set<String> slow = witnesses.slow();
+      witnesses.tell(call(leader -> leader.witnesses(slow)), applied);
     }
+  }
+
+  long unwitnessedSaves() {
+    return witnesses.unwitnessed();
   }
 
   void noteWrite() {

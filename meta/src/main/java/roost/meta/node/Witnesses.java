@@ -1,14 +1,15 @@
 package roost.meta.node;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.wire.RoostException;
@@ -24,7 +25,7 @@ import roost.wire.rpc.Rpc;
  * be freed.
  *
  * <p>A worker gets one call at a time, and the saves that come meanwhile share the next. So a disk
- * that hangs holds one connection. Thread-safe.
+ * that hangs holds one connection. See journal/small-closes.md. Thread-safe.
  */
 final class Witnesses {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
@@ -33,61 +34,132 @@ final class Witnesses {
   /** How long a call, and a save, waits for the disk of a worker that shows life. */
   private static final Duration STALL = Duration.ofSeconds(20);
 
-  /** Each of its witnesses answers whether it has synced the index. */
-  private record Save(AppliedIndex applied, BlockingQueue<Boolean> answers) {}
+  /** A worker whose call takes this long, or fails, gives way to another for {@link #REST}. */
+  private static final Duration SLOW = Duration.ofSeconds(1);
+
+  private static final Duration REST = Duration.ofSeconds(30);
+
+  /** The calls to one worker. */
+  private static final class Line {
+    AppliedIndex wanted = AppliedIndex.getDefaultInstance();
+    long answeredIndex;
+    long calledNanos;
+    long restsUntilNanos = System.nanoTime();
+
+    boolean isBusy() {
+      return wanted.getIndex() > answeredIndex;
+    }
+
+    boolean isSlow(long now) {
+      return now - restsUntilNanos < 0 || (isBusy() && now - calledNanos > SLOW.toNanos());
+    }
+  }
 
   private final Rpc rpc;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition answered = lock.newCondition();
 
-  /** The saves that wait for each worker's next call. A worker is here while it is being called. */
-  private final Map<String, List<Save>> waiting = new HashMap<>();
+  /** By address, for the workers that are being called or are resting. */
+  private final Map<String, Line> lines = new HashMap<>();
+
+  /** The highest index that some worker has synced. */
+  private long watermark;
+
+  private final AtomicLong unwitnessed = new AtomicLong();
 
   Witnesses(Rpc rpc) {
     this.rpc = rpc;
   }
 
-  /** Returns once one of them has synced the index, or all have failed. The save stands anyway. */
+  /** The saves that were acknowledged though no worker had synced their index. */
+  long unwitnessed() {
+    return unwitnessed.get();
+  }
+
+  /** The addresses of the workers that should give way. */
+  Set<String> slow() {
+    lock.lock();
+    try {
+      long now = System.nanoTime();
+      lines.values().removeIf(line -> !line.isBusy() && !line.isSlow(now));
+      return lines.entrySet().stream()
+          .filter(line -> line.getValue().isSlow(now))
+          .map(Map.Entry::getKey)
+          .collect(Collectors.toSet());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Returns once a worker has synced the index, or all these have failed. The save stands anyway.
+   */
   void tell(List<String> addresses, AppliedIndex applied) throws InterruptedException {
-    long deadline = System.nanoTime() + STALL.toNanos();
-    Save save = new Save(applied, new LinkedBlockingQueue<>());
-    addresses.forEach(address -> enqueue(address, save));
-    for (int i = 0; i < addresses.size(); i++) {
-      Boolean synced = save.answers().poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (synced == null || synced) {
-        return;
+    if (!awaitSync(addresses, applied)) {
+      long count = unwitnessed.incrementAndGet();
+      if (Long.bitCount(count) == 1) {
+        LOG.warn("No worker could witness a save. That makes {} under this leader", count);
       }
     }
   }
 
-  private synchronized void enqueue(String address, Save save) {
-    List<Save> saves = waiting.get(address);
-    if (saves == null) {
-      saves = new ArrayList<>();
-      waiting.put(address, saves);
-      Thread.startVirtualThread(() -> callWhileAwaited(address));
+  private boolean awaitSync(List<String> addresses, AppliedIndex applied)
+      throws InterruptedException {
+    long index = applied.getIndex();
+    lock.lock();
+    try {
+      if (watermark >= index) {
+        return true;
+      }
+      List<Line> asked = addresses.stream().map(address -> ask(address, applied)).toList();
+      long left = STALL.toNanos();
+      while (watermark < index
+          && left > 0
+          && asked.stream().anyMatch(line -> line.answeredIndex < index)) {
+        left = answered.awaitNanos(left);
+      }
+      return watermark >= index;
+    } finally {
+      lock.unlock();
     }
-    saves.add(save);
   }
 
-  private void callWhileAwaited(String address) {
-    for (List<Save> saves = takeWaiting(address); !saves.isEmpty(); saves = takeWaiting(address)) {
-      AppliedIndex latest =
-          saves.stream()
-              .map(Save::applied)
-              .max(Comparator.comparingLong(AppliedIndex::getIndex))
-              .orElseThrow();
-      boolean synced = call(address, latest);
-      saves.forEach(save -> save.answers().add(synced));
+  private Line ask(String address, AppliedIndex applied) {
+    Line line = lines.computeIfAbsent(address, _ -> new Line());
+    if (applied.getIndex() > line.wanted.getIndex()) {
+      if (!line.isBusy()) {
+        line.calledNanos = System.nanoTime();
+        Thread.startVirtualThread(() -> callWhileWanted(address, line, applied));
+      }
+      line.wanted = applied;
+    }
+    return line;
+  }
+
+  private void callWhileWanted(String address, Line line, AppliedIndex first) {
+    for (AppliedIndex next = first; next != null; ) {
+      next = noteAnswer(line, next.getIndex(), call(address, next));
     }
   }
 
-  /** If there are none, the worker's calls end. */
-  private synchronized List<Save> takeWaiting(String address) {
-    List<Save> saves = waiting.remove(address);
-    if (saves == null || saves.isEmpty()) {
-      return List.of();
+  /** Returns what the next call must carry, if one is wanted. */
+  private @Nullable AppliedIndex noteAnswer(Line line, long index, boolean synced) {
+    lock.lock();
+    try {
+      long now = System.nanoTime();
+      if (!synced || now - line.calledNanos > SLOW.toNanos()) {
+        line.restsUntilNanos = now + REST.toNanos();
+      }
+      if (!synced || index > watermark) {
+        watermark = synced ? index : watermark;
+        answered.signalAll();
+      }
+      line.answeredIndex = index;
+      line.calledNanos = now;
+      return line.isBusy() ? line.wanted : null;
+    } finally {
+      lock.unlock();
     }
-    waiting.put(address, new ArrayList<>());
-    return saves;
   }
 
   private boolean call(String address, AppliedIndex applied) {
