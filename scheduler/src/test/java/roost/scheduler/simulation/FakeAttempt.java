@@ -20,7 +20,7 @@ final class FakeAttempt {
   final Launch launch;
   final AttemptId id;
   final PlannedTask input;
-  final double work;
+  double work;
   double workLeft;
   boolean started;
 

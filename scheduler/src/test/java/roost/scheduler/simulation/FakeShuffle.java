@@ -90,7 +90,7 @@ final class FakeShuffle {
    * Fetches what it lacks, and says what is whole. It complains only if {@code patient} is false.
    */
   void collect(boolean patient) {
-    if (wanted == null || partitions.isEmpty()) {
+    if (wanted == null || partitions.isEmpty() || (world.keys != null && !hasSizesToTell())) {
       return;
     }
     for (int map = 0; map < wanted.getSourcesCount(); map++) {
@@ -110,8 +110,23 @@ final class FakeShuffle {
     if (!ready.build().equals(told)) {
       told = ready.build();
       world.everReady.add(told);
-      worker.send(WorkerEvent.newBuilder().setReady(told));
+      worker.send(WorkerEvent.newBuilder().setReady(withSizes(ready)));
     }
+  }
+
+  private boolean hasSizesToTell() {
+    return !setup.getJob().getBoundaries().getUncut()
+        && (told == null || !told.getPartitionsList().containsAll(partitions()));
+  }
+
+  private PartitionsReady.Builder withSizes(PartitionsReady.Builder ready) {
+    Layout layout = new Layout(setup.getJob(), setup.getReduces());
+    for (int reduce = 0; world.keys != null && reduce < layout.reduces(); reduce++) {
+      if (partitions.containsKey(layout.readsOf(reduce).getFirst().partition())) {
+        ready.putBytesByReduce(reduce, (long) world.keys.bytesOf(layout, reduce));
+      }
+    }
+    return ready;
   }
 
   private OutputsMissing.Builder fetch(Slice slice) {

@@ -192,6 +192,13 @@ final class FakeWorker {
     if (attempt.id.getPhase() == Phase.REDUCE) {
       assertThat(setup.getJob().getBoundaries()).isEqualTo(world.log.jobs.get(job).getBoundaries());
       assertThat(setup.getJob().getBoundaries().getUncut()).isFalse();
+      if (world.keys != null) {
+        double bytes =
+            world.keys.bytesOf(
+                new Layout(setup.getJob(), setup.getReduces()), attempt.id.getTask());
+        attempt.work = bytes * world.keys.nanosPerByte() / SECOND * bytesPerSecond / slots;
+        attempt.workLeft = attempt.work;
+      }
     }
     attempts.put(attempt.id, attempt);
   }
@@ -255,7 +262,8 @@ final class FakeWorker {
       return;
     }
     attempts.remove(attempt.id);
-    TaskResult result = attempt.result(world.digestOf(attempt.id), read);
+    TaskResult plain = attempt.result(world.digestOf(attempt.id), read);
+    TaskResult result = world.keys == null ? plain : world.keys.sampled(plain);
     AttemptEnded ended =
         AttemptEnded.newBuilder()
             .setAttempt(attempt.id)

@@ -63,6 +63,9 @@ final class Simulation {
   /** The chance that homes pull a map's output as soon as it is made. */
   double pullChance = 1;
 
+  /** If set, reduces take as long as their keys need. */
+  EvenKeys keys;
+
   /** Pairs of workers that can't reach each other. */
   final Set<Set<FakeWorker>> cuts = new HashSet<>();
 
