@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import roost.runner.input.Build;
 
 /** Holds the code to the dependencies that docs/architecture.md draws. */
 class ModuleStructureTest {
@@ -82,5 +84,16 @@ class ModuleStructureTest {
 
   private static String module(JavaClass type) {
     return type.getPackageName().split("\\.", -1)[1];
+  }
+
+  @Test
+  void keptOutputIsBoundToAllCodeThatTheScansMapperReachesAndNotToItsStatistics() {
+    assertThat(CLASSES.get("roost.scan.ScanMapper").getTransitiveDependenciesFromSelf())
+        .map(use -> use.getTargetClass().getBaseComponentType().getName().replace('.', '/'))
+        .filteredOn(name -> name.startsWith("roost/"))
+        .contains("roost/scan/vcf/VcfReader")
+        .allMatch(Build::includes);
+    assertThat(List.of("roost/scan/stats/Firth", "roost/cli/Main", "roost/meta/MetaState"))
+        .noneMatch(Build::includes);
   }
 }

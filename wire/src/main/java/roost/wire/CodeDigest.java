@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.zip.ZipFile;
 
 /**
@@ -18,11 +19,11 @@ public final class CodeDigest {
 
   /** Of the modules that decide what a task makes of its input. */
   public static String ofJobs() {
-    return of("api|formats|scan|stream|runner|shuffle");
+    return of("api|formats|scan|stream|runner|shuffle", _ -> true);
   }
 
-  /** Of the modules whose names match a regular expression. */
-  public static String of(String modules) {
+  /** Of some classes, by their files' paths, of the modules that match a regular expression. */
+  public static String of(String modules, Predicate<String> classes) {
     Set<String> entries = new TreeSet<>();
     for (String jar : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       String name = new File(jar).getName();
@@ -31,7 +32,7 @@ public final class CodeDigest {
       } else if (name.matches("roost-(" + modules + ")-.*\\.jar")) {
         try (ZipFile zip = new ZipFile(jar)) {
           zip.stream()
-              .filter(entry -> entry.getName().endsWith(".class"))
+              .filter(entry -> entry.getName().endsWith(".class") && classes.test(entry.getName()))
               .forEach(entry -> entries.add(entry.getName() + " " + entry.getCrc()));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
