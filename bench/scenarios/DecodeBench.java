@@ -1,22 +1,33 @@
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import roost.api.Bytes;
 import roost.api.Split;
+import roost.api.TaskContext;
+import roost.formats.BlockDecoder;
 import roost.formats.LineChunks;
+import roost.scan.files.Readers;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.shuffle.RecordValue;
 import roost.scan.text.ByteWriter;
 import roost.scan.vcf.DecodeOptions;
-import roost.scan.vcf.HeaderCache;
-import roost.scan.vcf.VcfReader;
+import roost.scan.vcf.GenotypeReader;
+import roost.scan.vcf.RecordRules;
 
 /**
- * Times the scan's map on one thread, from files in memory to keys and values, beside reading the
- * same files with no look at their lines. Arguments: GT or DS, and VCF files.
+ * Times the scan's map on one thread, from files in memory to keys and values, beside only
+ * decompressing the same files. Arguments: GT or DS, and files of one format.
  */
 public final class DecodeBench {
   private static final int SPLIT_BYTES = 4 << 20;
@@ -40,7 +51,7 @@ public final class DecodeBench {
 
   private final List<Part> files = new ArrayList<>();
   private final List<Part> splits = new ArrayList<>();
-  private final HeaderCache headers = new HeaderCache();
+  private final Map<Object, Object> shared = new HashMap<>();
   private long textBytes;
   private long valueBytes;
   private long values;
@@ -91,7 +102,11 @@ public final class DecodeBench {
   private void read() throws IOException {
     textBytes = 0;
     try (LineChunks chunks = LineChunks.borrow()) {
-      for (Split file : files) {
+      for (Part file : files) {
+        if (file.path().endsWith(".bgen")) {
+          unpackBgen(file.content());
+          continue;
+        }
         for (chunks.open(file); chunks.next(); ) {
           textBytes += chunks.end() - chunks.start();
         }
@@ -99,13 +114,55 @@ public final class DecodeBench {
     }
   }
 
+  private void unpackBgen(byte[] content) {
+    ByteBuffer in = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+    boolean zlib = (in.getInt(in.getInt(4)) & 3) == 1;
+    byte[] into = {};
+    try (BlockDecoder decoder = new BlockDecoder()) {
+      for (int at = 4 + in.getInt(0); at < content.length; at += 4 + in.getInt(at)) {
+        for (int name = 0; name < 3; name++) {
+          at += 2 + in.getChar(at);
+        }
+        int alleles = in.getChar(at + 4);
+        for (at += 6; alleles > 0; alleles--) {
+          at += 4 + in.getInt(at);
+        }
+        int length = in.getInt(at + 4);
+        into = into.length < length ? new byte[length] : into;
+        Bytes block = new Bytes().set(content, at + 8, in.getInt(at) - 4);
+        if (zlib ? decoder.zlib(block, into, length) : decoder.zstd(block, into, length)) {
+          textBytes += length;
+        }
+      }
+    }
+  }
+
+  /** Readers use only shared values and side files. */
+  private TaskContext context() {
+    InvocationHandler calls =
+        (_, method, args) -> {
+          if (method.getName().equals("sideFile")) {
+            Path side = Path.of(((Split) args[0]).path()).resolveSibling((String) args[1]);
+            byte[] content = Files.readAllBytes(side);
+            return Optional.of(new Part(side.toString(), 0, content, 0, content.length));
+          }
+          if (!shared.containsKey(args[0])) {
+            shared.put(args[0], ((TaskContext.Builder<?>) args[1]).build());
+          }
+          return shared.get(args[0]);
+        };
+    Class<?>[] types = {TaskContext.class};
+    return (TaskContext) Proxy.newProxyInstance(types[0].getClassLoader(), types, calls);
+  }
+
   private void map(DecodeOptions options) throws IOException {
     ByteWriter key = new ByteWriter();
     RecordValue value = new RecordValue();
     valueBytes = 0;
     values = 0;
-    try (VcfReader reader = new VcfReader(options, headers)) {
+    try (Readers readers = new Readers(context(), new RecordRules(options))) {
       for (Split split : splits) {
+        GenotypeReader reader = readers.of(split);
         reader.read(
             split,
             (header, variant, genotypes, allAlts) -> {

@@ -26,7 +26,7 @@ import roost.scan.text.StoredFile;
  */
 public final class ScanJob implements Job {
   /** Raise it with any change to what a file is mapped to, or to which files are refused. */
-  private static final int KEPT_VERSION = 16;
+  private static final int KEPT_VERSION = 17;
 
   @Override
   public Pipeline<Split, Bytes, Bytes> define(List<String> args) {

@@ -54,6 +54,9 @@ class BgenTest extends ScanFixture {
         "AC | 2 2 2 2 | false | 1 | 30 03 00 30 | A C | GT 0/0 0/1 1/1 0/0",
         "AC | 2 2 2 130 | false | 10 | 30 11 00 33 | A C | DS 0 1 2 .",
         "AC | 2 2 2 2 | true | 32 | 33 12 00 30 | A C | DS 0 1 2 1",
+        "AC | 2 2 2 130 | false | 8 | 30 11 00 33 | A C | DS 0 1 2 .",
+        "AC | 2 2 2 2 | false | 16 | 00 11 00 00 | A C | DS 2 1 2 2",
+        "AC | 2 2 2 2 | true | 8 | 33 12 00 30 | A C | DS 0 1 2 1",
         "AC | 2 2 2 2 | true | 6 | 33 12 00 30 | A C | DS 0 1 2 1",
         "AC | 1 3 2 1 | false | 8 | 3 030 03 0 | A C | GT 0 0/0/1 0/1 1",
         "ACG | 2 2 1 2 | false | 22 | 30000 00003 00 00030 | A C,G | GT 0/0 1/2 2 0/2",
@@ -83,6 +86,14 @@ class BgenTest extends ScanFixture {
     bgen(1, alleles, "2 2 2 2", false, 8, thirds);
     file("b.vcf", vcf("E F", record(7, "GT 0/1 1/1")));
     assertThat(results()).singleElement().asString().startsWith("6 ").endsWith(" 0.25");
+  }
+
+  @Test
+  void aCommonSecondAlleleKeepsNoMoreThanACommonFirst() throws IOException {
+    bgen(1, "AC", "2 2 2 2", false, 8, "30 30 30 03");
+    long bytes = run().valueBytes();
+    bgen(1, "CA", "2 2 2 2", false, 8, "00 00 00 03");
+    assertThat(run().valueBytes()).isLessThanOrEqualTo(bytes + 1);
   }
 
   @Test

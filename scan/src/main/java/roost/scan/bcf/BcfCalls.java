@@ -2,10 +2,14 @@ package roost.scan.bcf;
 
 import java.util.Map;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 import roost.scan.genotype.Genotypes;
+import roost.scan.genotype.Piece;
+import roost.scan.genotype.Units;
 import roost.scan.vcf.Call;
 import roost.scan.vcf.HardCalls;
 import roost.scan.vcf.MalformedLine;
@@ -21,10 +25,8 @@ import roost.scan.vcf.Site;
  * called sample. It declines all others, which are then read as VCF text.
  */
 final class BcfCalls implements RecordCalls {
-  private static final VectorSpecies<Byte> BYTES =
-      ByteVector.SPECIES_PREFERRED.length() > Long.SIZE
-          ? ByteVector.SPECIES_512
-          : ByteVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Byte> BYTES = Units.SHAPE.withLanes(byte.class);
+  private static final int BITS_OF_TWO = Float.floatToRawIntBits(2);
 
   /** A call of two bytes without its marks of phase. Each allele is twice its number, plus 2. */
   private static final short UNPHASED = (short) 0xFEFE;
@@ -34,7 +36,7 @@ final class BcfCalls implements RecordCalls {
   private final Call call = new Call();
   private final Genotypes dosages = new Genotypes();
   private final OppositeDosages opposites = new OppositeDosages();
-  private double[] values = {};
+  private final float[] copies = new float[Long.SIZE];
   private int samples;
   private boolean allDiploid;
 
@@ -168,21 +170,31 @@ final class BcfCalls implements RecordCalls {
     if (!ds.is(TypedValues.FLOAT, 1)) {
       return false;
     }
-    values = values.length < samples ? new double[samples] : values;
     dosages.reset(samples);
-    dosages.setDosages(values);
-    int two = Float.floatToRawIntBits(2);
-    for (int sample = 0; sample < samples; sample++) {
-      int bits = ds.floatBits(sample);
-      if (bits >= 0 && bits <= two) {
-        values[sample] = Float.intBitsToFloat(bits);
-      } else if (bits == TypedValues.MISSING_FLOAT) {
-        dosages.setMissing(sample);
-      } else {
-        return false;
-      }
+    char[] units = dosages.useDosages();
+    long unusual = 0;
+    for (int word = 0; word < dosages.words(); word++) {
+      unusual |= decodeDosages(ds, units, word);
     }
-    return true;
+    return unusual == 0;
+  }
+
+  /** Decodes one word, and returns the columns that are neither missing nor from 0 to 2. */
+  private long decodeDosages(TypedValues ds, char[] units, int word) {
+    long missing = 0;
+    long outside = 0;
+    for (int i = 0; i < Long.SIZE; i += Units.FLOATS.length()) {
+      int column = word * Long.SIZE + i;
+      IntVector bits =
+          ByteVector.fromArray(BYTES, ds.array(), ds.from() + Float.BYTES * column)
+              .reinterpretAsInts();
+      missing |= bits.eq(TypedValues.MISSING_FLOAT).toLong() << i;
+      outside |= bits.compare(VectorOperators.UGT, BITS_OF_TWO).toLong() << i;
+      bits.reinterpretAsFloats().intoArray(copies, i);
+    }
+    Units.store(copies, Piece.UNITS_PER_COPY, units, word * Long.SIZE);
+    dosages.missing()[word] = missing & dosages.called(word);
+    return outside & dosages.called(word);
   }
 
   @Override

@@ -3,6 +3,7 @@ package roost.scan.bgen;
 import roost.api.Bytes;
 import roost.formats.LittleEndian;
 import roost.scan.genotype.Genotypes;
+import roost.scan.genotype.Units;
 import roost.scan.vcf.MalformedLine;
 import roost.scan.vcf.RecordCalls;
 
@@ -16,11 +17,11 @@ final class Probabilities implements RecordCalls {
   private static final long EACH_BYTE = 0x0101010101010101L;
 
   private final Genotypes result = new Genotypes();
+  private final UsualProbabilities fastPath = new UsualProbabilities();
 
   /** By ploidy: how many probabilities a sample has. */
   private final long[] valuesOf = new long[PLOIDY + 1];
 
-  private double[] dosages = {};
   private byte[] bytes = {};
   private int samples;
   private int alleles;
@@ -34,7 +35,7 @@ final class Probabilities implements RecordCalls {
   private int polyploidCalls;
 
   /**
-   * Starts on an unpacked block, which eight more bytes follow.
+   * Starts on an unpacked block, which {@link roost.formats.BinaryRecords#PADDING} follows.
    *
    * @param firstIsAlt whether the first of two alleles is the one to count
    */
@@ -60,7 +61,6 @@ final class Probabilities implements RecordCalls {
         || Math.ceilDiv(countValues() * bits, Byte.SIZE) != valueBytes) {
       throw damaged();
     }
-    dosages = dosages.length < samples ? new double[samples] : dosages;
   }
 
   private long countValues() {
@@ -96,46 +96,27 @@ final class Probabilities implements RecordCalls {
   @Override
   public Genotypes of(int alt) throws MalformedLine {
     result.reset(samples);
-    result.setDosages(dosages);
+    char[] units = result.useDosages();
     for (int sample = 0; sample < samples; sample += Long.BYTES) {
       long missing = Long.compress(ploidyBytes(sample) & within(sample), MISSING_BITS);
       result.missing()[sample >>> 6] |= missing << sample;
     }
-    boolean usual = allDiploid && alleles == 2 && !firstIsAlt && bits <= Short.SIZE;
-    if (!(usual && readUsual())) {
-      readAny(firstIsAlt ? 0 : alt);
+    boolean usual =
+        allDiploid && alleles == 2 && !firstIsAlt && (bits == Byte.SIZE || bits == Short.SIZE);
+    if (!(usual && fastPath.read(bytes, valuesAt, bits, phased, samples, units))) {
+      readAny(firstIsAlt ? 0 : alt, units);
     }
     return result;
   }
 
-  /** The fast path. Returns false if a sample's values exceed 1, as a missing one's may. */
-  private boolean readUsual() {
-    byte[] from = bytes;
-    double[] into = dosages;
-    int width = bits;
-    int most = (int) one;
-    double step = 1.0 / most;
-    // Phased, each value is a haplotype's chance of the first allele.
-    int weightOfFirst = phased ? 1 : 2;
-    int excess = 0;
-    for (int sample = 0; sample < samples; sample++) {
-      int pair = (int) LittleEndian.bits(from, valuesAt, 2L * width * sample, Integer.SIZE);
-      int first = pair & most;
-      int second = pair >>> width & most;
-      excess |= most - first - second;
-      into[sample] = (2 * most - weightOfFirst * first - second) * step;
-    }
-    return phased || excess >= 0;
-  }
-
-  private void readAny(int allele) throws MalformedLine {
+  private void readAny(int allele, char[] units) throws MalformedLine {
     long next = 0;
     for (int sample = 0; sample < samples; sample++) {
       int ploidy = bytes[ploidiesAt + sample] & PLOIDY;
       if (ploidy == 0 || ploidy > 2) {
         result.setMissing(sample);
       } else if (!result.isMissing(sample)) {
-        dosages[sample] = copies(next, allele, ploidy) * (1.0 / one);
+        units[sample] = Units.of(copies(next, allele, ploidy) * (1.0 / one));
       }
       if (ploidy == 1) {
         result.setHaploid(sample);

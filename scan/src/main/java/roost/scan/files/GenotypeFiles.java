@@ -86,19 +86,19 @@ public final class GenotypeFiles implements InputFormat<Split> {
 
   @Override
   public boolean accepts(String path) {
-    return Format.of(path) != null && isWanted(path);
+    return GenotypeFormat.of(path) != null && isWanted(path);
   }
 
   /** Most files are VCF, which then costs nothing. */
   @Override
   public String kind(String name) {
-    Format format = Format.of(name);
-    return format == null || format == Format.VCF ? "" : format.name();
+    GenotypeFormat format = GenotypeFormat.of(name);
+    return format == null || format == GenotypeFormat.VCF ? "" : format.name();
   }
 
   @Override
   public List<String> sideFiles(String name) {
-    Format format = Format.of(name);
+    GenotypeFormat format = GenotypeFormat.of(name);
     return format == null ? List.of() : format.sideFiles(name);
   }
 

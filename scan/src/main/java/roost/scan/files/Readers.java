@@ -22,7 +22,7 @@ public final class Readers implements AutoCloseable {
   private final TaskContext context;
   private final RecordRules rules;
   private final HeaderCache headers;
-  private final Map<Format, GenotypeReader> readers = new EnumMap<>(Format.class);
+  private final Map<GenotypeFormat, GenotypeReader> readers = new EnumMap<>(GenotypeFormat.class);
 
   public Readers(TaskContext context, RecordRules rules) throws IOException {
     this.context = context;
@@ -32,7 +32,7 @@ public final class Readers implements AutoCloseable {
 
   /** Reads the samples of a file that a map has found sound. */
   public static VcfHeader checkedHeader(TaskContext context, Split file) throws IOException {
-    if (Format.of(file.path()) == Format.VCF) {
+    if (GenotypeFormat.of(file.path()) == GenotypeFormat.VCF) {
       return VcfHeader.readChecked(file);
     }
     try (Readers readers = new Readers(context, new RecordRules(DecodeOptions.DEFAULT))) {
@@ -43,7 +43,7 @@ public final class Readers implements AutoCloseable {
   /** For a file that {@link GenotypeFiles} accepts. */
   public GenotypeReader of(Split file) {
     return readers.computeIfAbsent(
-        requireNonNull(Format.of(file.path())),
+        requireNonNull(GenotypeFormat.of(file.path())),
         format ->
             switch (format) {
               case VCF -> new VcfReader(rules, headers);

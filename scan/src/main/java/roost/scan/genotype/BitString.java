@@ -7,17 +7,6 @@ import roost.scan.text.ByteWriter;
 final class BitString {
   private long[] words = {};
 
-  /** Makes it this many zeros. */
-  BitString clear(int bits) {
-    int count = Genotypes.wordsFor(bits) + 1;
-    if (words.length < count) {
-      words = new long[2 * count];
-    } else {
-      Arrays.fill(words, 0, count, 0);
-    }
-    return this;
-  }
-
   /** Room for so many bits, which may have any value. */
   long[] reserve(int bits) {
     int count = Genotypes.wordsFor(bits) + 1;
@@ -27,25 +16,26 @@ final class BitString {
     return words;
   }
 
-  long[] words() {
-    return words;
-  }
-
   /**
-   * Sets the first bits, which were 0, to fields of one width. The word being filled stays in a
-   * register: through memory, each field would wait for the one before.
+   * Makes it fields of one width. They are joined four at a time, so the array needs room for whole
+   * fours. The word being filled stays in a register: through memory, each would wait for the last.
    */
-  void pack(int[] fields, int count, int width) {
-    long after = words[(count * width) >>> 6];
+  long[] pack(char[] fields, int count, int width) {
+    int padded = Math.ceilDiv(count, 4) * 4;
+    Arrays.fill(fields, count, padded, (char) 0);
+    long[] into = reserve(Math.multiplyExact(padded, width));
     long word = 0;
-    for (int i = 0, at = 0; i < count; i++, at += width) {
-      long field = fields[i];
-      word |= field << at;
-      words[at >>> 6] = word;
-      int hasRoom = ((at & 63) + width - Long.SIZE) >> 31;
-      word = (word & hasRoom) | field >>> 1 >>> ~at;
+    for (int i = 0, at = 0; i < padded; i += 4, at += 4 * width) {
+      long low = fields[i] | (long) fields[i + 1] << width;
+      long high = fields[i + 2] | (long) fields[i + 3] << width;
+      long four = low | high << (2 * width);
+      word |= four << at;
+      into[at >>> 6] = word;
+      int hasRoom = ((at & 63) + 4 * width - Long.SIZE) >> 31;
+      word = (word & hasRoom) | four >>> 1 >>> ~at;
     }
-    words[(count * width) >>> 6] = word | after;
+    into[(padded * width) >>> 6] = word;
+    return into;
   }
 
   static void write(long[] words, int bits, ByteWriter out) {

@@ -1,8 +1,5 @@
 package roost.scan.genotype;
 
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import roost.scan.text.ByteWriter;
 
 /**
@@ -15,28 +12,31 @@ import roost.scan.text.ByteWriter;
  * any.
  */
 public final class GenotypeEncoder {
-  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+  private static final int HUNDREDTH = Piece.UNITS_PER_COPY / 100;
+  private static final int THOUSANDTH = Piece.UNITS_PER_COPY / 1000;
+
+  /** So many dosages are checked at a time, which lets the compiler use vectors. */
+  private static final int STRETCH = 256;
 
   private final SetCoder sets = new SetCoder();
   private final BitString carriers = new BitString();
   private final BitString copies = new BitString();
 
-  /** Lists the carriers, whose units then take their places. */
-  private final IndexList units = new IndexList();
+  /** The carriers' dosages. */
+  private char[] units = {};
 
   public void encode(Genotypes genotypes, ByteWriter out) {
     int missing = SetCoder.count(genotypes.missing(), genotypes.samples());
-    double[] dosages = genotypes.dosages();
     long[] haploids = genotypes.haploids();
     out.putVarint(
         (long) missing << Piece.FLAG_BITS
-            | (dosages == null ? 0 : Piece.DOSAGES)
+            | (genotypes.hasDosages() ? Piece.DOSAGES : 0)
             | (haploids == null ? 0 : Piece.HAPLOIDS));
     sets.write(genotypes.missing(), missing, genotypes.samples(), out);
-    if (dosages == null) {
+    if (!genotypes.hasDosages()) {
       encodeCalls(genotypes, out);
     } else {
-      encodeDosages(genotypes, dosages, out);
+      encodeDosages(genotypes, out);
     }
     if (haploids != null) {
       writeSet(haploids, genotypes.samples(), out);
@@ -73,59 +73,67 @@ public final class GenotypeEncoder {
     return result;
   }
 
-  private void encodeDosages(Genotypes genotypes, double[] dosages, ByteWriter out) {
+  private void encodeDosages(Genotypes genotypes, ByteWriter out) {
     long[] carrying = carriers.reserve(genotypes.samples());
+    char[] all = genotypes.dosages();
+    units = units.length < all.length ? new char[all.length] : units;
+    int count = 0;
     for (int word = 0; word < genotypes.words(); word++) {
-      carrying[word] = aboveZero(dosages, word, genotypes.samples()) & ~genotypes.missing()[word];
+      carrying[word] = genotypes.above(word, 0);
+      count = gather(all, word * Long.SIZE, carrying[word], units, count);
     }
-    int count = writeSet(carrying, genotypes.samples(), out);
+    sets.write(carrying, count, genotypes.samples(), out.putVarint(count));
     if (count > 0) {
-      units.setTo(carrying, genotypes.words());
-      int[] values = units.indexes();
-      for (int i = 0; i < count; i++) {
-        values[i] = (int) (dosages[values[i]] * Piece.UNITS_PER_COPY + 0.5);
-      }
-      writeSteps(values, count, out);
+      writeSteps(count, out);
     }
   }
 
-  /** One word of the columns whose dosage rounds to a unit or more. */
-  private static long aboveZero(double[] dosages, int word, int samples) {
-    int from = word * Long.SIZE;
-    int columns = Math.min(Long.SIZE, samples - from);
-    long bits = 0;
-    int i = 0;
-    for (; i < DOUBLES.loopBound(columns); i += DOUBLES.length()) {
-      DoubleVector copies = DoubleVector.fromArray(DOUBLES, dosages, from + i);
-      bits |=
-          copies.mul(Piece.UNITS_PER_COPY).add(0.5).compare(VectorOperators.GE, 1).toLong() << i;
+  /** Appends the chosen ones of 64 values, and returns the new end. */
+  private static int gather(char[] from, int first, long chosen, char[] into, int start) {
+    if (chosen == -1) {
+      System.arraycopy(from, first, into, start, Long.SIZE);
+      return start + Long.SIZE;
     }
-    for (; i < columns; i++) {
-      bits |= dosages[from + i] * Piece.UNITS_PER_COPY + 0.5 >= 1 ? 1L << i : 0;
+    int end = start;
+    for (long left = chosen; left != 0; left &= left - 1) {
+      into[end++] = from[first + Long.numberOfTrailingZeros(left)];
     }
-    return bits;
+    return end;
   }
 
-  /** Most files give two or three decimals, which need fewer bits than units would. */
-  private void writeSteps(int[] units, int count, ByteWriter out) {
-    int pastHundredths = 0;
-    int pastThousandths = 0;
-    int largest = 0;
-    for (int i = 0; i < count; i++) {
-      pastHundredths |= units[i] % (Piece.UNITS_PER_COPY / 100);
-      pastThousandths |= units[i] % (Piece.UNITS_PER_COPY / 1000);
-      largest = Math.max(largest, units[i]);
-    }
-    int step =
-        pastHundredths == 0
-            ? Piece.UNITS_PER_COPY / 100
-            : pastThousandths == 0 ? Piece.UNITS_PER_COPY / 1000 : 1;
-    int width = Integer.SIZE - Integer.numberOfLeadingZeros(largest / step);
+  private void writeSteps(int count, ByteWriter out) {
+    int step = stepOf(count);
     long inverse = (1L << Integer.SIZE) / step + 1;
-    for (int i = 0; i < count; i++) {
-      units[i] = (int) ((units[i] * inverse) >>> Integer.SIZE);
+    char[] steps = units;
+    for (int i = 0; step > 1 && i < count; i++) {
+      steps[i] = (char) ((steps[i] * inverse) >>> Integer.SIZE);
     }
-    copies.clear(Math.multiplyExact(count, width)).pack(units, count, width);
-    BitString.write(copies.words(), count * width, out.putVarint(step).put(width));
+    int anyBits = 0;
+    for (int i = 0; i < count; i++) {
+      anyBits |= steps[i];
+    }
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(anyBits);
+    BitString.write(
+        copies.pack(steps, count, width), count * width, out.putVarint(step).put(width));
+  }
+
+  /** Most text has two or three decimals, which need fewer bits than units would. */
+  private int stepOf(int count) {
+    if (areMultiplesOf(HUNDREDTH, count)) {
+      return HUNDREDTH;
+    }
+    return areMultiplesOf(THOUSANDTH, count) ? THOUSANDTH : 1;
+  }
+
+  /** The product with the inverse holds the quotient's fraction in its low half. */
+  private boolean areMultiplesOf(int step, int count) {
+    int inverse = (int) ((1L << Integer.SIZE) / step + 1);
+    int fractions = 0;
+    for (int from = 0; from < count && fractions == 0; from += STRETCH) {
+      for (int i = from, end = Math.min(count, from + STRETCH); i < end; i++) {
+        fractions |= (units[i] * inverse) >>> Character.SIZE;
+      }
+    }
+    return fractions == 0;
   }
 }

@@ -1,7 +1,7 @@
 package roost.scan.genotype;
 
 import java.util.Arrays;
-import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * the last sample are 0.
  */
 public final class Genotypes {
-  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Short> SHORTS = Units.SHAPE.withLanes(short.class);
 
   private int samples;
   private long[] carriers = {};
@@ -20,7 +20,8 @@ public final class Genotypes {
   private long[] missing = {};
   private long[] haploid = {};
   private boolean hasHaploids;
-  private double @Nullable [] dosages;
+  private char[] units = {};
+  private boolean hasDosages;
 
   /** Makes every sample called, with no copy of the allele. */
   public void reset(int samples) {
@@ -33,7 +34,7 @@ public final class Genotypes {
   /** For a caller that then sets every word. */
   public void resize(int samples) {
     this.samples = samples;
-    dosages = null;
+    hasDosages = false;
     hasHaploids = false;
     if (carriers.length < words()) {
       carriers = new long[words()];
@@ -112,30 +113,69 @@ public final class Genotypes {
 
   /** One word of the called samples with more copies than this, which is between 0 and 2. */
   public long above(int word, double copies) {
-    if (dosages == null) {
+    if (!hasDosages) {
       return copies < 1 ? carriers[word] : homozygous[word];
     }
-    int from = word * Long.SIZE;
-    int columns = Math.min(Long.SIZE, samples - from);
+    short limit = (short) Units.of(copies);
     long bits = 0;
-    int i = 0;
-    for (; i < DOUBLES.loopBound(columns); i += DOUBLES.length()) {
-      DoubleVector lanes = DoubleVector.fromArray(DOUBLES, dosages, from + i);
-      bits |= lanes.compare(VectorOperators.GT, copies).toLong() << i;
+    for (int i = 0; i < Long.SIZE; i += SHORTS.length()) {
+      ShortVector lanes = ShortVector.fromCharArray(SHORTS, units, word * Long.SIZE + i);
+      bits |= lanes.compare(VectorOperators.UGT, limit).toLong() << i;
     }
-    for (; i < columns; i++) {
-      bits |= dosages[from + i] > copies ? 1L << i : 0;
-    }
-    return bits & ~missing[word];
+    return bits & called(word);
   }
 
-  public double @Nullable [] dosages() {
-    return dosages;
+  public boolean hasDosages() {
+    return hasDosages;
   }
 
-  /** Gives each column that is not missing its copies, from 0 to 2, in place of its call. */
-  public void setDosages(double[] dosages) {
-    this.dosages = dosages;
+  /**
+   * Puts dosages in place of the calls. Returns their {@link Units}, of which the caller sets those
+   * that are not missing. It has room for whole words.
+   */
+  public char[] useDosages() {
+    hasDosages = true;
+    if (units.length < Long.SIZE * words()) {
+      units = new char[Long.SIZE * words()];
+    }
+    return units;
+  }
+
+  /** The same, from each column's copies. */
+  public void setDosages(double[] copies) {
+    char[] into = useDosages();
+    for (int column = 0; column < samples; column++) {
+      into[column] = Units.of(copies[column]);
+    }
+  }
+
+  /** Of a column that is not missing, whether it has a call or a dosage. */
+  public int units(int column) {
+    return hasDosages ? units[column] : copies(column) * Piece.UNITS_PER_COPY;
+  }
+
+  char[] dosages() {
+    return units;
+  }
+
+  /** Whether these are dosages, and most of the first few hundred are two whole copies. */
+  public boolean startsWithFullDosages() {
+    int looked = hasDosages ? Math.min(words(), 4) : 0;
+    int lead = 0;
+    for (int word = 0; word < looked; word++) {
+      lead += 2 * Long.bitCount(above(word, 1.9999)) - Long.bitCount(called(word));
+    }
+    return lead > 0;
+  }
+
+  /** Makes these the dosages of the allele that others don't count. */
+  public void setToOppositeOf(Genotypes other) {
+    resetLike(other);
+    char[] into = useDosages();
+    char[] from = other.units;
+    for (int column = 0; column < samples; column++) {
+      into[column] = (char) (Units.BOTH_COPIES - from[column]);
+    }
   }
 
   /** Records the copies of a column that had none. */

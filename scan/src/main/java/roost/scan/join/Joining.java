@@ -300,7 +300,7 @@ final class Joining {
 
   private static List<Long> originsOf(List<Listing> listings) {
     return listings.stream()
-        .filter(listing -> !listing.flipped() && listing.layout().origin() != Origin.NONE)
+        .filter(listing -> !listing.turned() && listing.layout().origin() != Origin.NONE)
         .map(listing -> listing.layout().origin())
         .distinct()
         .sorted()

@@ -31,12 +31,17 @@ public final class Locus {
    * One file's share of a variant.
    *
    * @param start where its value is stored
-   * @param flipped whether its REF is the variant's ALT
+   * @param turned whether its REF is the variant's ALT
    */
   public record Listing(
-      FileId file, int list, long batch, int start, RecordValue.Layout layout, boolean flipped) {
+      FileId file, int list, long batch, int start, RecordValue.Layout layout, boolean turned) {
     Listing turnedRound() {
-      return new Listing(file, list, batch, start, layout, !flipped);
+      return new Listing(file, list, batch, start, layout, !turned);
+    }
+
+    /** Whether its genotypes count the variant's REF. */
+    public boolean flipped() {
+      return turned != layout.countsRef();
     }
 
     /** Whether its REF is the true one, and no guess of PLINK's. */
@@ -270,7 +275,7 @@ public final class Locus {
   /** Valid until the next call. */
   public ByteReader genotypes(Listing listing) {
     RecordValue.Layout layout = listing.layout();
-    int at = listing.start() + (listing.flipped() ? layout.turnedAt() : layout.genotypesAt());
+    int at = listing.start() + (listing.turned() ? layout.turnedAt() : layout.genotypesAt());
     return in.open(stored.view().array(), at);
   }
 

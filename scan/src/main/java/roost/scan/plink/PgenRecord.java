@@ -1,6 +1,9 @@
 package roost.scan.plink;
 
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
 import java.util.Arrays;
+import roost.formats.LittleEndian;
 import roost.scan.genotype.Genotypes;
 import roost.scan.vcf.DecodeOptions;
 import roost.scan.vcf.HardCalls;
@@ -24,7 +27,6 @@ final class PgenRecord implements RecordCalls {
   private final boolean useDosages;
   private final MainTrack main = new MainTrack();
   private final HardCalls calls;
-  private double[] dosages = {};
   private long[] withDosage = {};
 
   PgenRecord(DecodeOptions options) {
@@ -85,9 +87,7 @@ final class PgenRecord implements RecordCalls {
       in.take((long) Character.BYTES * phased);
     }
     if (wanted) {
-      dosages = dosages.length < first.samples() ? new double[first.samples()] : dosages;
       readDosages(in, from, first);
-      first.setDosages(dosages);
     }
   }
 
@@ -116,12 +116,16 @@ final class PgenRecord implements RecordCalls {
   }
 
   private void readDosages(RecordBytes in, int from, Genotypes first) throws MalformedLine {
-    Arrays.fill(dosages, 0, first.samples(), 0);
-    for (int word = 0, next = 0; word < first.words(); word++) {
+    char[] units = first.useDosages();
+    Arrays.fill(units, 0, first.samples(), (char) 0);
+    byte[] bytes = in.array();
+    for (int word = 0, next = from; word < first.words(); word++) {
       for (long left = withDosage[word]; left != 0; left &= left - 1) {
-        int steps = in.element(from, next++, Character.SIZE);
+        int steps = (char) LittleEndian.word(bytes, next);
+        next += Character.BYTES;
         if (steps <= 2 * STEPS_PER_COPY) {
-          dosages[word << 6 | Long.numberOfTrailingZeros(left)] = steps * (1.0 / STEPS_PER_COPY);
+          units[word << 6 | Long.numberOfTrailingZeros(left)] =
+              (char) ((steps * UNITS_PER_COPY + STEPS_PER_COPY / 2) / STEPS_PER_COPY);
         } else {
           RecordBytes.require(steps == NO_DOSAGE);
           withDosage[word] ^= Long.lowestOneBit(left);
@@ -129,7 +133,7 @@ final class PgenRecord implements RecordCalls {
       }
       for (long left = first.carriers()[word] & ~withDosage[word]; left != 0; left &= left - 1) {
         int sample = word << 6 | Long.numberOfTrailingZeros(left);
-        dosages[sample] = first.copies(sample);
+        units[sample] = (char) (first.copies(sample) * UNITS_PER_COPY);
       }
       first.missing()[word] &= ~withDosage[word];
     }

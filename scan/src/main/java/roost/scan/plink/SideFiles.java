@@ -1,9 +1,9 @@
 package roost.scan.plink;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import roost.api.Split;
@@ -63,14 +63,13 @@ final class SideFiles {
   /** As in PLINK 2, a .pvar that was unpacked beside its .pvar.zst comes first. */
   private static Split find(TaskContext context, Split genotypes, List<String> names, String listed)
       throws IOException {
-    List<Split> found = new ArrayList<>();
     for (String name : names) {
-      context.sideFile(genotypes, name).ifPresent(found::add);
+      Optional<Split> found = context.sideFile(genotypes, name);
+      if (found.isPresent()) {
+        return found.get();
+      }
     }
-    if (found.isEmpty()) {
-      throw BadFile.whole(
-          "%s, which lists its %s, is not beside it".formatted(String.join(" or ", names), listed));
-    }
-    return found.getFirst();
+    throw BadFile.whole(
+        "%s, which lists its %s, is not beside it".formatted(String.join(" or ", names), listed));
   }
 }

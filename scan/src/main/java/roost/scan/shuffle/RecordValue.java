@@ -21,7 +21,9 @@ import roost.scan.vcf.Variant;
  *   <li>Other alleles, their end, their inserted bases and their content, spelled out.
  *   <li>The {@link Origin}, if the record is not as it was written.
  *   <li>The {@link VariantId ID}.
- *   <li>For a provisional record with several ALTs, the copies of any of them, after their size.
+ *   <li>For a provisional record with several ALTs, the copies of any of them, after their size. A
+ *       size of 0 says that the genotypes count REF: BGEN often has the common allele second, and
+ *       then nearly all samples would be listed.
  *   <li>The genotypes.
  * </ol>
  *
@@ -66,14 +68,22 @@ public final class RecordValue {
    * A value's parts, with places counted from its start.
    *
    * @param turnedAt the genotypes that give REF's copies when they are flipped
+   * @param countsRef whether the genotypes are those of REF
    */
   public record Layout(
-      Alleles alleles, boolean provisional, long origin, int idAt, int genotypesAt, int turnedAt) {}
+      Alleles alleles,
+      boolean provisional,
+      long origin,
+      int idAt,
+      int genotypesAt,
+      int turnedAt,
+      boolean countsRef) {}
 
   /** What is left of a record that failed its FILTER. */
   public record Failed(Alleles alleles, boolean provisional) {}
 
   private final GenotypeEncoder encoder = new GenotypeEncoder();
+  private final Genotypes opposite = new Genotypes();
   private final ByteWriter out = new ByteWriter();
   private final ByteWriter piece = new ByteWriter();
 
@@ -109,11 +119,13 @@ public final class RecordValue {
   private Bytes encode(
       Variant variant, Bytes ref, long origin, Genotypes genotypes, @Nullable Genotypes allAlts) {
     int code = codeOf(ref, variant.alt());
+    boolean countsRef =
+        variant.isProvisional() && allAlts == null && genotypes.startsWithFullDosages();
     out.clear()
         .put(
             code
                 | (variant.isProvisional() ? PROVISIONAL : 0)
-                | (allAlts == null ? 0 : HAS_ALL_ALTS)
+                | (allAlts == null && !countsRef ? 0 : HAS_ALL_ALTS)
                 | (origin == Origin.NONE ? 0 : HAS_ORIGIN));
     if (code == SPELLED_OUT) {
       spellOut(ref, variant);
@@ -125,8 +137,11 @@ public final class RecordValue {
     if (allAlts != null) {
       encoder.encode(allAlts, piece.clear());
       out.putSized(piece.view());
+    } else if (countsRef) {
+      out.put(0);
+      opposite.setToOppositeOf(genotypes);
     }
-    encoder.encode(genotypes, out);
+    encoder.encode(countsRef ? opposite : genotypes, out);
     return out.view();
   }
 
@@ -183,7 +198,13 @@ public final class RecordValue {
     int allAltsBytes = (flags & HAS_ALL_ALTS) == 0 ? 0 : in.getCount();
     int turnedAt = in.position() - value.offset();
     return new Layout(
-        alleles, (flags & PROVISIONAL) != 0, origin, idAt, turnedAt + allAltsBytes, turnedAt);
+        alleles,
+        (flags & PROVISIONAL) != 0,
+        origin,
+        idAt,
+        turnedAt + allAltsBytes,
+        turnedAt,
+        (flags & HAS_ALL_ALTS) != 0 && allAltsBytes == 0);
   }
 
   /** The ID of a record, failed or not. A trace has none. */

@@ -43,7 +43,6 @@ final class Dosages implements RecordCalls {
       without = new long[Genotypes.wordsFor(samples)];
     }
     result.reset(samples);
-    result.setDosages(values);
     if (alt == 1) {
       Arrays.fill(without, 0, result.words(), 0);
     }
@@ -63,6 +62,7 @@ final class Dosages implements RecordCalls {
         parseColumn(word << 6 | Long.numberOfTrailingZeros(left), alt, hard);
       }
     }
+    result.setDosages(values);
     opposites.refuse(hard, result, this);
     return result;
   }

@@ -3,8 +3,8 @@ package roost.scan.vcf;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import roost.scan.genotype.Genotypes;
+import roost.scan.genotype.Units;
 import roost.scan.text.Counts;
 
 /**
@@ -104,12 +104,11 @@ public final class RecordRules {
   private Genotypes sumOfAllAlts(RecordCalls calls) throws MalformedLine {
     Genotypes all = new Genotypes();
     all.resetLike(calls.of(1));
-    double[] sums = new double[header.samples()];
-    all.setDosages(sums);
+    char[] sums = all.useDosages();
     for (int alt = 1; alt <= site.alts(); alt++) {
       Genotypes genotypes = calls.of(alt);
       for (int column = 0; column < sums.length; column++) {
-        sums[column] = Math.min(2, sums[column] + copies(genotypes, column));
+        sums[column] = (char) Math.min(Units.BOTH_COPIES, sums[column] + genotypes.units(column));
         if (genotypes.isMissing(column)) {
           all.setMissing(column);
         }
@@ -117,11 +116,6 @@ public final class RecordRules {
     }
     ruledOut.apply(all);
     return all;
-  }
-
-  private static double copies(Genotypes genotypes, int column) {
-    double @Nullable [] values = genotypes.dosages();
-    return values == null ? genotypes.copies(column) : values[column];
   }
 
   private void dropCarriers(Genotypes genotypes) {
@@ -138,7 +132,7 @@ public final class RecordRules {
     counts.add(ReadCount.HALF_CALLS, calls.halfCalls());
     int fromGt = 0;
     for (int word = 0; options.useDosages() && word < genotypes.words(); word++) {
-      long without = genotypes.dosages() == null ? -1 : calls.withoutDosage(word);
+      long without = genotypes.hasDosages() ? calls.withoutDosage(word) : -1;
       fromGt += Long.bitCount(without & genotypes.called(word));
     }
     counts.add(ReadCount.CALLS_WITHOUT_DOSAGE, fromGt);

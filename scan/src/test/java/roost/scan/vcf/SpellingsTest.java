@@ -3,6 +3,7 @@ package roost.scan.vcf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -56,12 +57,11 @@ class SpellingsTest {
   }
 
   private static void assertGives(List<Sample> samples, Genotypes genotypes) {
-    double[] dosages = genotypes.dosages();
     for (int column = 0; column < samples.size(); column++) {
-      double copies = dosages == null ? genotypes.copies(column) : dosages[column];
+      double copies = (double) genotypes.units(column) / UNITS_PER_COPY;
       assertThat(genotypes.isMissing(column) ? MISSING : copies)
           .as(samples.get(column).field())
-          .isCloseTo(samples.get(column).copies(), within(1e-12));
+          .isCloseTo(samples.get(column).copies(), within(0.5 / UNITS_PER_COPY + 1e-12));
     }
   }
 

@@ -6,13 +6,13 @@ import roost.scan.bgen.BgenReader;
 import roost.scan.plink.PlinkNames;
 
 /** The formats that are read, by the ends of their files' names. */
-enum Format {
+enum GenotypeFormat {
   VCF,
   BCF,
   BGEN,
   PLINK;
 
-  static @Nullable Format of(String name) {
+  static @Nullable GenotypeFormat of(String name) {
     if (name.endsWith(".vcf") || name.endsWith(".vcf.gz") || name.endsWith(".vcf.bgz")) {
       return VCF;
     }

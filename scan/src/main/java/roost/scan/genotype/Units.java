@@ -1,0 +1,47 @@
+package roost.scan.genotype;
+
+import static roost.scan.genotype.Piece.UNITS_PER_COPY;
+
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Rounds dosages to whole {@link Piece#UNITS_PER_COPY units}. Adding a large power of two leaves
+ * the nearest whole number in the low bits, which is quicker than a cast.
+ */
+public final class Units {
+  public static final char BOTH_COPIES = 2 * UNITS_PER_COPY;
+
+  /** The widest vectors whose masks fit in a long, and no narrower than can be halved. */
+  public static final VectorShape SHAPE =
+      VectorShape.forBitSize(Math.clamp(VectorShape.preferredShape().vectorBitSize(), 128, 512));
+
+  public static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
+
+  /** As many lanes as {@link #FLOATS}. */
+  public static final VectorSpecies<Short> NARROW =
+      VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(short.class);
+
+  private Units() {}
+
+  public static char of(double copies) {
+    return (char) Double.doubleToRawLongBits(copies * UNITS_PER_COPY + 0x1p52);
+  }
+
+  /**
+   * Scales 64 numbers to units, and rounds them into an array. They don't come as vectors, which
+   * would be boxed wherever this is not inlined.
+   */
+  public static void store(float[] word, float unitsEach, char[] into, int at) {
+    for (int i = 0; i < Long.SIZE; i += FLOATS.length()) {
+      IntVector rounded =
+          FloatVector.fromArray(FLOATS, word, i).mul(unitsEach).add(0x1p23f).reinterpretAsInts();
+      ((ShortVector) rounded.convertShape(VectorOperators.I2S, NARROW, 0))
+          .intoCharArray(into, at + i);
+    }
+  }
+}
