@@ -54,11 +54,12 @@ The times are from 8 cores of a 32-core machine with a load average of 40 to 70.
 | Run | Scans | Writes | Time |
 |---|---|---|---|
 | Up, all five back, up, finish; no start-up caches | Not counted | Not counted | 242 s |
+| Up, four back, up, finish; no start-up caches | 57 | 3,955 | 280 s |
 | Up, one back, up, finish; no start-up caches | 40 | 2,303 | 157 s |
 | The same, with the old build's caches | 36 | 1,732 | 128 s |
 | For scale: the existing test of one rolling restart | | | 60 s |
 
-So CI takes one machine back, and `-Droost.back=5` takes all.
+So CI takes one machine back, and `-Droost.back=4` takes every worker and four metadata nodes.
 
 Once, by script, with a full build whose `chown` was marked `since_format = 6`: it was refused with the command to run, and worked after `upgrade finish`.
 A job left running by the last release failed after 35 s with its reason. That release's client was refused.

@@ -34,7 +34,7 @@ class RollingUpgradeTest {
           List.of("meta4", "r2w2"),
           List.of("meta5"));
 
-  /** {@code -Droost.back=5} takes back every machine, at the cost of eight more restarts. */
+  /** {@code -Droost.back=4} takes back more. One must stay new, for a finish to be refused. */
   private static final List<List<String>> GOING_BACK =
       MACHINES.subList(0, Integer.getInteger("roost.back", 1));
 
