@@ -14,6 +14,9 @@
 The first design made `0/0` a sighting too, which cost nothing and refused the job before its reduces. A model tester defeated it with `bcftools norm -m-any` and one site of two ALTs,
 which leaves a few `0/0`. A share needs counts.
 
+`--region` reads only its own keys, so the strand is judged on those. A narrower region is widened to 30 kb for that, which holds about seven SNPs of a usual array:
+enough for a batch that is flipped throughout, and often not for one that is half flipped. Closing that gap needs a whole scan's tallies to be kept with its genotypes.
+
 ## Thresholds
 
 These come from reasoning about the inputs, and were not fitted to real arrays.

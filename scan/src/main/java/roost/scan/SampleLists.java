@@ -34,9 +34,6 @@ final class SampleLists implements Batches {
     }
   }
 
-  private static final long FNV_PRIME = 0x100000001B3L;
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-
   private final long[] digests;
 
   /** An open hash table by digest, of each list's number plus one. Every record is looked up. */
@@ -130,7 +127,7 @@ final class SampleLists implements Batches {
             throw new UncheckedIOException(e);
           }
         });
-    return new Matched(rows, ids.stream().mapToLong(SampleLists::hash).sum());
+    return new Matched(rows, ids.stream().mapToLong(Names::hash).sum());
   }
 
   private static BadInputException noOverlap(Set<String> ids, Table table, String tablePath) {
@@ -142,17 +139,6 @@ final class SampleLists implements Batches {
                     "None of the %d samples of the VCF files, such as '%s', is in %s, whose first id is '%s'. Ids must match exactly."
                         .formatted(ids.size(), Names.shown(id), tablePath, table.shownId(0)))
             .orElse("The VCF files have no samples, so there is no call to test. Check --input."));
-  }
-
-  /** Mixed well enough that a sum of these names a set of ids. */
-  private static long hash(String id) {
-    long hash = GOLDEN_RATIO;
-    for (int i = 0; i < id.length(); i++) {
-      hash = (hash ^ id.charAt(i)) * FNV_PRIME;
-    }
-    hash = (hash ^ hash >>> 32) * GOLDEN_RATIO;
-    hash = (hash ^ hash >>> 29) * GOLDEN_RATIO;
-    return hash ^ hash >>> 32;
   }
 
   private int slotOf(long digest) {

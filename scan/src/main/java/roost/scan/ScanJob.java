@@ -9,12 +9,14 @@ import roost.api.Job;
 import roost.api.Partitioner;
 import roost.api.Pipeline;
 import roost.api.Split;
+import roost.api.TaskContext;
 import roost.scan.files.GenotypeFiles;
 import roost.scan.output.Format;
 import roost.scan.parquet.Footers;
 import roost.scan.parquet.ResultFile;
 import roost.scan.rows.Budget;
 import roost.scan.rows.Limits;
+import roost.scan.selection.Regions;
 import roost.scan.text.StoredFile;
 
 /**
@@ -38,17 +40,22 @@ public final class ScanJob implements Job {
                 Codec.BYTES,
                 Codec.BYTES,
                 context -> new ScanMapper(context, files, options.decoding()))
-            .check(context -> Limits.check(options.readTable(context), Budget.of(context)))
+            .check(context -> check(context, options))
             .partition(new Partitioner.ByRange<>())
             .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
             .gather(context -> new ScanGatherer(context, options.decoding()))
             .reduce(context -> new ScanReducer(context, options))
-            .only(Regions.parse(options.regions()))
+            .only(new Regions(options.regions()).keysToRead())
             .inPieces(context -> ScanCost.of(options.readTable(context), options))
             .finish((context, results) -> ScanSummary.write(context, options, results));
     return options.format() == Format.PARQUET
         ? scan.suffix(ResultFile.SUFFIX).trailer((_, pieces, out) -> joinParquet(pieces, out))
         : scan;
+  }
+
+  private static void check(TaskContext context, ScanOptions options) throws IOException {
+    Limits.check(options.readTable(context), Budget.of(context));
+    options.readListedVariants(context);
   }
 
   private static void joinParquet(List<Split> pieces, OutputStream out) throws IOException {

@@ -6,20 +6,24 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
 import roost.scan.output.Format;
 import roost.scan.rows.Budget;
 import roost.scan.rows.RowFilters;
+import roost.scan.selection.ListedVariants;
+import roost.scan.selection.Regions;
 import roost.scan.table.Table;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableRoom;
 import roost.scan.vcf.DecodeOptions;
 
 /**
- * What a scan is asked to do. Its tables are the job's only references.
+ * What a scan is asked to do.
  *
  * @param excluded globs for the files to leave out
  * @param regions each as CONTIG or CONTIG:FROM-TO; none means everywhere
+ * @param extract the path of a list of the only variants to test
  */
 public record ScanOptions(
     TableOptions table,
@@ -27,6 +31,7 @@ public record ScanOptions(
     RowFilters filters,
     List<String> excluded,
     List<String> regions,
+    @Nullable String extract,
     Format format) {
   private static final String MARK = "scan";
 
@@ -34,7 +39,17 @@ public record ScanOptions(
   private static final int TABLE_SHARE = 8;
 
   public ScanOptions {
-    Regions.parse(regions); // Refuses a bad one before the job is submitted.
+    var _ = new Regions(regions); // Refuses a bad one before the job is submitted.
+  }
+
+  /** The stored files that the job needs on each machine. */
+  public List<String> references() {
+    return Stream.concat(table.paths().stream(), Stream.ofNullable(extract)).distinct().toList();
+  }
+
+  /** Null without --extract. */
+  @Nullable ListedVariants readListedVariants(TaskContext context) throws IOException {
+    return extract == null ? null : ListedVariants.of(context, extract);
   }
 
   /** How many files each reducer writes. */
@@ -71,7 +86,13 @@ public record ScanOptions(
     List<String> args = new ArrayList<>(List.of(MARK));
     for (List<String> list :
         List.of(
-            table.toArgs(), decoding.toArgs(), limits, excluded, regions, List.of(format.name()))) {
+            table.toArgs(),
+            decoding.toArgs(),
+            limits,
+            excluded,
+            regions,
+            Stream.ofNullable(extract).toList(),
+            List.of(format.name()))) {
       args.add(Integer.toString(list.size()));
       args.addAll(list);
     }
@@ -96,6 +117,7 @@ public record ScanOptions(
         filters,
         nextList(rest),
         nextList(rest),
+        nextList(rest).stream().findAny().orElse(null),
         Format.named(nextList(rest).getFirst()));
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.FileId;
 import roost.api.Reducer;
@@ -21,6 +22,8 @@ import roost.scan.refusals.Conflicts;
 import roost.scan.rows.Budget;
 import roost.scan.rows.RowWriter;
 import roost.scan.rows.Study;
+import roost.scan.selection.ListedVariants;
+import roost.scan.selection.Regions;
 import roost.scan.shuffle.Alleles;
 import roost.scan.shuffle.LocusKey;
 import roost.scan.table.Table;
@@ -45,6 +48,8 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   private final TaskContext context;
   private final Table table;
   private final SampleClasses classes;
+  private final Regions regions;
+  private final @Nullable ListedVariants extracted;
   private final Locus locus;
   private final RowWriter rows;
   private final Seen listsSeen;
@@ -63,6 +68,8 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     Study study =
         context.shared(
             Study.class, () -> Study.build(table, lists.rows(), Budget.of(context), context));
+    regions = new Regions(options.regions());
+    extracted = options.readListedVariants(context);
     locus = new Locus(lists);
     rows = new RowWriter(study, options.filters(), options.format(), context);
     listsSeen = new Seen(lists.rows().size());
@@ -86,6 +93,9 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
       locus.add(value, context.source(), context.label());
     }
     locus.compareStrands(conflicts.strands(), alleles -> shown(key, alleles));
+    if (!regions.contain(key)) {
+      return;
+    }
     for (Map.Entry<Alleles, List<Listing>> variant : join(key).entrySet()) {
       test(key, variant.getKey(), variant.getValue());
     }
@@ -124,6 +134,12 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
   }
 
   private void test(Bytes key, Alleles alleles, List<Listing> listings) throws IOException {
+    if (extracted != null
+        && !extracted.hasPlace(key, alleles)
+        && locus.idsOf(listings).stream().noneMatch(extracted::hasId)) {
+      counts.add(VariantCount.NOT_EXTRACTED, 1);
+      return;
+    }
     counts.add(VariantCount.VARIANTS, 1);
     boolean repeated = check(key, alleles, listings);
     if (conflicts.isEmpty()) {

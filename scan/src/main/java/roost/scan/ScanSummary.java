@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.api.Bytes;
 import roost.api.Finisher;
@@ -17,6 +18,7 @@ import roost.scan.refusals.BadFiles;
 import roost.scan.refusals.Conflicts;
 import roost.scan.refusals.VariantSitesOnly;
 import roost.scan.rows.RowTally;
+import roost.scan.selection.ListedVariants;
 import roost.scan.table.Phenotype;
 import roost.scan.table.SampleChoice;
 import roost.scan.table.Table;
@@ -30,6 +32,7 @@ final class ScanSummary {
   private final Table table;
   private final SampleLists lists;
   private final Map<String, Long> counters;
+  private final @Nullable ListedVariants extracted;
   private final RowTally tally;
   private final SummaryText text;
 
@@ -39,6 +42,7 @@ final class ScanSummary {
     MatchedTable matched = MatchedTable.of(context, options);
     table = matched.table();
     lists = matched.lists();
+    extracted = options.readListedVariants(context);
     counters = new TreeMap<>(results.counters());
     tally = new RowTally(table.phenotypes().size());
     text = new SummaryText(context);
@@ -67,10 +71,16 @@ final class ScanSummary {
   }
 
   /**
-   * With --all-phenotypes or --region, a phenotype that can't be tested is named, and fails no
-   * other.
+   * With --all-phenotypes, --region or --extract, a phenotype that can't be tested is named, and
+   * fails no other.
    */
   private void checkSomethingWasTested() throws BadInputException {
+    long unlisted = counter(VariantCount.NOT_EXTRACTED.counter());
+    if (counter(VariantCount.VARIANTS.counter()) == 0 && unlisted > 0) {
+      throw new BadInputException(
+          "%s lists none of the %d variants, so --extract leaves nothing to test. Name each by its ID, or as CONTIG:POS:REF:ALT."
+              .formatted(options.extract(), unlisted));
+    }
     if (counter(VariantCount.VARIANTS.counter()) == 0 && !options.regions().isEmpty()) {
       throw new BadInputException(
           "No variant is in --region %s. Check the contig's name and the positions."
@@ -80,7 +90,8 @@ final class ScanSummary {
     for (int phenotype = 0; phenotype < table.phenotypes().size(); phenotype++) {
       whyUntested(phenotype).ifPresent(reasons::add);
     }
-    boolean lenient = options.table().allPhenotypes() || !options.regions().isEmpty();
+    boolean lenient =
+        options.table().allPhenotypes() || !options.regions().isEmpty() || extracted != null;
     if (reasons.size() > (lenient ? table.phenotypes().size() - 1 : 0)) {
       throw new BadInputException(
           String.join("\n", reasons.subList(0, Math.min(reasons.size(), BadFiles.MOST_NAMED))));
@@ -124,8 +135,13 @@ final class ScanSummary {
       text.count(
           "Samples left out by --keep or --remove", inBoth - lists.genotyped().cardinality());
     }
+    if (extracted != null) {
+      text.count("Names listed for --extract", extracted.names());
+    }
     for (VariantCount count : VariantCount.values()) {
-      counted(count.counter(), "");
+      if (count != VariantCount.NOT_EXTRACTED || extracted != null) {
+        counted(count.counter(), "");
+      }
     }
     List<String> covariates = table.covariates().names();
     text.note("Covariates: " + (covariates.isEmpty() ? "none" : String.join(", ", covariates)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,13 +168,38 @@ class ChoosingTest extends ScanFixture {
         .withMessageContaining("CONTIG:FROM-TO");
   }
 
+  @ParameterizedTest
+  @CsvSource({"rs1, 1 1", "probe, 1 1", "rs22, 1 2", "chr1:2:ga:gc, 1 3", "23:4:N:<INS:ME>, X 4"})
+  void extractTakesAnyBatchsIdOrAPlace(String name, String position) throws IOException {
+    String calls = " . . . GT 0/0 0/1 1/1";
+    file(
+        "a.vcf",
+        vcf("A B C", "1 1 rs1 A C" + calls, "1 2 rs2;rs22 A C" + calls, "1 3 . A C,G" + calls));
+    file("b.vcf", vcf("D E F", "1 1 probe A C" + calls, "X 4 . N <INS:ME>" + calls));
+    flags += " --extract list";
+    Files.writeString(folder.resolve("list"), "\uFEFF\"" + name + "\"\r\n.\r\nrs9\r\n");
+    assertThat(firstColumns(2)).containsExactly(position);
+    assertThat(counted("Variants left out by --extract")).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', lists no variant", "1:1:C:A, lists none of the 1 variants"})
+  void extractMustLeaveAVariant(String list, String message) throws IOException {
+    records(record(1, CALLS));
+    flags += " --extract list";
+    Files.writeString(folder.resolve("list"), list);
+    assertFails("/list " + message);
+  }
+
   @Test
   void onlyOptionsThatChangeDecodingChangeTheKeptVersion() {
     assertThat(
             Stream.of("", "--dosage DS", "--min-dp 1", "--min-gq 1", "--pass-only", "--half-call h")
                 .map(ChoosingTest::keptVersion))
         .doesNotHaveDuplicates();
-    assertThat(keptVersion("--covar-name X --region 1 --exclude a --min-mac 3 --max-p 0.1"))
+    assertThat(
+            keptVersion(
+                "--covar-name X --region 1 --extract l --exclude a --min-mac 3 --max-p 0.1"))
         .isEqualTo(keptVersion(""));
   }
 

@@ -151,6 +151,14 @@ class PlinkBatchesTest extends ScanFixture {
   }
 
   @Test
+  void aNarrowRegionIsJudgedByItsNeighbours() {
+    flags += " --region 1:3-3";
+    batch("A B", 5, position -> position == 3 ? ". A T . . ." : ". A G . . .");
+    batch("C D", 5, position -> position == 3 ? ". T A . . PR" : ". T C . . PR");
+    assertFails("strand", "4 of 4 SNPs", "/in/C.vcf");
+  }
+
+  @Test
   void strayComplementsOnlyKeepTheirRowsApart() throws IOException {
     batch("A B", 100, _ -> ". A G . . .");
     batch("C D", 100, position -> position <= 3 ? ". T C . . PR" : ". G A . . PR");

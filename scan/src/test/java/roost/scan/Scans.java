@@ -69,6 +69,7 @@ final class Scans {
             false),
         values(words, "--exclude"),
         values(words, "--region"),
+        words.contains("--extract") ? "/" + values(words, "--extract").getFirst() : null,
         Format.TSV);
   }
 

@@ -57,6 +57,12 @@ final class ScanChoices {
   List<String> regions = new ArrayList<>();
 
   @Option(
+      names = "--extract",
+      paramLabel = "PATH",
+      description = "Only the variants that this file in Roost lists, by ID or CONTIG:POS:REF:ALT.")
+  @Nullable String extract;
+
+  @Option(
       names = "--min-mac",
       paramLabel = "N",
       description = "No row where the called samples have fewer minor alleles.")
@@ -93,6 +99,7 @@ final class ScanChoices {
         new RowFilters(minMac, minMaf, maxMissing, maxP, plotted),
         excluded,
         regions,
+        extract,
         Format.named(format));
   }
 }

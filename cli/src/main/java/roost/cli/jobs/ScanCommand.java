@@ -24,7 +24,7 @@ import roost.scan.table.TableWidth;
 
 @Command(
     name = "scan",
-    description = "Test every variant in a tree of VCF files against one or more phenotypes.",
+    description = "Test every variant in a tree of genotype files against one or more phenotypes.",
     footer = {
       "%nExample:",
       "  roost scan --input /cohort/vcf --pheno /cohort/pheno.tsv \\",
@@ -149,7 +149,7 @@ public final class ScanCommand implements Callable<Integer> {
       int tested = allPhenotypes ? mostPhenotypesInTable(client) : phenotypes.size();
       job.setFilesPerReduce(options.filesPerPart(tested));
       int exitCode =
-          job.run(new ScanJob(), "scan", options.toArgs(), tables.paths(), List.of(), null);
+          job.run(new ScanJob(), "scan", options.toArgs(), options.references(), List.of(), null);
       if (exitCode == 0 && plotFolder != null) {
         new ScanDrawing(client, plotFolder).draw(job.output(), options);
       }
@@ -167,7 +167,7 @@ public final class ScanCommand implements Callable<Integer> {
   }
 
   private void checkUsage() {
-    refuseIf(job.inputs.isEmpty(), "Give --input: a VCF file, or a tree of them");
+    refuseIf(job.inputs.isEmpty(), "Give --input: a file of genotypes, or a tree of them");
     refuseIf(
         Objects.equals(job.reduces(), 0), "A scan needs reducers, so --reduces must be 1 or more");
     refuseIf(linear && binary, "Give --linear or --binary, not both");

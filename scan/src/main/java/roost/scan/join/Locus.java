@@ -282,14 +282,23 @@ public final class Locus {
   /** The ID that a variant is printed with, as a raw string. */
   public String idOf(List<Listing> listings) {
     String id = VariantId.NONE;
+    for (String other : idsOf(listings)) {
+      id = VariantId.preferred(id, other);
+    }
+    return id;
+  }
+
+  /** All that a variant's records give it. */
+  public List<String> idsOf(List<Listing> listings) {
+    List<String> ids = new ArrayList<>();
     RecordValue.Layout last = null;
     for (Listing listing : listings) {
       if (!isSame(listing.layout(), last)) {
         last = listing.layout();
-        id = VariantId.preferred(id, idOf(listing));
+        ids.add(idOf(listing));
       }
     }
-    return id;
+    return ids;
   }
 
   private String idOf(Listing listing) {

@@ -3,6 +3,7 @@ package roost.scan.join;
 /** What reducers count as they join records, each under the name of a counter of the job. */
 public enum VariantCount {
   VARIANTS("variants"),
+  NOT_EXTRACTED("variants left out by --extract"),
   ABSENT_FROM_A_BATCH("variants absent from some batch"),
   REPEATED("variants repeated within a file"),
   TURNED_ROUND("records with PR that were turned round"),

@@ -93,7 +93,7 @@ public final class VariantId {
     return one.equals(other) || !Collections.disjoint(names(one), names(other));
   }
 
-  private static List<String> names(String id) {
+  public static List<String> names(String id) {
     return SEPARATOR.splitAsStream(id).toList();
   }
 

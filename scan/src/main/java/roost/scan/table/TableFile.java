@@ -20,7 +20,7 @@ import roost.formats.GzipStream;
  *
  * @param name its path in Roost
  */
-record TableFile(String name, Path local) {
+public record TableFile(String name, Path local) {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int SIGNATURE_BYTES = 8;
 
@@ -67,6 +67,11 @@ record TableFile(String name, Path local) {
       stored.close();
       throw e;
     }
+  }
+
+  /** For a list that is no table, and may be saved in the same ways. */
+  public static BufferedReader readerOf(Path local, String name) throws IOException {
+    return new TableFile(name, local).open().reader();
   }
 
   private boolean isGzip() throws IOException {

@@ -11,6 +11,8 @@ import roost.api.Bytes;
  */
 public final class Names {
   private static final int SHOWN_CHARS = 80;
+  private static final long FNV_PRIME = 0x100000001B3L;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private Names() {}
 
@@ -24,6 +26,17 @@ public final class Names {
 
   public static Bytes bytes(String raw) {
     return Bytes.of(raw.getBytes(ISO_8859_1));
+  }
+
+  /** Mixed well enough that a sum of these names a set of ids. */
+  public static long hash(String id) {
+    long hash = GOLDEN_RATIO;
+    for (int i = 0; i < id.length(); i++) {
+      hash = (hash ^ id.charAt(i)) * FNV_PRIME;
+    }
+    hash = (hash ^ hash >>> 32) * GOLDEN_RATIO;
+    hash = (hash ^ hash >>> 29) * GOLDEN_RATIO;
+    return hash ^ hash >>> 32;
   }
 
   /** For a message: decoded, and shortened if long. */

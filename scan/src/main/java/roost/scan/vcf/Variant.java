@@ -1,6 +1,7 @@
 package roost.scan.vcf;
 
 import roost.api.Bytes;
+import roost.scan.text.Names;
 
 /** One ALT of one record, in its shortest form. A view that is valid only until the next. */
 public final class Variant {
@@ -20,6 +21,16 @@ public final class Variant {
   long inserted;
   String content = "";
   boolean provisional;
+
+  /** Gives a position and {@link Names raw} alleles their shortest form. */
+  public static Variant shortest(long position, String ref, String alt) {
+    Variant variant = new Variant();
+    variant.position = position;
+    variant.ref.set(Names.bytes(ref).array(), 0, ref.length());
+    variant.alt.set(Names.bytes(alt).array(), 0, alt.length());
+    variant.shorten();
+    return variant;
+  }
 
   public Bytes contig() {
     return contig;
