@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param keptVersion see {@link #keep}
  * @param reduceCost see {@link #inPieces}
  * @param keyRanges see {@link #only}
+ * @param referencesReadOnce see {@link #readReferencesOnce}
  */
 public record Pipeline<R, K, V>(
     InputFormat<R> input,
@@ -31,7 +32,8 @@ public record Pipeline<R, K, V>(
     @Nullable PerTask<ReduceCost> reduceCost,
     @Nullable Trailer trailer,
     String suffix,
-    List<KeyRange<K>> keyRanges) {
+    List<KeyRange<K>> keyRanges,
+    boolean referencesReadOnce) {
 
   /** A map-only pipeline. */
   public static <R, K, V> Pipeline<R, K, V> map(
@@ -51,7 +53,8 @@ public record Pipeline<R, K, V>(
         null,
         null,
         "",
-        List.of());
+        List.of(),
+        false);
   }
 
   public Pipeline<R, K, V> combine(PerTask<Combiner<K, V>> combiner) {
@@ -136,6 +139,15 @@ public record Pipeline<R, K, V>(
     return with(steps -> steps.keyRanges = List.copyOf(ranges));
   }
 
+  /**
+   * Promises that only the builders of {@link TaskContext#shared shared} values read references,
+   * and that each is done with them when it returns. A worker then checks its copies for damage
+   * after each build, and not after each task.
+   */
+  public Pipeline<R, K, V> readReferencesOnce() {
+    return with(steps -> steps.referencesReadOnce = true);
+  }
+
   private Pipeline<R, K, V> with(Consumer<Steps<K, V>> change) {
     Steps<K, V> steps = new Steps<>(this);
     change.accept(steps);
@@ -154,7 +166,8 @@ public record Pipeline<R, K, V>(
         steps.reduceCost,
         steps.trailer,
         steps.suffix,
-        steps.keyRanges);
+        steps.keyRanges,
+        steps.referencesReadOnce);
   }
 
   /** A pipeline's optional steps, while one of them is changed. */
@@ -170,6 +183,7 @@ public record Pipeline<R, K, V>(
     @Nullable Trailer trailer;
     String suffix;
     List<KeyRange<K>> keyRanges;
+    boolean referencesReadOnce;
 
     Steps(Pipeline<?, K, V> from) {
       combiner = from.combiner;
@@ -183,6 +197,7 @@ public record Pipeline<R, K, V>(
       trailer = from.trailer;
       suffix = from.suffix;
       keyRanges = from.keyRanges;
+      referencesReadOnce = from.referencesReadOnce;
     }
   }
 }

@@ -41,6 +41,7 @@ public final class ScanJob implements Job {
                 Codec.BYTES,
                 context -> new ScanMapper(context, files, options.decoding()))
             .check(context -> check(context, options))
+            .readReferencesOnce()
             .partition(new Partitioner.ByRange<>())
             .keep(KEPT_VERSION + " " + String.join(" ", options.decoding().toArgs()))
             .gather(context -> new ScanGatherer(context, options.decoding()))

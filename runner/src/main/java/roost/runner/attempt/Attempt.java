@@ -97,6 +97,7 @@ public final class Attempt {
       progress.step();
       Pipeline<?, ?, ?> pipeline = job.enter(faults);
       selectInput(pipeline);
+      context.referencesReadOnce = pipeline.referencesReadOnce();
       context.suffix = pipeline.suffix();
       work.run(this, pipeline);
       closeJobObjects();
@@ -117,7 +118,11 @@ public final class Attempt {
         .setCrossRackReference(context.openedBytes.total().getRemote())
         .setCrossRackOutput(usage.getCrossRackOutput() + outputFiles.crossRackBytes())
         .setMetadataCalls(usage.getMetadataCalls() + context.opens.get());
-    return ended.setUsage(usage).setLog(log.text()).build();
+    return ended
+        .setLastBuild(context.referencesReadOnce ? job.lastBuild() : 0)
+        .setUsage(usage)
+        .setLog(log.text())
+        .build();
   }
 
   public synchronized void kill() {

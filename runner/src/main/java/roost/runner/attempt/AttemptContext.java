@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,13 @@ final class AttemptContext implements TaskContext {
   volatile ByteString note = ByteString.EMPTY;
   volatile ObjLongConsumer<String> countWatcher = (_, _) -> {};
   volatile boolean referencesWithheld;
+  volatile boolean referencesReadOnce;
   @Nullable FileId file;
   @Nullable KeyGroups<?> values;
 
   String suffix = "";
   private @Nullable String partName;
+  private final AtomicInteger building = new AtomicInteger();
   private final RunnerJob setup;
   private final Phase phase;
   private final List<String> inputs;
@@ -102,6 +105,10 @@ final class AttemptContext implements TaskContext {
       throw new IllegalStateException(
           "The mapper and the gatherer of a kept pipeline may not read references: their work must depend on the input files alone");
     }
+    if (referencesReadOnce && building.get() == 0) {
+      throw new IllegalStateException(
+          "With readReferencesOnce, only the builder of a shared value may read references");
+    }
     if (!referenceNames().contains(name)) {
       throw new IllegalArgumentException(
           "The job has no reference named %s, only %s. Pass it with --ref."
@@ -123,9 +130,11 @@ final class AttemptContext implements TaskContext {
 
   private <T> T build(Builder<T> builder) throws IOException {
     attempt.progress().endWait();
+    building.incrementAndGet();
     try {
       return builder.build();
     } finally {
+      building.decrementAndGet();
       attempt.progress().beginWait();
       // What came of a failed read, a value or an error, must not reach other attempts.
       attempt.faults().check();

@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
@@ -26,6 +27,7 @@ public final class RunningJob {
   private final Loader loader;
   private final Map<Class<?>, Once> shared = new ConcurrentHashMap<>();
   private volatile RunnerJob setup;
+  private volatile long lastBuild;
 
   public RunningJob(RunnerJob setup, Loader loader) {
     this.setup = setup;
@@ -60,7 +62,20 @@ public final class RunningJob {
   }
 
   <T> T shared(Class<T> type, TaskContext.Builder<T> builder) throws IOException {
-    return type.cast(shared.computeIfAbsent(type, _ -> new Once()).get(builder));
+    return type.cast(shared.computeIfAbsent(type, _ -> new Once()).get(() -> build(builder)));
+  }
+
+  private <T> T build(TaskContext.Builder<T> builder) throws IOException {
+    try {
+      return builder.build();
+    } finally {
+      lastBuild = ThreadLocalRandom.current().nextLong() | 1;
+    }
+  }
+
+  /** Names the last build of a shared value that has ended. */
+  long lastBuild() {
+    return lastBuild;
   }
 
   /** Remembers only bad input. Other failures may be the building attempt's own, such as a kill. */

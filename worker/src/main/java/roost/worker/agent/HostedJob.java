@@ -9,9 +9,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import roost.shuffle.JobShuffle;
 import roost.wire.proto.Attach;
+import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
-import roost.wire.proto.AttemptId;
 import roost.wire.proto.FileData;
 import roost.wire.proto.HomePartitions;
 import roost.wire.proto.JobSetup;
@@ -96,10 +96,11 @@ final class HostedJob {
   }
 
   /** Reads the files that an attempt may have used. If one has changed, returns its failure. */
-  @Nullable AttemptFailure checkStagedFiles(AttemptId attempt) {
+  @Nullable AttemptFailure checkStagedFiles(AttemptEnded ended) {
     Staged code = stagedCode;
-    Staged files = code != null && Supervisor.runsOnCodeAlone(attempt) ? code : staged;
-    String changed = files == null ? null : files.folder().changedFile().orElse(null);
+    Staged files = code != null && Supervisor.runsOnCodeAlone(ended.getAttempt()) ? code : staged;
+    String changed =
+        files == null ? null : files.folder().changedFile(ended.getLastBuild()).orElse(null);
     if (files == null || changed == null) {
       return null;
     }

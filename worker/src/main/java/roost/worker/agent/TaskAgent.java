@@ -256,7 +256,7 @@ public final class TaskAgent implements SchedulerLink.Agent, Runner.Listener, Au
 
   private void checkAndEnd(Runner runner, AttemptEnded ended) {
     HostedJob job = jobs.get(ended.getAttempt().getJob());
-    AttemptFailure damage = job == null ? null : job.checkStagedFiles(ended.getAttempt());
+    AttemptFailure damage = job == null ? null : job.checkStagedFiles(ended);
     AttemptFailure failure = ended.getFailure();
     onRunnerEnded(runner, ended, damage == null && failure.getJarChanged() ? failure : damage);
   }

@@ -10,12 +10,15 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One job's staged files, under their names. */
 public final class StagedFolder implements AutoCloseable {
   private final Path path;
   private final Map<Path, LocalCopy> links;
   private final Runnable unpin;
+  private final Set<Long> soundReadings = ConcurrentHashMap.newKeySet();
 
   StagedFolder(Path path, Map<Path, LocalCopy> links, Runnable unpin) {
     this.path = path;
@@ -33,6 +36,23 @@ public final class StagedFolder implements AutoCloseable {
         .filter(link -> !link.getValue().stillIntact(link.getKey()))
         .map(link -> path.relativize(link.getKey()).toString())
         .findAny();
+  }
+
+  /**
+   * The same for a task that used only what was read up to some moment. Files that were whole after
+   * that moment are not read again.
+   *
+   * @param reading names the moment, or is 0 if the task may have read them itself
+   */
+  public Optional<String> changedFile(long reading) {
+    if (soundReadings.contains(reading) && looksUntouched()) {
+      return Optional.empty();
+    }
+    Optional<String> changed = changedFile();
+    if (changed.isEmpty() && reading != 0) {
+      soundReadings.add(reading);
+    }
+    return changed;
   }
 
   /** Whether every file has its size and time. A change is then the disk's work, not a task's. */

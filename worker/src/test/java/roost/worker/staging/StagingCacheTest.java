@@ -80,6 +80,20 @@ class StagingCacheTest {
   }
 
   @Test
+  void rotAfterASoundReadingSpoilsOnlyLaterOnes() throws Exception {
+    StagedFolder staged = stage(1000);
+    assertThat(staged.changedFile(0)).isEmpty();
+    assertThat(staged.changedFile(7)).isEmpty();
+
+    rot(reference(staged));
+
+    assertThat(staged.changedFile(7)).isEmpty();
+    assertThat(staged.changedFile(0)).contains("reference");
+    assertThat(staged.changedFile(9)).contains("reference");
+    assertThat(staged.changedFile(9)).contains("reference");
+  }
+
+  @Test
   void rotCanBeToldFromATasksWrite() throws Exception {
     StagedFolder staged = stage(1000);
 
