@@ -31,7 +31,8 @@ public final class TableBench {
             TableOptions.ZeroOneTwo.UNKNOWN,
             MissingCodes.USUAL,
             SampleChoice.ALL,
-            false);
+            false,
+            null);
     var clock = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     for (int pass = 0; pass < PASSES; pass++) {
       long cpu = clock.getProcessCpuTime();

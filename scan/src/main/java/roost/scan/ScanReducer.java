@@ -212,6 +212,7 @@ final class ScanReducer implements Reducer<Bytes, Bytes> {
     LocusKey.print(key, '\t', site.clear()).put('\t').put(Names.bytes(locus.idOf(listings)));
     Bytes alt = Names.bytes(alleles.alt());
     site.put('\t').put(Names.bytes(alleles.ref())).put('\t').put(alt).put('\t').put(alt);
+    rows.goTo(LocusKey.contig(key));
     if (repeated) {
       rows.repeatedVariant(site.view(), alleles.end());
       return;

@@ -187,7 +187,11 @@ final class ScanSummary {
     }
     text.count(
         "Samples left out for a missing phenotype", lists.genotyped().cardinality() - present);
-    text.count("Samples left out for a missing covariate", present - used);
+    int complete = genotypedAmong(phenotype.complete());
+    text.count("Samples left out for a missing covariate", present - complete);
+    if (phenotype.predictions() != null) {
+      text.count("Samples left out for a missing prediction", complete - used);
+    }
     tally.counts(index).forEach(text::count);
   }
 

@@ -18,6 +18,7 @@ import roost.scan.rows.CaseControlJudge;
 import roost.scan.rows.CaseControlJudge.Effect;
 import roost.scan.rows.RowFilters;
 import roost.scan.table.MissingCodes;
+import roost.scan.table.PredictionList;
 import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
@@ -54,7 +55,10 @@ final class Scans {
                 names(words, "--numbers"),
                 words.contains("--no-input-missing-phenotype")),
             new SampleChoice(path(words, "--keep"), path(words, "--remove")),
-            words.contains("--rank-normal")),
+            words.contains("--rank-normal"),
+            words.contains("--loco")
+                ? new PredictionList("/pred.list", List.of("Y"), List.of("/Y.loco"))
+                : null),
         new DecodeOptions(
             words.contains("--dosage"),
             words.contains("--pass-only"),

@@ -1,5 +1,7 @@
 package roost.cli.jobs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,6 +19,7 @@ import roost.client.RoostClient;
 import roost.scan.ScanJob;
 import roost.scan.ScanOptions;
 import roost.scan.table.MissingCodes;
+import roost.scan.table.PredictionList;
 import roost.scan.table.SampleChoice;
 import roost.scan.table.TableOptions;
 import roost.scan.table.TableOptions.ZeroOneTwo;
@@ -31,6 +35,9 @@ import roost.scan.table.TableWidth;
       "    --pheno-name HEIGHT --covar-name AGE,SEX --output /results/height"
     })
 public final class ScanCommand implements Callable<Integer> {
+  /** Holds a line for as many phenotypes as a scan takes, with the longest paths. */
+  private static final int MOST_LIST_BYTES = 64 << 20;
+
   @Mixin JobOptions job = new JobOptions();
 
   @Option(
@@ -119,6 +126,13 @@ public final class ScanCommand implements Callable<Integer> {
   boolean rankNormal;
 
   @Option(
+      names = "--loco",
+      paramLabel = "PATH",
+      description =
+          "Adjust for relatives with REGENIE's _pred.list, stored beside its .loco files.")
+  @Nullable String predictionList;
+
+  @Option(
       names = "--plot",
       paramLabel = "DIR",
       description = "Draw a Manhattan and a QQ plot of each phenotype into this local folder.")
@@ -139,14 +153,31 @@ public final class ScanCommand implements Callable<Integer> {
             zeroOneTwo,
             new MissingCodes(missingCodes, numbers, minusNineIsNumber),
             new SampleChoice(keep, remove),
-            rankNormal);
+            rankNormal,
+            null);
     ScanOptions options = choices.with(tables, plotFolder != null);
     if (plotFolder != null) {
       Files.createDirectories(plotFolder); // A bad folder should not cost a night's scan.
     }
     try (RoostClient client = job.connection.open()) {
       new ScanInputs(client, job.inputs).check(options.excluded());
-      int tested = allPhenotypes ? mostPhenotypesInTable(client) : phenotypes.size();
+      Optional<List<String>> scanned =
+          allPhenotypes ? columnsInTable(client) : Optional.of(phenotypes);
+      int tested =
+          Math.min(scanned.map(List::size).orElse(Integer.MAX_VALUE), TableRoom.MAX_PHENOTYPES);
+      if (predictionList != null) {
+        try (InputStream in = client.open(predictionList)) {
+          String text = new String(in.readNBytes(MOST_LIST_BYTES), UTF_8);
+          tables =
+              tables.with(
+                  PredictionList.parse(
+                      predictionList,
+                      text,
+                      name ->
+                          scanned.orElse(List.of()).contains(name) && !covariates.contains(name)));
+        }
+        options = choices.with(tables, plotFolder != null);
+      }
       job.setFilesPerReduce(options.filesPerPart(tested));
       int exitCode =
           job.run(new ScanJob(), "scan", options.toArgs(), options.references(), List.of(), null);
@@ -157,12 +188,12 @@ public final class ScanCommand implements Callable<Integer> {
     }
   }
 
-  private int mostPhenotypesInTable(RoostClient client) {
+  private Optional<List<String>> columnsInTable(RoostClient client) {
     try (InputStream in = client.open(table)) {
-      return Math.min(TableWidth.valueColumns(table, in), TableRoom.MAX_PHENOTYPES);
+      return Optional.of(TableWidth.valueColumns(table, in));
     } catch (IOException e) {
       // The job reads the table too, and says what is wrong with it.
-      return TableRoom.MAX_PHENOTYPES;
+      return Optional.empty();
     }
   }
 

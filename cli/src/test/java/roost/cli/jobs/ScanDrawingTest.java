@@ -33,7 +33,8 @@ class ScanDrawingTest {
             ZeroOneTwo.UNKNOWN,
             MissingCodes.USUAL,
             SampleChoice.ALL,
-            false);
+            false,
+            null);
     ScanOptions options = new ScanChoices().with(tables, true);
     try (RpcServer leader = new RpcServer("127.0.0.1:0", "secret")) {
       leader.handle(

@@ -26,16 +26,17 @@ final class BlockTester {
   private final LinearTest linear;
   private final NarrowSums summer;
   private final FloatError floats;
+  private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
   private final Result result = new Result();
   private final double[] samples;
   private final double[] carriers;
   private final Runnable progress;
 
   /** Takes what to call while it works, since a block may write no row for hours. */
-  BlockTester(Study study, Runnable progress) {
+  BlockTester(Study study, List<TraitGroup> groups, Runnable progress) {
     this.progress = progress;
     this.study = study;
-    groups = study.groups();
+    this.groups = groups;
     design = study.design();
     Layout layout = design.layout();
     linear = new LinearTest(study.covariates(), progress);
@@ -47,7 +48,7 @@ final class BlockTester {
   }
 
   /** Hands each row to its phenotype's part. */
-  void test(List<Variant> block, DoubleStore.Buffer buffer, List<Part> parts) throws IOException {
+  void test(List<Variant> block, List<Part> parts) throws IOException {
     if (groups.isEmpty()) {
       return;
     }
@@ -56,15 +57,15 @@ final class BlockTester {
       Panel panel = group.panel(buffer);
       sums.start(panel);
       for (int lane = 0; lane < group.traits().size(); lane++) {
-        Part part = parts.get(group.traits().get(lane).index());
-        test(block, panel, lane, group.listSums().get(lane).start(), part);
+        test(block, group, panel, lane, parts.get(group.traits().get(lane).index()));
       }
     }
   }
 
-  private void test(List<Variant> block, Panel panel, int lane, ListSums.Totals totals, Part part)
+  private void test(List<Variant> block, TraitGroup group, Panel panel, int lane, Part part)
       throws IOException {
-    Trait trait = part.trait();
+    Trait trait = group.traits().get(lane);
+    ListSums.Totals totals = group.listSums().get(lane).start();
     sums.startPhenotype(study.usableSlots(trait));
     for (int i = 0; i < block.size(); i++) {
       progress.run();

@@ -22,7 +22,7 @@ public final class Limits {
     long shared = designBytes(layout, rows) * (budget.machine() / budget.design());
     long own =
         (long) TASK_BYTES_PER_SAMPLE * rows
-            + Study.LEAST_BLOCK * BlockSums.bytesPerVariant(layout, 1);
+            + Models.LEAST_BLOCK * BlockSums.bytesPerVariant(layout, 1);
     if (shared > budget.machine() || own > budget.task()) {
       throw new BadInputException(
           "%d covariate columns for %d samples need %d MiB for a worker's tasks together and %d for each, and there are %d and %d. Use fewer covariates or levels, or give the workers more --memory."

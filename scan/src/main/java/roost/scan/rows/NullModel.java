@@ -1,33 +1,47 @@
 package roost.scan.rows;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import roost.scan.stats.LinearFit;
 import roost.scan.stats.Trait;
 import roost.scan.sums.Design;
 import roost.scan.sums.Grid;
 import roost.scan.sums.Panel;
-import roost.scan.table.Phenotype;
+import roost.scan.table.Predictions;
 
 /** One phenotype's residuals, by slot, as a {@link Panel} holds them. No other plays a part. */
 final class NullModel {
   private final Trait trait;
   private final double[] residuals;
 
-  NullModel(int index, Phenotype phenotype, int[] rows, Design design) {
-    residuals = phenotype.values(rows);
+  static NullModel of(Study study, int index) {
+    Trait plain = study.traits().get(index);
+    return new NullModel(plain, study.values(index), plain.values(), study.design());
+  }
+
+  /** For the phenotype less its predictions, which count in its standard deviations. */
+  static NullModel less(Predictions.Line line, Study study, int index, Runnable progress) {
+    Trait plain = study.traits().get(index);
+    double spread = study.spread(index, progress);
+    double[] values = study.values(index);
+    double[] predicted = line.of(study.rowOfSlot());
+    Arrays.setAll(values, slot -> values[slot] - spread * predicted[slot]);
+    IntToDoubleFunction prediction = line.byPlaceIn(study.rowOfSlot());
+    return new NullModel(
+        plain,
+        values,
+        slot -> plain.values().applyAsDouble(slot) - spread * prediction.applyAsDouble(slot),
+        study.design());
+  }
+
+  /** Takes the values by slot, both as an array to take over and as a function. */
+  private NullModel(Trait plain, double[] all, IntToDoubleFunction values, Design design) {
+    residuals = all;
     int[] usable = takeUsable(residuals);
     double unit = standardise(usable);
     LinearFit.removeCovariates(design, usable, residuals);
     putOnGrid(usable, 1);
-    trait =
-        new Trait(
-            index,
-            phenotype.name(),
-            true,
-            usable.length,
-            phenotype.rank(),
-            unit,
-            slot -> phenotype.value(rows[slot]));
+    trait = new Trait(plain.index(), plain.name(), true, usable.length, plain.rank(), unit, values);
   }
 
   /** Lists the slots that have a value, and gives the others 0. */

@@ -103,10 +103,10 @@ final class Part {
     out.add(trait.index(), row);
   }
 
-  /** The result is for the counted allele, in the study's units. */
+  /** The result is for the counted allele. */
   private Row row(Variant variant, Alleles alleles, boolean tested, Result result, String note) {
     double sign = alleles.countsRef() ? -1 : 1;
-    double scale = variant.halved() ? 2 * trait.unit() : trait.unit();
+    double scale = variant.halved() ? 2 : 1;
     return new Row(
         variant.site(),
         shown,

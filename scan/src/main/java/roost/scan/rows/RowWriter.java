@@ -12,15 +12,11 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import roost.api.Bytes;
 import roost.api.TaskContext;
-import roost.scan.casecontrol.DiseaseTester;
-import roost.scan.casecontrol.Diseases;
 import roost.scan.output.RowOutput;
 import roost.scan.stats.Trait;
-import roost.scan.sums.BlockSums;
 import roost.scan.sums.Calls;
 import roost.scan.table.TableOptions;
 import roost.scan.text.ByteReader;
-import roost.scan.text.DoubleStore;
 import roost.scan.text.RowText;
 import roost.scan.text.Site;
 
@@ -50,13 +46,12 @@ public final class RowWriter {
   private final List<Part> parts = new ArrayList<>();
   private final CallsBuilder calls;
   private final RarePieces pieces;
-  private final double minMac;
-  private final BlockTester tester;
-  private final @Nullable DiseaseTester diseases;
-  private final DoubleStore.Buffer buffer = new DoubleStore.Buffer();
+  private final RowFilters filters;
   private final List<Variant> block = new ArrayList<>();
   private final long maxBlockBytes;
-  private final int maxBlockVariants;
+  private int line;
+  private @Nullable ContigTester tester;
+  private int maxBlockVariants;
   private long blockBytes;
   private long tested;
   private long tooRare;
@@ -72,25 +67,8 @@ public final class RowWriter {
     output = format.open(traits.stream().map(Part::shown).toList(), context);
     calls = new CallsBuilder(study.lists());
     pieces = new RarePieces(study.lists(), calls);
-    minMac = filters.minMac();
+    this.filters = filters;
     maxBlockBytes = Math.min(budget.block(), BLOCK_BYTES_PER_PHENOTYPE * traits.size());
-    Diseases fitted = study.diseases();
-    diseases =
-        fitted == null
-            ? null
-            : new DiseaseTester(
-                fitted, 2 * budget.panel(), filters.maxLog10P(), () -> progress(context));
-    long sumBytes =
-        study.groups().stream()
-                .mapToLong(
-                    group -> BlockSums.bytesPerVariant(group.design().layout(), group.width()))
-                .max()
-                .orElse(0)
-            + (diseases == null ? 0 : diseases.bytesPerVariant());
-    maxBlockVariants =
-        Math.clamp(
-            budget.sums() / Math.max(sumBytes, output.bytesPerVariant()), 1, MAX_BLOCK_VARIANTS);
-    tester = new BlockTester(study, () -> progress(context));
     RowText text = new RowText();
     for (Trait trait : traits) {
       OutputStream points = filters.writesPoints() ? context.output(pointsFolder(trait)) : null;
@@ -109,6 +87,17 @@ public final class RowWriter {
       throw new UncheckedIOException(new InterruptedIOException("The task has been stopped"));
     }
     context.progress();
+  }
+
+  /**
+   * Says on which {@link roost.scan.text.Contigs contig} the next variant lies, before its pieces.
+   */
+  public void goTo(int contig) throws IOException {
+    if (study.lineOf(contig) != line) {
+      testBlock();
+      line = study.lineOf(contig);
+      tester = null;
+    }
   }
 
   /**
@@ -148,22 +137,33 @@ public final class RowWriter {
         Bytes.of(cells.copy()), end == NO_END ? OptionalLong.empty() : OptionalLong.of(end));
   }
 
+  private ContigTester tester() throws IOException {
+    if (tester == null) {
+      tester =
+          new ContigTester(study, study.models(line, context), filters, () -> progress(context));
+    }
+    return tester;
+  }
+
   private void hold(Variant variant) throws IOException {
+    if (block.isEmpty()) {
+      long bytes = Math.max(tester().bytesPerVariant(), output.bytesPerVariant());
+      maxBlockVariants = Math.clamp(study.budget().sums() / bytes, 1, MAX_BLOCK_VARIANTS);
+    }
     block.add(variant);
     blockBytes += variant.bytes();
     if (blockBytes >= maxBlockBytes
         || block.size() == maxBlockVariants
-        || (minMac > 0 && tested == 0 && block.size() == FIRST_BLOCK)) {
+        || (filters.minMac() > 0 && tested == 0 && block.size() == FIRST_BLOCK)) {
       testBlock();
     }
   }
 
   private void testBlock() throws IOException {
-    tester.test(block, buffer, parts);
-    if (diseases != null) {
-      diseases.test(
-          block.stream().map(Variant::calls).toList(), new DiseaseRows(study, block, parts));
+    if (block.isEmpty()) {
+      return;
     }
+    tester().test(block, parts);
     output.endBlock(block.stream().map(Variant::site).toList());
     tested += block.size();
     context.status("Tested " + tested + " variants");
@@ -173,15 +173,13 @@ public final class RowWriter {
     if (parts.stream()
         .map(Part::trait)
         .allMatch(trait -> trait.usable() == 0 || tally.calls(trait.index()) > 0)) {
-      pieces.demand(minMac);
+      pieces.demand(filters.minMac());
     }
   }
 
   /** Writes the last rows. */
   public RowTally finish() throws IOException {
-    if (!block.isEmpty()) {
-      testBlock();
-    }
+    testBlock();
     parts.forEach(part -> tally.count(part.trait().index(), RowTally.Count.MIN_MAC, tooRare));
     output.finish();
     return tally;

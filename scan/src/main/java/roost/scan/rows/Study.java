@@ -1,54 +1,51 @@
 package roost.scan.rows;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.InterruptedIOException;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.api.TaskContext;
-import roost.scan.casecontrol.Disease;
-import roost.scan.casecontrol.Diseases;
+import roost.scan.stats.LinearFit;
 import roost.scan.stats.RawCovariates;
 import roost.scan.stats.Trait;
-import roost.scan.sums.BlockSums;
 import roost.scan.sums.Design;
-import roost.scan.sums.ListSums;
-import roost.scan.sums.Panel;
 import roost.scan.sums.SampleLists;
 import roost.scan.table.Phenotype;
+import roost.scan.table.Predictions;
 import roost.scan.table.Table;
 import roost.scan.table.TableRoom;
-import roost.scan.text.DoubleStore;
 
 /** The genotyped samples' covariates and null models, which a machine's reducers share. */
 public final class Study {
-  /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
-  private static final int LEAST_IN_PANEL = 3;
-
-  /** A panel is narrowed until the sums of so many variants fit. */
-  static final int LEAST_BLOCK = 8;
-
+  private final Table table;
   private final Budget budget;
   private final SampleLists lists;
   private final Design design;
   private final RawCovariates covariates;
-  private final List<TraitGroup> groups = new ArrayList<>();
-  private final @Nullable Diseases diseases;
-  private final DoubleStore store;
-  private final AtomicLong listSumsRoom;
-  private final List<Phenotype> phenotypes;
   private final int[] rowOfSlot;
+  private final List<Trait> traits;
+  private final long modelBytes;
   private final Map<Integer, long[]> usableSlots = new ConcurrentHashMap<>();
+  private final Map<Integer, Double> spreads = new ConcurrentHashMap<>();
+
+  /** Null with --loco. */
+  private final @Nullable Models everywhere;
+
+  /** With --loco. Those that no reducer uses give way when the heap is short. */
+  private final Map<Integer, SoftReference<Models>> byLine = new ConcurrentHashMap<>();
+
+  private final ReentrantLock fitting = new ReentrantLock();
 
   /**
-   * Fits the null models.
+   * Fits the null models, unless they depend on the contig.
    *
    * @param sampleLists the table's row for each column, or {@link Table#NO_ROW}
    */
@@ -58,99 +55,86 @@ public final class Study {
   }
 
   private Study(Table table, Slots slots, Budget budget, TaskContext context) throws IOException {
+    this.table = table;
     this.budget = budget;
     lists = slots.lists();
-    long spare =
-        budget.phenotypes() - table.phenotypes().size() * TableRoom.bytesPerPhenotype(table.rows());
-    store = new DoubleStore(context.workFolder(), spare / 2);
-    listSumsRoom =
-        new AtomicLong(spare / 2 - (long) table.phenotypes().size() * lists.slots() / Byte.SIZE);
     design = slots.design(context::progress);
     covariates = new RawCovariates(design, lists, slots.columns(), budget.design(), budget.ranks());
     rowOfSlot = slots.rows();
-    phenotypes = table.phenotypes();
-    boolean onHeap =
-        (long) Double.BYTES * lists.slots() * (phenotypes.size() + Panel.MAX_WIDTH) < spare / 2;
-    int width = width(onHeap ? spare : budget.panel());
-    int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
-    long listBytesEach = listSumsRoom.get() / Math.max(1, linear.length);
-    if (linear.length >= LEAST_IN_PANEL) {
-      // Vector code is very slow until it is compiled, and one thread is enough to get it there.
-      var _ = new NullModel(linear[0], phenotypes.get(linear[0]), rowOfSlot, design);
+    BitSet slotted = new BitSet();
+    Arrays.stream(rowOfSlot).forEach(slotted::set);
+    traits =
+        IntStream.range(0, table.phenotypes().size()).mapToObj(i -> trait(i, slotted)).toList();
+    long bytesEach = TableRoom.bytesPerPhenotype(table.rows()) + lists.slots() / Byte.SIZE;
+    modelBytes = budget.phenotypes() - traits.size() * bytesEach;
+    boolean predicted = table.phenotypes().getFirst().predictions() != null;
+    everywhere = predicted ? null : new Models(this, 0, modelBytes, context);
+  }
+
+  private Trait trait(int index, BitSet slotted) {
+    Phenotype phenotype = table.phenotypes().get(index);
+    BitSet usable = (BitSet) slotted.clone();
+    usable.and(phenotype.usable());
+    return new Trait(
+        index,
+        phenotype.name(),
+        phenotype.kind() == Phenotype.Kind.LINEAR,
+        usable.cardinality(),
+        phenotype.rank(),
+        1,
+        slot -> phenotype.value(rowOfSlot[slot]));
+  }
+
+  /** The same for contigs that have the same models. */
+  int lineOf(int contig) {
+    return everywhere == null ? Predictions.lineOf(contig) : 0;
+  }
+
+  Models models(int line, TaskContext context) throws IOException {
+    Models known = known(line);
+    if (known != null) {
+      return known;
     }
-    for (int from = 0; from < linear.length; from += width) {
-      context.status("Fitting the model of " + phenotypes.get(linear[from]).name());
-      addGroups(
-          Arrays.stream(linear, from, Math.min(from + width, linear.length))
-              .parallel()
-              .mapToObj(i -> new NullModel(i, phenotypes.get(i), rowOfSlot, design))
-              .toList(),
-          listBytesEach);
+    try {
+      while (!fitting.tryLock(1, TimeUnit.SECONDS)) {
+        context.progress(); // Whoever holds the lock is computing.
+      }
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("Interrupted while another task fitted its models");
     }
-    diseases = fitDiseases(table, context);
-  }
-
-  private IntStream indexesOf(Phenotype.Kind kind) {
-    return IntStream.range(0, phenotypes.size()).filter(i -> phenotypes.get(i).kind() == kind);
-  }
-
-  private Disease disease(int index) {
-    Phenotype phenotype = phenotypes.get(index);
-    return new Disease(
-        index, phenotype.name(), phenotype.rank(), () -> phenotype.values(rowOfSlot), _ -> 0);
-  }
-
-  private @Nullable Diseases fitDiseases(Table table, TaskContext context) throws IOException {
-    List<Disease> found = indexesOf(Phenotype.Kind.CASE_CONTROL).mapToObj(this::disease).toList();
-    if (found.isEmpty()) {
-      return null;
-    }
-    context.status("Fitting the case/control models");
-    return Diseases.fit(
-        found, covariates, slot -> table.shownId(rowOfSlot[slot]), store, context::progress);
-  }
-
-  /** Null if all phenotypes are linear. */
-  @Nullable Diseases diseases() {
-    return diseases;
-  }
-
-  private int width(long panelBytes) {
-    long fitting =
-        Math.min(
-            panelBytes / Double.BYTES / Math.max(1, design.slots()),
-            Panel.MAX_WIDTH
-                * budget.sums()
-                / (LEAST_BLOCK * BlockSums.bytesPerVariant(design.layout(), Panel.MAX_WIDTH)));
-    return Math.max(
-        1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
-  }
-
-  private void addGroups(List<NullModel> models, long listBytesEach) throws IOException {
-    if (models.size() >= LEAST_IN_PANEL) {
-      addGroup(models, listBytesEach);
-      return;
-    }
-    for (NullModel model : models) {
-      addGroup(List.of(model), listBytesEach);
+    try {
+      Models models = known(line);
+      if (models == null) {
+        // Each of the machine's reducers may be on another contig.
+        long share = modelBytes / Math.max(1, budget.machine() / budget.task());
+        models = new Models(this, line, share, context);
+        byLine.put(line, new SoftReference<>(models));
+      }
+      return models;
+    } finally {
+      fitting.unlock();
     }
   }
 
-  private void addGroup(List<NullModel> models, long listBytesEach) throws IOException {
-    double[] residuals =
-        Panel.interleave(models.stream().map(NullModel::residuals).toList(), lists.slots());
-    groups.add(
-        new TraitGroup(
-            models.stream().map(NullModel::trait).toList(),
-            design,
-            store.add(residuals),
-            models.parallelStream().map(model -> listSums(model, listBytesEach)).toList()));
+  private @Nullable Models known(int line) {
+    SoftReference<Models> kept = byLine.get(line);
+    return kept == null ? everywhere : kept.get();
   }
 
-  private ListSums listSums(NullModel model, long bytes) {
-    ListSums sums = new ListSums(lists, design.layout(), listSumsRoom);
-    sums.prepare(new Panel(design, 1, model.residuals()), bytes);
-    return sums;
+  /** A new array with a phenotype's values by slot. They are NaN where it is not usable. */
+  double[] values(int index) {
+    Phenotype phenotype = table.phenotypes().get(index);
+    double[] values = phenotype.values(rowOfSlot);
+    for (int slot = 0; phenotype.predictions() != null && slot < values.length; slot++) {
+      values[slot] = phenotype.usable().get(rowOfSlot[slot]) ? values[slot] : Double.NaN;
+    }
+    return values;
+  }
+
+  /** The standard deviation that the covariates leave of a linear phenotype. */
+  double spread(int index, Runnable progress) {
+    return spreads.computeIfAbsent(
+        index, _ -> LinearFit.spread(covariates, values(index), progress));
   }
 
   /** As bits, which are made on first use. */
@@ -158,13 +142,25 @@ public final class Study {
     return usableSlots.computeIfAbsent(
         trait.index(),
         index -> {
-          BitSet rows = phenotypes.get(index).usable();
+          BitSet rows = table.phenotypes().get(index).usable();
           long[] slots = new long[Haploids.wordsFor(rowOfSlot.length)];
           for (int slot = 0; slot < rowOfSlot.length; slot++) {
             slots[slot >>> 6] |= rows.get(rowOfSlot[slot]) ? 1L << slot : 0;
           }
           return slots;
         });
+  }
+
+  String nameOf(int slot) {
+    return table.shownId(rowOfSlot[slot]);
+  }
+
+  Table table() {
+    return table;
+  }
+
+  int[] rowOfSlot() {
+    return rowOfSlot;
   }
 
   Budget budget() {
@@ -183,17 +179,8 @@ public final class Study {
     return covariates;
   }
 
-  List<TraitGroup> groups() {
-    return groups;
-  }
-
-  /** In the table's order. */
+  /** In the table's order, and on its scale. */
   List<Trait> traits() {
-    return Stream.concat(
-            groups.stream().map(TraitGroup::traits),
-            Stream.ofNullable(diseases).map(Diseases::traits))
-        .flatMap(List::stream)
-        .sorted(Comparator.comparingInt(Trait::index))
-        .toList();
+    return traits;
   }
 }

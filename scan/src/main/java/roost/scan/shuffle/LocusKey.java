@@ -32,9 +32,14 @@ public final class LocusKey {
     return Arrays.compareUnsigned(key.array(), from, from + key.length(), other, 0, other.length);
   }
 
+  /** The code that {@link Contigs} gives. */
+  public static int contig(Bytes key) {
+    return key.array()[key.offset()];
+  }
+
   /** Whether everyone has at most one copy of the contig. */
   public static boolean isHaploid(Bytes key) {
-    int code = key.array()[key.offset()];
+    int code = contig(key);
     return code == Contigs.Y || code == Contigs.MT;
   }
 

@@ -1,5 +1,7 @@
 package roost.scan.stats;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import roost.scan.sums.Design;
 import roost.scan.sums.FloatError;
 import roost.scan.sums.Layout;
@@ -35,5 +37,16 @@ public final class LinearFit {
         values[slot] -= design.predict(slot, coefficients);
       }
     }
+  }
+
+  /** √(RSS / its degrees of freedom), for values by slot that are NaN where not usable. */
+  public static double spread(RawCovariates covariates, double[] values, Runnable progress) {
+    int[] usable =
+        IntStream.range(0, values.length).filter(slot -> !Double.isNaN(values[slot])).toArray();
+    double[] y = Arrays.stream(usable).mapToDouble(slot -> values[slot]).toArray();
+    return covariates.onSlots(
+        usable,
+        progress,
+        raw -> Math.sqrt(raw.basis().residuals(y) / Math.max(1, y.length - raw.rank())));
   }
 }

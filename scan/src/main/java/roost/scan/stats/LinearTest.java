@@ -100,7 +100,8 @@ public final class LinearTest {
       return false;
     }
     result.rank = equations.rank();
-    set(result, beta, Math.sqrt(left / freedom / adjusted.variance), freedom);
+    double unit = subject.trait().unit();
+    set(result, unit * beta, unit * Math.sqrt(left / freedom / adjusted.variance), freedom);
     return true;
   }
 
@@ -146,7 +147,7 @@ public final class LinearTest {
       return Outcome.PERFECT_FIT;
     }
     double error = Math.sqrt(left / freedom / variance);
-    set(result, called.sign * beta / trait.unit(), error / trait.unit(), freedom);
+    set(result, called.sign * beta, error, freedom);
     return Outcome.TESTED;
   }
 

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.DoublePredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import roost.api.BadInputException;
 import roost.scan.table.TableOptions.ZeroOneTwo;
 
@@ -32,7 +33,9 @@ public final class Phenotype {
   private final Kind kind;
   private final double caseCode;
   private final boolean zeroIsMissing;
+  private final BitSet complete;
   private final BitSet usable;
+  private final @Nullable Predictions predictions;
   private final int rank;
   private final List<String> notes = new ArrayList<>();
   private final List<String> droppedCovariates;
@@ -69,6 +72,8 @@ public final class Phenotype {
     caseCode = codes.contains(2.0) ? 2 : 1;
     usable = present();
     usable.and(covariates.complete());
+    complete = usable;
+    predictions = null;
 
     int[] rows = usable.stream().toArray();
     if (rows.length == 0) {
@@ -82,14 +87,21 @@ public final class Phenotype {
     droppedCovariates = adjustment.notes();
   }
 
-  private Phenotype(Phenotype whole, Values values, int rank, List<String> droppedCovariates) {
+  private Phenotype(
+      Phenotype whole,
+      Values values,
+      int rank,
+      List<String> droppedCovariates,
+      @Nullable Predictions predictions) {
     column = whole.column;
     name = whole.name;
     codes = whole.codes;
     kind = whole.kind;
     caseCode = whole.caseCode;
     zeroIsMissing = whole.zeroIsMissing;
-    usable = whole.usable;
+    complete = whole.complete;
+    this.predictions = predictions;
+    usable = predictions == null ? complete : both(complete, predictions.predicted());
     notes.addAll(whole.notes);
     this.values = values;
     this.rank = rank;
@@ -99,11 +111,11 @@ public final class Phenotype {
   /** The same, without the covariates that say nothing about its samples among these rows. */
   Phenotype adjustedAmong(BitSet tested, Covariates covariates) {
     int[] rows = usableAmong(tested);
-    if (rows.length == 0 || rows.length == usable.cardinality()) {
+    if (rows.length == 0 || rows.length == complete.cardinality()) {
       return this;
     }
     Adjustment adjustment = new Adjustment(covariates, rows);
-    return new Phenotype(this, values, adjustment.rank(), adjustment.notes());
+    return new Phenotype(this, values, adjustment.rank(), adjustment.notes(), predictions);
   }
 
   /** A linear one as the normal quantiles of its ranks among these rows. Others have no value. */
@@ -118,13 +130,22 @@ public final class Phenotype {
     for (int i = 0; i < rows.length; i++) {
       all[rows[i]] = quantiles[i];
     }
-    return new Phenotype(this, Values.of(store, all), rank, droppedCovariates);
+    return new Phenotype(this, Values.of(store, all), rank, droppedCovariates, predictions);
+  }
+
+  /** The same, usable only where it has these predictions. */
+  Phenotype with(Predictions given) {
+    return new Phenotype(this, values, rank, droppedCovariates, given);
   }
 
   private int[] usableAmong(BitSet rows) {
-    BitSet both = (BitSet) usable.clone();
-    both.and(rows);
-    return both.stream().toArray();
+    return both(usable, rows).stream().toArray();
+  }
+
+  private static BitSet both(BitSet first, BitSet second) {
+    BitSet both = (BitSet) first.clone();
+    both.and(second);
+    return both;
   }
 
   /** A line for the summary, if a linear one is too far from normal among these rows. */
@@ -187,6 +208,16 @@ public final class Phenotype {
   }
 
   /** The rows that have a value and every covariate. Not to be changed. */
+  public BitSet complete() {
+    return complete;
+  }
+
+  /** Those of --loco. */
+  public @Nullable Predictions predictions() {
+    return predictions;
+  }
+
+  /** The complete rows, but for any that lack its predictions. Not to be changed. */
   public BitSet usable() {
     return usable;
   }

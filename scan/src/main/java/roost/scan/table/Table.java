@@ -17,8 +17,10 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import roost.api.BadInputException;
+import roost.scan.text.Contigs;
 import roost.scan.text.Names;
 
 /** The samples of the phenotype table, with the chosen phenotypes and covariates. Immutable. */
@@ -124,6 +126,9 @@ public final class Table {
     notes.addAll(covariates.describeLevels());
     addPhenotypes(
         choice.phenotypes().parallelStream().map(column -> tryPhenotype(column, _ -> true)));
+    if (options.predictions() != null) {
+      addPredictions(options.predictions(), stored, store);
+    }
     List<Column> used =
         Stream.concat(choice.phenotypes().stream(), choice.covariates().stream())
             .filter(column -> !skipped.containsKey(column.name()))
@@ -138,6 +143,25 @@ public final class Table {
             .map(column -> "%s (%d)".formatted(column.name(), column.codedCells()))
             .toList());
     heapLeft = store.heapLeft();
+  }
+
+  private void addPredictions(
+      PredictionList list, Function<String, TableFile> stored, ValueStore store)
+      throws BadInputException {
+    room.checkReadable(file, phenotypes.size(), (long) Contigs.X * phenotypes.size() * rows());
+    for (int from = 0; from < phenotypes.size(); from += room.blocksAtOnce()) {
+      IntStream.range(from, Math.min(phenotypes.size(), from + room.blocksAtOnce()))
+          .parallel()
+          .forEach(
+              i -> {
+                try {
+                  TableFile own = stored.apply(list.fileOf(phenotypes.get(i).name()));
+                  phenotypes.set(i, phenotypes.get(i).with(new Predictions(own, ids, store)));
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+    }
   }
 
   private BitSet choose(Function<String, TableFile> stored) throws IOException {

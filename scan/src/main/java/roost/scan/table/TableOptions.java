@@ -29,7 +29,8 @@ public record TableOptions(
     ZeroOneTwo zeroOneTwo,
     MissingCodes missingCodes,
     SampleChoice samples,
-    boolean rankNormal) {
+    boolean rankNormal,
+    @Nullable PredictionList predictions) {
 
   /** Of a name in a job's output. */
   private static final int MOST_FOLDER_BYTES = 255;
@@ -80,7 +81,27 @@ public record TableOptions(
 
   /** The distinct files to read, the phenotypes' table first. */
   public List<String> paths() {
-    return Stream.concat(Stream.of(path, covariateTable()), samples.paths()).distinct().toList();
+    return Stream.of(
+            List.of(path, covariateTable()),
+            samples.paths().toList(),
+            predictions == null ? List.<String>of() : predictions.files())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  public TableOptions with(PredictionList list) {
+    return new TableOptions(
+        path,
+        covariatePath,
+        phenotypes,
+        covariates,
+        categorical,
+        zeroOneTwo,
+        missingCodes,
+        samples,
+        rankNormal,
+        list);
   }
 
   String covariateTable() {
@@ -102,7 +123,8 @@ public record TableOptions(
             missingCodes.codes(),
             missingCodes.numbers(),
             Stream.ofNullable(samples.keep()).toList(),
-            Stream.ofNullable(samples.remove()).toList()));
+            Stream.ofNullable(samples.remove()).toList(),
+            predictions == null ? List.of() : predictions.toArgs()));
   }
 
   /** Takes exactly what {@link #toArgs} gave. */
@@ -118,6 +140,7 @@ public record TableOptions(
         ZeroOneTwo.valueOf(fixed.get(1)),
         new MissingCodes(lists.next(), lists.next(), Boolean.parseBoolean(fixed.get(2))),
         new SampleChoice(lists.nextOrNull(), lists.nextOrNull()),
-        Boolean.parseBoolean(fixed.get(3)));
+        Boolean.parseBoolean(fixed.get(3)),
+        PredictionList.fromArgs(lists.next()));
   }
 }

@@ -128,7 +128,8 @@ final class Cohort {
             new MissingCodes(
                 List.of(), Stream.concat(chosen.stream(), covariates.stream()).toList(), true),
             SampleChoice.ALL,
-            false);
+            false,
+            null);
     return Table.read(List.of(file), options, folder, room);
   }
 }

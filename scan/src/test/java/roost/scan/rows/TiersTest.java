@@ -138,7 +138,12 @@ class TiersTest {
     Study study = reduction.run().study();
     double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));
     TierCheck check =
-        new TierCheck(study.diseases(), study.covariates(), outcomes, _ -> 0, reduction.calls());
+        new TierCheck(
+            study.models(0, new MemoryTask(folder, () -> {}).context(0)).diseases(),
+            study.covariates(),
+            outcomes,
+            _ -> 0,
+            reduction.calls());
     List<Reduction.Row> rows = reduction.rows("CASE");
     assertThat(
             new CaseControlJudge(cohort, "CASE")

@@ -61,7 +61,8 @@ abstract class TableFixture {
             zeroOneTwo,
             new MissingCodes(missingCodes, numbers, minusNineIsNumber),
             SampleChoice.ALL,
-            false);
+            false,
+            null);
     return Table.read(files, TableOptions.fromArgs(options.toArgs()), folder, room);
   }
 

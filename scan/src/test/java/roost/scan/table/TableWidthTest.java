@@ -25,7 +25,7 @@ class TableWidthTest {
     }
     ByteArrayInputStream table = new ByteArrayInputStream(stored.toByteArray());
 
-    assertThat(TableWidth.valueColumns("/t", table)).isEqualTo(3);
+    assertThat(TableWidth.valueColumns("/t", table)).hasSize(3);
     assertThat(table.available()).isPositive();
   }
 }

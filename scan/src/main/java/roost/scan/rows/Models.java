@@ -1,0 +1,152 @@
+package roost.scan.rows;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import roost.api.TaskContext;
+import roost.scan.casecontrol.Disease;
+import roost.scan.casecontrol.Diseases;
+import roost.scan.sums.BlockSums;
+import roost.scan.sums.Design;
+import roost.scan.sums.ListSums;
+import roost.scan.sums.Panel;
+import roost.scan.table.Phenotype;
+import roost.scan.table.Predictions;
+import roost.scan.text.DoubleStore;
+
+/** A study's null models. With --loco, each contig has its own. Any thread may use them. */
+final class Models {
+  /** A panel is narrowed until the sums of so many variants fit. */
+  static final int LEAST_BLOCK = 8;
+
+  /** Fewer phenotypes are quicker one by one than in a panel that is mostly empty. */
+  private static final int LEAST_IN_PANEL = 3;
+
+  private final Study study;
+  private final Design design;
+  private final List<Phenotype> phenotypes;
+  private final Map<Integer, Predictions.Line> predictions = new HashMap<>();
+  private final List<TraitGroup> groups = new ArrayList<>();
+  private final @Nullable Diseases diseases;
+  private final DoubleStore store;
+  private final AtomicLong listSumsRoom;
+  private final long listBytesEach;
+
+  /**
+   * Fits them, on all cores.
+   *
+   * @param line of the phenotypes' predictions, if they have any
+   */
+  Models(Study study, int line, long heapBytes, TaskContext context) throws IOException {
+    this.study = study;
+    design = study.design();
+    phenotypes = study.table().phenotypes();
+    for (int index = 0; index < phenotypes.size(); index++) {
+      Predictions all = phenotypes.get(index).predictions();
+      if (all != null) {
+        predictions.put(index, all.line(line));
+      }
+    }
+    store = new DoubleStore(context.workFolder(), heapBytes / 2);
+    listSumsRoom = new AtomicLong(heapBytes / 2);
+    int[] linear = indexesOf(Phenotype.Kind.LINEAR).toArray();
+    listBytesEach = listSumsRoom.get() / Math.max(1, linear.length);
+    boolean onHeap =
+        (long) Double.BYTES * design.slots() * (linear.length + Panel.MAX_WIDTH) < heapBytes / 2;
+    fitLinear(linear, width(onHeap ? heapBytes : study.budget().panel()), context);
+    diseases = fitDiseases(context);
+  }
+
+  private IntStream indexesOf(Phenotype.Kind kind) {
+    return IntStream.range(0, phenotypes.size()).filter(i -> phenotypes.get(i).kind() == kind);
+  }
+
+  private int width(long panelBytes) {
+    long fitting =
+        Math.min(
+            panelBytes / Double.BYTES / Math.max(1, design.slots()),
+            Panel.MAX_WIDTH
+                * study.budget().sums()
+                / (LEAST_BLOCK * BlockSums.bytesPerVariant(design.layout(), Panel.MAX_WIDTH)));
+    return Math.max(
+        1, (int) Math.min(fitting, Panel.MAX_WIDTH) / Panel.WIDTH_STEP * Panel.WIDTH_STEP);
+  }
+
+  private void fitLinear(int[] indexes, int width, TaskContext context) throws IOException {
+    if (indexes.length >= LEAST_IN_PANEL) {
+      // Vector code is very slow until it is compiled, and one thread is enough to get it there.
+      var _ = nullModel(indexes[0], context);
+    }
+    for (int from = 0; from < indexes.length; from += width) {
+      context.status("Fitting the model of " + phenotypes.get(indexes[from]).name());
+      List<NullModel> models =
+          Arrays.stream(indexes, from, Math.min(from + width, indexes.length))
+              .parallel()
+              .mapToObj(index -> nullModel(index, context))
+              .toList();
+      int size = models.size() >= LEAST_IN_PANEL ? models.size() : 1;
+      for (int first = 0; first < models.size(); first += size) {
+        addGroup(models.subList(first, first + size));
+      }
+    }
+  }
+
+  private NullModel nullModel(int index, TaskContext context) {
+    Predictions.Line line = predictions.get(index);
+    return line == null
+        ? NullModel.of(study, index)
+        : NullModel.less(line, study, index, context::progress);
+  }
+
+  private void addGroup(List<NullModel> models) throws IOException {
+    double[] residuals =
+        Panel.interleave(models.stream().map(NullModel::residuals).toList(), design.slots());
+    groups.add(
+        new TraitGroup(
+            models.stream().map(NullModel::trait).toList(),
+            design,
+            store.add(residuals),
+            models.parallelStream().map(this::listSums).toList()));
+  }
+
+  private ListSums listSums(NullModel model) {
+    ListSums sums = new ListSums(study.lists(), design.layout(), listSumsRoom);
+    sums.prepare(new Panel(design, 1, model.residuals()), listBytesEach);
+    return sums;
+  }
+
+  private @Nullable Diseases fitDiseases(TaskContext context) throws IOException {
+    List<Disease> found = indexesOf(Phenotype.Kind.CASE_CONTROL).mapToObj(this::disease).toList();
+    if (found.isEmpty()) {
+      return null;
+    }
+    context.status("Fitting the case/control models");
+    return Diseases.fit(found, study.covariates(), study::nameOf, store, context::progress);
+  }
+
+  private Disease disease(int index) {
+    Phenotype phenotype = phenotypes.get(index);
+    Predictions.Line line = predictions.get(index);
+    return new Disease(
+        index,
+        phenotype.name(),
+        phenotype.rank(),
+        () -> study.values(index),
+        line == null ? _ -> 0 : line.byPlaceIn(study.rowOfSlot()));
+  }
+
+  List<TraitGroup> groups() {
+    return groups;
+  }
+
+  /** Null if all phenotypes are linear. */
+  @Nullable Diseases diseases() {
+    return diseases;
+  }
+}
