@@ -32,15 +32,17 @@ public final class StoredResult {
   public static ScanResult open(RoostClient client, String path, List<String> named)
       throws IOException {
     String top = RoostPaths.normalize(path);
-    if (!client.stat(top).folder()) {
-      throw new RoostException(
-          ErrorCode.INVALID, top + " is a file. Name the folder that holds all of the parts.");
-    }
     String summary = top + "/" + SummaryFile.NAME;
     Set<String> wanted = Set.copyOf(named);
     List<ListedFile> files =
         client.snapshot(
-            top, true, entry -> entry.path().equals(summary) || isPartOf(top, wanted, entry));
+            top,
+            true,
+            entry -> List.of(top, summary).contains(entry.path()) || isPartOf(top, wanted, entry));
+    if (files.stream().anyMatch(file -> file.path().equals(top))) {
+      throw new RoostException(
+          ErrorCode.INVALID, top + " is a file. Name the folder that holds all of the parts.");
+    }
     Map<String, List<StoredFile>> partsByFolder =
         files.stream()
             .filter(file -> !file.path().equals(summary))
