@@ -14,6 +14,8 @@
 
 A part fills its worker, which then takes no writes. So sharing out starts only if the workers' room is enough together, or for last copies.
 Manifests give each block's number of copies. Workers fetch the scarcest first, and skip blocks that have three unless the whole group fits: else the last joiner would fill up with fourth copies.
+That was not enough. An independent model tester (`parts-copy-the-same-blocks`) killed one of three workers with a part, and the other two filled up with the same blocks: 13 MiB had four copies, and 10 MiB two.
+So the leader now deals each block out in the manifest, by the members' room.
 Workers report the sizes of the blocks that they lack. An average would have been wrong by a factor of twenty for one full block among twenty small ones.
 
 ## When the trash gives way
@@ -35,5 +37,6 @@ The first attempt took 8 KiB off each file for partial pages. Neighbouring files
 ## What is left
 
 - A shared-out group keeps its dead holder as a standby until some worker can gather it, so that worker's drain waits, and so does `can-stop`.
+- A part never gives a block back. If a worker returns after the others have made up for it, those blocks have four copies until the group is gathered.
 - A group is shared among twelve workers at most. A drain still needs room for a whole group, and says so.
 - Writes, or a job that starts between the two looks, can take the room that a purge returns. The next looks then purge more.

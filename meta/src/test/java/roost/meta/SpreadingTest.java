@@ -5,9 +5,11 @@ import static roost.meta.TestCluster.BLOCK_BYTES;
 import static roost.meta.TestCluster.REPAIR_SECONDS;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.CopyCounts;
+import roost.meta.repair.Deal;
 
 /** Group 1 has ten blocks on r1w1, r1w2 and r1w3, and no other worker has room for them all. */
 class SpreadingTest {
@@ -94,6 +96,27 @@ class SpreadingTest {
     cluster.run(3 * REPAIR_SECONDS);
 
     assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void partsThatGrowAtTheSameTimeAreDealtDifferentBlocks() throws IOException {
+    startWithFreeBlocks(7, "r1w4");
+    startWithFreeBlocks(3, "r1w5", "r1w6");
+    cluster.stop("r1w3");
+    cluster.run(2 * REPAIR_SECONDS);
+    cluster.stop("r1w4");
+    for (String name : List.of("r1w5", "r1w6")) {
+      cluster.workers.get(name).fillsUp = false;
+      cluster.workers.get(name).freeBytes = 4L * BLOCK_BYTES;
+    }
+    cluster.run(5);
+
+    CopyCounts counts = cluster.leader.copiesOf(1);
+    Deal deal = cluster.leader.dealOf(1);
+    assertThat(counts.damaged().keySet())
+        .allMatch(block -> counts.of(block) + deal.takersOf(block).size() == 3)
+        .flatExtracting(block -> deal.takersOf(block))
+        .containsExactlyInAnyOrder("r1w5", "r1w5", "r1w5", "r1w6", "r1w6", "r1w6");
   }
 
   private void startWithFreeBlocks(long blocks, String... names) throws IOException {

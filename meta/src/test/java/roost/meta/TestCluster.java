@@ -18,6 +18,7 @@ import roost.meta.blocks.Topology;
 import roost.meta.leader.Controller;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.liveness.LogFacts;
+import roost.meta.repair.Deal;
 import roost.meta.stored.GroupRecord;
 import roost.wire.Frames;
 import roost.wire.RoostException;
@@ -239,6 +240,7 @@ final class TestCluster {
 
   private void copyWhatFits(Worker worker, int id) throws RoostException {
     CopyCounts counts = leader.copiesOf(id);
+    Deal deal = leader.dealOf(id);
     List<Long> lacking =
         log.manifest(id).getBlocksList().stream()
             .filter(state -> state.getLiveCount() > 0)
@@ -250,7 +252,8 @@ final class TestCluster {
     worker.damaged.removeIf(block -> Frames.group(block) == id);
     for (long block : lacking) {
       long reserve = counts.of(block) > 1 ? BLOCK_BYTES : 0;
-      if (worker.freeBytes - BLOCK_BYTES >= reserve && (allFit || counts.of(block) < 3)) {
+      if (worker.freeBytes - BLOCK_BYTES >= reserve
+          && (allFit || deal.takersOf(block).contains(worker.name))) {
         worker.freeBytes -= BLOCK_BYTES;
       } else {
         worker.damaged.add(block);

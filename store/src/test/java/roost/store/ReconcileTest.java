@@ -246,15 +246,15 @@ class ReconcileTest {
   }
 
   @Test
-  void aJoinerWithoutRoomForTheGroupTakesOnlyBlocksThatLackACopy() throws Exception {
+  void aJoinerWithoutRoomForTheGroupTakesOnlyWhatItIsDealt() throws Exception {
     cluster.keptBytes = Long.MIN_VALUE / 2;
     await("it seems full", () -> cluster.meta.lastBeat("b2").getFreeBytes() < 0);
-    cluster.meta.edit(group -> group.setJoining("b2").getBlocksBuilder(0).setCopies(3));
+    cluster.meta.edit(group -> group.setJoining("b2").getBlocksBuilder(0).setCopies(2));
     await("it declines", () -> cluster.meta.lastBeat("b2").containsDamagedBytes(block));
     assertThat(cluster.meta.lastBeat("b2").getDamagedBytesOrThrow(block)).isEqualTo(whole.length);
     assertThat(cluster.node("b2").disk().bytesWritten).hasValue(0);
 
-    cluster.meta.edit(group -> group.getBlocksBuilder(0).setCopies(2));
+    cluster.meta.edit(group -> group.getBlocksBuilder(0).addTakers("b2"));
 
     awaitWhole("b2");
   }

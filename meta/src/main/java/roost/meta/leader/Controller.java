@@ -27,6 +27,7 @@ import roost.meta.liveness.Roster.Status;
 import roost.meta.liveness.StopCheck;
 import roost.meta.liveness.WitnessPanel;
 import roost.meta.placement.Placement;
+import roost.meta.repair.Deal;
 import roost.meta.repair.Moves;
 import roost.meta.repair.RoomNeeds;
 import roost.meta.stored.GroupRecord;
@@ -359,6 +360,12 @@ public final class Controller {
     readClock();
     GroupRecord group = topology.findGroup(id);
     return group == null ? CopyCounts.NONE : copies.counts(group);
+  }
+
+  public Deal dealOf(int id) {
+    readClock();
+    GroupRecord group = topology.findGroup(id);
+    return group == null ? Deal.NONE : Deal.of(group, roster, copies);
   }
 
   /** See {@link Copies#hasStrayOfMissingBlock}. */

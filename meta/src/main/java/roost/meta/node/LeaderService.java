@@ -12,6 +12,7 @@ import roost.meta.blocks.Catalog;
 import roost.meta.leader.Controller;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.liveness.LogFacts;
+import roost.meta.repair.Deal;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
@@ -195,9 +196,11 @@ final class LeaderService {
             ErrorCode.NOT_FOUND, "There is no placement group " + request.getGroup());
       }
       CopyCounts copies = current.call(leader -> leader.copiesOf(request.getGroup()));
+      Deal deal = current.call(leader -> leader.dealOf(request.getGroup()));
       for (BlockState.Builder state : manifest.getBlocksBuilderList()) {
         long block = state.getBlock();
         state.setCopies(copies.of(block)).setScarce(copies.isScarce(block, facts.resumedIndex()));
+        state.addAllTakers(deal.takersOf(block));
       }
       return manifest
           .setClusterId(MetaState.clusterId(snapshot))

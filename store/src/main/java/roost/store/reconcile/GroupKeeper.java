@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,7 @@ import roost.store.reconcile.Plan.Punch;
 import roost.throttle.FileWork;
 import roost.wire.Frames;
 import roost.wire.proto.Assignment;
+import roost.wire.proto.BlockState;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.Traffic;
@@ -94,7 +97,7 @@ final class GroupKeeper {
     Plan plan = state.plan(manifest, copies, askedAt, System.nanoTime());
     tellNews();
     returnSpace(plan, copies);
-    if (!mendAll(withoutSurplus(plan.mends(), copies), manifest)) {
+    if (!mendAll(withoutSurplus(plan.mends(), copies, manifest), manifest)) {
       state.abandon(System.nanoTime());
       return true;
     }
@@ -109,17 +112,23 @@ final class GroupKeeper {
   }
 
   /**
-   * A worker that has no room for the whole group takes no block that has its three copies, since
-   * other groups may need that room.
+   * A worker that has no room for the whole group takes only the blocks that the leader has dealt
+   * to it, and those of which no copy is known. Other blocks or groups may need the rest of its
+   * room.
    */
-  private List<Mend> withoutSurplus(List<Mend> mends, Map<Long, Copy> copies) {
+  private List<Mend> withoutSurplus(List<Mend> mends, Map<Long, Copy> copies, Manifest manifest) {
     ToLongFunction<Mend> growth =
         mend -> mend.bytesBeyond(copies.getOrDefault(mend.block(), Copy.NONE).length());
     if (context.room().mayFit(mends.stream().mapToLong(growth).sum())) {
       return mends;
     }
+    Set<Long> dealt =
+        manifest.getBlocksList().stream()
+            .filter(block -> block.getTakersList().contains(context.localWorker().self().getName()))
+            .map(BlockState::getBlock)
+            .collect(Collectors.toSet());
     Predicate<Mend> surplus =
-        mend -> mend.copies() >= GroupPlanner.HOLDERS && growth.applyAsLong(mend) > 0;
+        mend -> mend.copies() > 0 && !dealt.contains(mend.block()) && growth.applyAsLong(mend) > 0;
     mends.stream().filter(surplus).map(Mend::block).forEach(state::mendFailed);
     return mends.stream().filter(surplus.negate()).toList();
   }

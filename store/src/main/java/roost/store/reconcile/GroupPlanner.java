@@ -37,7 +37,7 @@ public final class GroupPlanner {
   static final long ANYWHERE = -1;
 
   private static final List<Range> WHOLE_FILE = List.of(new Range(0, Long.MAX_VALUE));
-  static final int HOLDERS = 3;
+  private static final int HOLDERS = 3;
 
   /**
    * A block's file.
