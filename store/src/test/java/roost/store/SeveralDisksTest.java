@@ -139,7 +139,7 @@ class SeveralDisksTest {
     assertThat(spare).exists();
 
     cluster.meta.keepOnly(block, older, newer);
-    cluster.meta.edit(group -> group.setDeleteDelayMillis(0));
+    cluster.meta.edit(group -> group.setDeletionHeld(false));
     extents.add(newer);
     cluster.start("a2");
     awaitAllReadable();
