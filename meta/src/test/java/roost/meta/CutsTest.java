@@ -121,6 +121,6 @@ class CutsTest {
   }
 
   private static List<WorkerInfo> workers(TestCluster cluster) {
-    return cluster.leader.peers().getWorkersList().stream().map(WorkerState::getWorker).toList();
+    return cluster.leader.peers(0).getWorkersList().stream().map(WorkerState::getWorker).toList();
   }
 }

@@ -87,7 +87,7 @@ class LivenessTest {
     assertThatThrownBy(() -> cluster.write("r1w1"))
         .hasMessageContaining("it needs 3 machines")
         .hasMessage(cluster.status().getWriteObstacle());
-    assertThat(cluster.leader.peers().getWorkersList())
+    assertThat(cluster.leader.peers(0).getWorkersList())
         .extracting(WorkerState::getFull)
         .containsExactly(false, false, true);
   }

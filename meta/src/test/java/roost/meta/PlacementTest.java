@@ -172,7 +172,7 @@ class PlacementTest {
       cluster.start("r1w2");
     }
 
-    assertThat(cluster.leader.peers().getWorkersList())
+    assertThat(cluster.leader.peers(0).getWorkersList())
         .extracting(WorkerState::getUnsteady)
         .containsExactly(true, true, false);
     assertThat(cluster.write("r1w3").getHoldersList()).hasSize(3);

@@ -31,7 +31,7 @@ class UnreadableCopiesTest {
 
     assertThat(cluster.health().getUnderReplicated()).isEqualTo(1);
     assertThat(state()).matches(state -> state.getHung() && !state.getCaughtUp());
-    assertThat(cluster.leader.peers().getWorkers(0).getHung()).isTrue();
+    assertThat(cluster.leader.peers(0).getWorkers(0).getHung()).isTrue();
     assertThat(cluster.leader.objectionsToStopping(holders.subList(1, 2)).getReasonsList())
         .isNotEmpty();
     assertThat(cluster.steps).isEmpty();

@@ -57,6 +57,7 @@ import roost.wire.proto.FindInputFile;
 import roost.wire.proto.JobRecord;
 import roost.wire.proto.JobState;
 import roost.wire.proto.NotesRequest;
+import roost.wire.proto.PeersRequest;
 import roost.wire.proto.ReadChunk;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.StatRequest;
@@ -121,7 +122,8 @@ class SecurityTest {
       try (Rpc rpc = new Rpc(secret)) {
         for (String node : List.of(cluster.metas.getFirst(), cluster.workers.getFirst())) {
           assertThatThrownBy(
-                  () -> rpc.call(node, MetaMethods.PEERS, Empty.getDefaultInstance(), TIMEOUT))
+                  () ->
+                      rpc.call(node, MetaMethods.PEERS, PeersRequest.getDefaultInstance(), TIMEOUT))
               .hasMessageContaining("not accept");
         }
       }

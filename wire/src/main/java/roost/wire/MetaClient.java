@@ -9,9 +9,12 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import roost.wire.methods.MetaMethods;
 import roost.wire.proto.Command;
 import roost.wire.proto.ErrorCode;
+import roost.wire.proto.PeersRequest;
 import roost.wire.proto.Reply;
+import roost.wire.proto.WorkerList;
 import roost.wire.rpc.Method;
 import roost.wire.rpc.Rpc;
 
@@ -44,6 +47,7 @@ public final class MetaClient {
   private final Duration patience;
   private final CommandDates dates;
   private volatile Target current;
+  private volatile WorkerList lastPeers = WorkerList.getDefaultInstance();
 
   public MetaClient(Rpc rpc, List<String> members) {
     this(rpc, members, DEFAULT_PATIENCE);
@@ -72,6 +76,20 @@ public final class MetaClient {
   public <Q extends Message, R extends Message> R call(Method<Q, R> method, Q request)
       throws IOException {
     return retry(address -> rpc.call(address, method, request, MEMBER_TIMEOUT));
+  }
+
+  /** The workers as the leader sees them now. The list is sent again only if it has changed. */
+  public WorkerList peers() throws IOException {
+    WorkerList known = lastPeers;
+    WorkerList answer =
+        call(
+            MetaMethods.PEERS,
+            PeersRequest.newBuilder().setKnownVersion(known.getVersion()).build());
+    if (known.getVersion() != 0 && answer.getVersion() == known.getVersion()) {
+      return known;
+    }
+    lastPeers = answer;
+    return answer;
   }
 
   /**

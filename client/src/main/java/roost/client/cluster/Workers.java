@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
 import roost.wire.methods.MetaMethods;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.RoomRequest;
 import roost.wire.proto.WorkerInfo;
@@ -158,7 +157,7 @@ public final class Workers {
   }
 
   private Snapshot ask() throws IOException {
-    WorkerList list = meta.call(MetaMethods.PEERS, Empty.getDefaultInstance());
+    WorkerList list = meta.peers();
     Snapshot known = new Snapshot(list, self == null ? findOwn(list) : self, System.nanoTime());
     snapshot = known;
     return known;

@@ -145,7 +145,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   WorkerList peers() throws IOException {
-    return client.meta().call(MetaMethods.PEERS, Empty.getDefaultInstance());
+    return client.meta().peers();
   }
 
   Result replicated() throws IOException {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import roost.consensus.View;
@@ -29,6 +30,24 @@ import roost.wire.proto.WorkerInfo;
  * command, and any thread may read it.
  */
 public final class Topology {
+  /** Why a group may need the leader's attention. Most groups need none. */
+  public enum Attention {
+    /** It has open or held blocks. */
+    WRITTEN,
+    /** It has a joiner or standbys. */
+    MOVING,
+    /** It has no blocks. */
+    EMPTY;
+
+    private boolean appliesTo(GroupRecord group) {
+      return switch (this) {
+        case WRITTEN -> group.getOpenCount() + group.getHeldCount() > 0;
+        case MOVING -> !isSettled(group);
+        case EMPTY -> Groups.isEmpty(group);
+      };
+    }
+  }
+
   private final Map<String, WorkerRecord> workers = new ConcurrentHashMap<>();
   private final NavigableMap<String, WorkerInfo> workersInOrder = new ConcurrentSkipListMap<>();
   private final NavigableMap<Integer, GroupRecord> groups = new ConcurrentSkipListMap<>();
@@ -37,6 +56,9 @@ public final class Topology {
   /** A reader may have come by a worker's name just before it was forgotten. */
   private final Map<String, WorkerRecord> forgotten = new ConcurrentHashMap<>();
 
+  private final Map<Attention, Map<Integer, GroupRecord>> groupsByAttention =
+      new ConcurrentHashMap<>();
+  private final AtomicLong workerChanges = new AtomicLong();
   private volatile Set<String> draining = Set.of();
   private volatile int lastGroupId;
   private volatile Eras eras = new Eras(List.of());
@@ -146,6 +168,25 @@ public final class Topology {
     return groups.values();
   }
 
+  /** In id order. It looks at no other group. */
+  public Collection<GroupRecord> groups(Attention why) {
+    return index(why).values();
+  }
+
+  /** In id order. */
+  public Collection<GroupRecord> groupsAfter(int id) {
+    return groups.tailMap(id, false).values();
+  }
+
+  private Map<Integer, GroupRecord> index(Attention why) {
+    return groupsByAttention.computeIfAbsent(why, _ -> new ConcurrentSkipListMap<>());
+  }
+
+  /** Grows after each change to the {@link #workers}. */
+  public long workerChanges() {
+    return workerChanges.get();
+  }
+
   public @Nullable GroupRecord findGroup(int id) {
     return groups.get(id);
   }
@@ -179,6 +220,7 @@ public final class Topology {
     workers.put(worker.getInfo().getName(), worker);
     workersInOrder.put(worker.getInfo().getName(), worker.getInfo());
     markDraining(worker.getInfo().getName(), worker.getInfo().getDraining());
+    workerChanges.incrementAndGet();
   }
 
   void forget(WorkerRecord worker) {
@@ -188,6 +230,7 @@ public final class Topology {
     workers.remove(name);
     groupsByMember.remove(name);
     markDraining(name, false);
+    workerChanges.incrementAndGet();
   }
 
   private void markDraining(String name, boolean isDraining) {
@@ -200,6 +243,7 @@ public final class Topology {
   void forgetGroup(int id) {
     members(Objects.requireNonNull(groups.remove(id)))
         .forEach(member -> groupIds(member).remove(id));
+    groupsByAttention.values().forEach(index -> index.remove(id));
   }
 
   void spendIdsUpTo(int id) {
@@ -209,6 +253,13 @@ public final class Topology {
   void put(GroupRecord group) {
     spendIdsUpTo(group.getId());
     GroupRecord old = groups.put(group.getId(), group);
+    for (Attention why : Attention.values()) {
+      if (why.appliesTo(group)) {
+        index(why).put(group.getId(), group);
+      } else {
+        index(why).remove(group.getId());
+      }
+    }
     if (old != null && old.getEpoch() == group.getEpoch()) {
       return;
     }

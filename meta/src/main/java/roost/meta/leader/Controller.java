@@ -17,6 +17,7 @@ import roost.meta.liveness.CommitCheck;
 import roost.meta.liveness.Copies;
 import roost.meta.liveness.CopyCounts;
 import roost.meta.liveness.Departures;
+import roost.meta.liveness.Derived;
 import roost.meta.liveness.Forgetting;
 import roost.meta.liveness.Leases;
 import roost.meta.liveness.LinkChecks;
@@ -77,6 +78,8 @@ public final class Controller {
   private final CommitCheck commits;
   private final Placement placement;
   private final Moves moves;
+  private final PeerList peers;
+  private final Derived<Boolean> anyIsAwaited;
 
   public Controller(
       Topology topology, Settings settings, LongSupplier monotonicMillis, RandomGenerator random) {
@@ -93,6 +96,8 @@ public final class Controller {
     writes = new OpenWrites(topology, roster, leases.length());
     commits = new CommitCheck(topology, roster);
     placement = new Placement(topology, roster, random);
+    peers = new PeerList(topology, roster, settings.blockSize);
+    anyIsAwaited = new Derived<>(roster, () -> roster.awaitsAny(Long.MAX_VALUE));
     moves = new Moves(topology, roster, settings.repairDelay, settings.blockSize, random);
   }
 
@@ -107,7 +112,7 @@ public final class Controller {
     HeartbeatReply.Builder reply =
         HeartbeatReply.newBuilder()
             .setRepairReserveBytes(roster.repairReserveBytes())
-            .setRoomWanted(moves.wantsRoomOn(beat.getWorker()));
+            .setRoomWanted(moves.wantsRoom());
     for (GroupRecord group : groups) {
       reply.addAssignments(
           Assignment.newBuilder()
@@ -162,7 +167,7 @@ public final class Controller {
   /** False for a moment after a start or an election, when few workers have reported. */
   public boolean isReadyToPlace() {
     readClock();
-    return !roster.awaitsAny(GATHER_MILLIS);
+    return !anyIsAwaited.get() || !roster.awaitsAny(GATHER_MILLIS);
   }
 
   /**
@@ -288,19 +293,10 @@ public final class Controller {
         .filter(health -> settled || health.getUnderReplicated() + health.getMissing() == 0);
   }
 
-  public WorkerList peers() {
+  /** See {@link PeerList#since}. */
+  public WorkerList peers(long knownVersion) {
     readClock();
-    WorkerList.Builder list = WorkerList.newBuilder().setBlockSize(settings.blockSize);
-    for (WorkerInfo worker : topology.workers()) {
-      boolean full = roster.isLive(worker.getName()) && !roster.hasRoom(worker.getName());
-      list.addWorkers(
-          WorkerState.newBuilder()
-              .setWorker(withHint(worker))
-              .setFull(full)
-              .setHung(roster.isHung(worker.getName()))
-              .setUnsteady(roster.isUnsteady(worker.getName())));
-    }
-    return list.build();
+    return peers.since(knownVersion);
   }
 
   public WorkerList workers(LogFacts log) {
@@ -314,7 +310,7 @@ public final class Controller {
       String name = worker.getName();
       WorkerState.Builder state =
           WorkerState.newBuilder()
-              .setWorker(withHint(worker))
+              .setWorker(roster.withHints(worker))
               .setCaughtUp(roster.seemsWell(name))
               .setHung(roster.isLive(name) && roster.isHung(name))
               .setUnsteady(roster.isUnsteady(name))
@@ -348,7 +344,7 @@ public final class Controller {
     GroupLocation.Builder hinted = location.toBuilder().clearHolders();
     for (WorkerInfo holder : location.getHoldersList()) {
       String name = holder.getName();
-      hinted.addHolders(withHint(holder));
+      hinted.addHolders(roster.withHints(holder));
       if (roster.isLive(name) && !roster.isWhole(name, group)) {
         hinted.addIncomplete(name);
       }
@@ -378,13 +374,6 @@ public final class Controller {
   public List<String> witnesses(Set<String> slow) {
     readClock();
     return panel.addresses(slow);
-  }
-
-  private WorkerInfo withHint(WorkerInfo worker) {
-    return worker.toBuilder()
-        .setSilent(roster.status(worker.getName()) == Status.SILENT)
-        .setCutOff(roster.cutOff().contains(worker.getName()))
-        .build();
   }
 
   private void readClock() {

@@ -1,7 +1,6 @@
 package roost.meta.liveness;
 
 import java.time.Duration;
-import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.stored.GroupRecord;
 import roost.wire.proto.Upkeep;
@@ -22,8 +21,7 @@ public final class Forgetting {
       Departures departures,
       Duration repairDelay,
       Upkeep.Builder upkeep) {
-    topology.groups().stream()
-        .filter(Groups::isEmpty)
+    topology.groups(Topology.Attention.EMPTY).stream()
         .limit(MOST_GROUPS_PER_ENTRY)
         .map(GroupRecord::getId)
         .forEach(upkeep::addForgetGroups);

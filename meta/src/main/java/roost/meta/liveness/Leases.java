@@ -43,7 +43,7 @@ public final class Leases {
 
   public void expire(long nowMillis, Upkeep.Builder upkeep) {
     Map<Long, Long> unsettled = HashMap.newHashMap(keptMillis.size());
-    for (GroupRecord group : topology.groups()) {
+    for (GroupRecord group : topology.groups(Topology.Attention.WRITTEN)) {
       for (long block : group.getOpenList()) {
         if (idleMillis(block, nowMillis, unsettled) >= leaseMillis
             && upkeep.getSealCount() < MOST_PER_ENTRY) {

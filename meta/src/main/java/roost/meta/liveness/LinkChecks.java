@@ -22,18 +22,20 @@ public final class LinkChecks {
   private final Roster roster;
   private final RandomGenerator random;
   private final Map<String, String> dueByWorker = new HashMap<>();
+  private final Derived<List<WorkerInfo>> workers;
   private long round;
 
   public LinkChecks(Topology topology, Roster roster, RandomGenerator random) {
     this.topology = topology;
     this.roster = roster;
     this.random = random;
+    workers = new Derived<>(roster, () -> List.copyOf(topology.workers()));
   }
 
   /** Addresses. */
   public List<String> next(String worker) {
     if (!roster.cutOff().isEmpty()) {
-      List<WorkerInfo> all = List.copyOf(topology.workers());
+      List<WorkerInfo> all = workers.get();
       return random
           .ints(DURING_A_CUT, 0, all.size())
           .mapToObj(all::get)

@@ -55,7 +55,7 @@ public final class OpenWrites {
   /** Call it at each tick. It forgets settled blocks, and writers whose lease is over. */
   public void look() {
     Map<Long, Use> unsettled = HashMap.newHashMap(uses.size());
-    for (GroupRecord group : topology.groups()) {
+    for (GroupRecord group : topology.groups(Topology.Attention.WRITTEN)) {
       group.getOpenList().forEach(block -> unsettled.put(block, use(block)));
       group.getHeldList().forEach(block -> unsettled.put(block, use(block)));
     }

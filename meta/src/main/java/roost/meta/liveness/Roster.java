@@ -96,6 +96,9 @@ public final class Roster {
   private volatile Set<String> unfitForJobs = Set.of();
   private long nowMillis;
   private long returns;
+  private long version;
+  private long versionEndsMillis;
+  private long workerChangesSeen;
 
   /** A worker with less than {@code reserveBytes} free is given no more data. */
   public Roster(Topology topology, long reserveBytes, Duration repairDelay, long monotonicMillis) {
@@ -121,6 +124,11 @@ public final class Roster {
     Contact contact = contact(beat.getWorker());
     if (contact.incarnation != beat.getIncarnation()) {
       return;
+    }
+    if (status(contact) != Status.LIVE
+        || beat.getHung() != contact.last.getHung()
+        || (beat.getFreeBytes() >= reserveBytes) != hasRoom(beat.getWorker())) {
+      versionEndsMillis = nowMillis;
     }
     if (status(contact) == Status.SILENT || (contact.restarted && !contact.reported)) {
       returns++;
@@ -192,6 +200,26 @@ public final class Roster {
     }
     cutOff = Cuts.cutOff(lost);
     unfitForJobs = withTheHung(cutOff);
+    versionEndsMillis = nowMillis;
+  }
+
+  /**
+   * Changes with any worker's registration, status, disks' health or having room, and at each
+   * {@link #findCuts}. An ordinary report leaves it alone.
+   */
+  long version() {
+    long workerChanges = topology.workerChanges();
+    if (nowMillis >= versionEndsMillis || workerChanges != workerChangesSeen) {
+      version++;
+      workerChangesSeen = workerChanges;
+      versionEndsMillis =
+          topology.workers().stream()
+              .mapToLong(worker -> silentFromMillis(contact(worker.getName())))
+              .filter(millis -> millis > nowMillis)
+              .min()
+              .orElse(Long.MAX_VALUE);
+    }
+    return version;
   }
 
   /** If most disks hang, they are more likely busy than broken, and no others would do better. */
@@ -224,13 +252,26 @@ public final class Roster {
   }
 
   private Status status(Contact contact) {
-    long quiet = nowMillis - contact.lastMillis;
-    if (contact.reported) {
-      long unheard = Math.min(quiet, nowMillis - contact.lastAnswerMillis);
-      boolean live = unheard < SILENT_AFTER_MILLIS && quiet < LONGEST_OVERDUE_MILLIS;
-      return live ? Status.LIVE : Status.SILENT;
+    if (nowMillis >= silentFromMillis(contact)) {
+      return Status.SILENT;
     }
-    return nowMillis < contact.awaitedUntilMillis ? Status.AWAITED : Status.SILENT;
+    return contact.reported ? Status.LIVE : Status.AWAITED;
+  }
+
+  private static long silentFromMillis(Contact contact) {
+    if (!contact.reported) {
+      return contact.awaitedUntilMillis;
+    }
+    long heard = Math.max(contact.lastMillis, contact.lastAnswerMillis);
+    return Math.min(heard + SILENT_AFTER_MILLIS, contact.lastMillis + LONGEST_OVERDUE_MILLIS);
+  }
+
+  /** Marks a worker that others should try last. */
+  public WorkerInfo withHints(WorkerInfo worker) {
+    return worker.toBuilder()
+        .setSilent(status(worker.getName()) == Status.SILENT)
+        .setCutOff(cutOff.contains(worker.getName()))
+        .build();
   }
 
   public boolean isLive(String worker) {

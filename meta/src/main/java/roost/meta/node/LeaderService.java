@@ -29,8 +29,10 @@ import roost.wire.proto.KeptBlocks;
 import roost.wire.proto.Manifest;
 import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.OpenBlock;
+import roost.wire.proto.PeersRequest;
 import roost.wire.proto.Reply;
 import roost.wire.proto.Sender;
+import roost.wire.proto.WorkerList;
 import roost.wire.rpc.RpcServer;
 
 /** What the leader serves to writers and workers. */
@@ -64,10 +66,14 @@ final class LeaderService {
     server.handleWithCaller(MetaMethods.MUTATE, this::mutate);
     server.handle(MetaMethods.LOG_CLOCK, _ -> logClock());
     server.handle(MetaMethods.MAKE_ROOM, request -> leadership.term().makeRoom(request));
-    server.handle(MetaMethods.PEERS, _ -> leadership.term().call(Controller::peers));
+    server.handle(MetaMethods.PEERS, this::peers);
     server.handle(MetaMethods.KEEP_BLOCKS, this::keep);
     server.handle(MetaMethods.HEARTBEAT, this::heartbeat);
     server.handle(MetaMethods.MANIFEST, this::manifest);
+  }
+
+  private WorkerList peers(PeersRequest request) throws RoostException {
+    return leadership.term().call(leader -> leader.peers(request.getKnownVersion()));
   }
 
   private Reply logClock() throws RoostException {
@@ -104,7 +110,7 @@ final class LeaderService {
     if (command.hasSubmitJob()) {
       // Its id must pass those that the workers remember.
       current.await(Controller::isReadyToPlace);
-      JobCodes codes = new JobCodes(state.topology(), current.call(Controller::peers));
+      JobCodes codes = new JobCodes(state.topology(), current.call(leader -> leader.peers(0)));
       complete.getSubmitJobBuilder().getSpecBuilder().setJobCode(codes.forNewJobs());
     }
     IdFloor floor = command.hasSubmitJob() ? current.ids().floorOfJob() : current.ids().floor();

@@ -49,7 +49,7 @@ record StatusService(Leadership leadership, ReplicatedLog log, MetaState state) 
     current.awaitFreshReports();
     leadership.confirm();
     Objections ofData = current.call(leader -> leader.objectionsToStopping(workers.getNamesList()));
-    JobCodes codes = new JobCodes(state.topology(), current.call(Controller::peers));
+    JobCodes codes = new JobCodes(state.topology(), current.call(leader -> leader.peers(0)));
     try (View.Snapshot snapshot = log.readLocal()) {
       return ofData.toBuilder()
           .addAllReasons(

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import roost.meta.blocks.Groups;
 import roost.meta.blocks.Topology;
 import roost.meta.liveness.Copies;
+import roost.meta.liveness.Derived;
 import roost.meta.liveness.Roster;
 import roost.meta.stored.GroupRecord;
 import roost.wire.RoostException;
@@ -50,7 +51,7 @@ public final class Placement {
   private record Trio(List<String> members, int chosenAmong) {}
 
   /** What there is to choose from at one moment. */
-  private record Pool(Candidates candidates, boolean spanRacks) {
+  private record Pool(Candidates candidates, boolean spanRacks, List<String> unreliable) {
     int size() {
       return candidates.workers().size();
     }
@@ -64,6 +65,7 @@ public final class Placement {
   private final Roster roster;
   private final Copies copies;
   private final RandomGenerator random;
+  private final Derived<Pool> currentPool;
 
   /** Each head's trios, the one that has waited longest first. */
   private final Map<String, List<Trio>> turns = new HashMap<>();
@@ -80,21 +82,19 @@ public final class Placement {
     this.roster = roster;
     this.copies = new Copies(topology, roster);
     this.random = random;
+    currentPool = new Derived<>(roster, this::findPool);
   }
 
   /** Fills in the request's members, or fails with NO_SPACE or UNAVAILABLE and the reason. */
   public OpenBlock.Builder choose(OpenBlock request) throws RoostException {
-    Pool pool = pool();
+    Pool pool = currentPool.get();
     if (!roster.takesData(request.getHead())) {
       throw refusal(request.getHead(), pool);
     }
     List<String> avoid =
         request.getAvoidList().stream().filter(name -> !name.equals(request.getHead())).toList();
     List<String> unreliable =
-        pool.names().stream()
-            .filter(name -> roster.cutOff().contains(name) || roster.isUnsteady(name))
-            .filter(name -> !name.equals(request.getHead()))
-            .toList();
+        pool.unreliable.stream().filter(name -> !name.equals(request.getHead())).toList();
     List<String> doubted = Stream.concat(unreliable.stream(), avoid.stream()).toList();
     Trio trio =
         preferred(request, doubted, pool)
@@ -114,14 +114,20 @@ public final class Placement {
         .setChosenAmong(trio.chosenAmong);
   }
 
-  private Pool pool() {
+  private Pool findPool() {
     List<WorkerInfo> up =
         topology.workers().stream()
             .filter(worker -> roster.status(worker.getName()) != Roster.Status.SILENT)
             .filter(worker -> !roster.isHung(worker.getName()))
             .filter(worker -> !worker.getDraining())
             .toList();
-    return new Pool(new Candidates(roster.workersTakingData()), roster.spansRacks(up));
+    List<WorkerInfo> taking = roster.workersTakingData();
+    List<String> unreliable =
+        taking.stream()
+            .map(WorkerInfo::getName)
+            .filter(name -> roster.cutOff().contains(name) || roster.isUnsteady(name))
+            .toList();
+    return new Pool(new Candidates(taking), roster.spansRacks(up), unreliable);
   }
 
   private Optional<Trio> preferred(OpenBlock request, List<String> avoid, Pool pool) {
@@ -256,7 +262,7 @@ public final class Placement {
 
   /** Why no head at all can get a block now, if that is so. */
   public Optional<String> obstacle() {
-    Pool pool = pool();
+    Pool pool = currentPool.get();
     if (lacksMachines(pool)) {
       return Optional.of(explain(MACHINES, pool));
     }

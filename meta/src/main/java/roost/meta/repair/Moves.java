@@ -22,6 +22,11 @@ public final class Moves {
   /** Choosing by load adds up every group, and nothing but repair is in a hurry. */
   private static final long BETWEEN_CHOICES_MILLIS = 1000;
 
+  /**
+   * While no data is being drained or evened out, a large cluster's balance is checked less often.
+   */
+  private static final int GROUPS_WEIGHED_PER_MILLI = 2;
+
   private final Topology topology;
   private final Roster roster;
   private final Copies copies;
@@ -31,9 +36,10 @@ public final class Moves {
   private final Comeback comeback;
   private final Rebalancing rebalancing;
   private final FailedTargets failedTargets;
+  private final Agenda agenda;
   private Round last;
   private Map<String, String> drainBlockers = Map.of();
-  private long rounds;
+  private long nextBalanceMillis;
   private long nextChoiceMillis;
 
   public Moves(
@@ -47,6 +53,7 @@ public final class Moves {
     comeback = new Comeback(topology, roster, delayMillis);
     rebalancing = new Rebalancing(blockSize);
     failedTargets = new FailedTargets(delayMillis);
+    agenda = new Agenda(topology);
     last = new Round(topology, roster, delayMillis, failedTargets, random);
   }
 
@@ -54,19 +61,32 @@ public final class Moves {
   public List<GroupStep> plan() {
     comeback.look();
     Round round = new Round(topology, roster, delayMillis, failedTargets, random);
-    for (GroupRecord group : new Repair(round).plan(!comeback.isUnderWay(), rounds++)) {
+    for (GroupRecord group : new Repair(round).plan(!comeback.isUnderWay(), agenda, last.stuck)) {
       Relief.underWayIn(group).follow(round);
     }
     if (roster.nowMillis() >= nextChoiceMillis
         && !comeback.isUnderWay()
         && !roster.awaitsAny(Roster.FIRST_CONTACT_MILLIS)) {
       nextChoiceMillis = roster.nowMillis() + BETWEEN_CHOICES_MILLIS;
-      Shares shares = new Shares(round);
-      drainBlockers = Evacuation.plan(round, shares);
-      rebalancing.plan(round, shares);
+      if (roster.nowMillis() >= nextBalanceMillis || isRelieving(round)) {
+        startReliefs(round);
+      }
     }
     last = round;
     return round.steps;
+  }
+
+  private boolean isRelieving(Round round) {
+    return round.rebalancing > 0
+        || rebalancing.unevenBytes() > 0
+        || topology.draining().stream().anyMatch(roster::holdsData);
+  }
+
+  private void startReliefs(Round round) {
+    Shares shares = new Shares(round);
+    drainBlockers = Evacuation.plan(round, shares);
+    rebalancing.plan(round, shares);
+    nextBalanceMillis = roster.nowMillis() + topology.groups().size() / GROUPS_WEIGHED_PER_MILLI;
   }
 
   /**
@@ -96,8 +116,8 @@ public final class Moves {
     return last.stuck.describe();
   }
 
-  public boolean wantsRoomOn(String worker) {
-    return last.stuck.workers().contains(worker);
+  public boolean wantsRoom() {
+    return last.stuck.anyLacksRoom();
   }
 
   /** See {@link RoomNeeds#of}. */

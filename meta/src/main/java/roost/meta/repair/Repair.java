@@ -5,6 +5,7 @@ import static roost.meta.placement.Candidates.inRackOf;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +42,6 @@ public final class Repair {
 
   /** While a cluster starts, a group with one live holder is no emergency. */
   private static final long LONGEST_START_MILLIS = 15_000;
-
-  /** A group whose workers seem well may be bunched. It gets a look once in this many rounds. */
-  private static final int SWEEP_ROUNDS = 8;
 
   private final Round round;
   private final Topology topology;
@@ -90,18 +88,17 @@ public final class Repair {
   /**
    * Follows the repairs that are under way, and starts those that are due if {@code mayStart}.
    *
-   * @param turn counts the rounds
+   * @param stuckBefore the last round's, which stand for the groups that get no search in this one
    * @return the groups that are moving for another reason, and need no repair
    */
-  List<GroupRecord> plan(boolean mayStart, long turn) {
+  List<GroupRecord> plan(boolean mayStart, Agenda agenda, StuckRepairs stuckBefore) {
     List<GroupRecord> waiting = new ArrayList<>();
     List<GroupRecord> others = new ArrayList<>();
-    for (GroupRecord group : topology.groups()) {
+    for (GroupRecord group : agenda.next(round.doubtful())) {
       if (hasNeedlessStandbys(group)) {
         round.releaseStandbys(group);
       } else if (group.getJoining().isEmpty()) {
-        boolean worthALook = round.isDoubtful(group) || (group.getId() + turn) % SWEEP_ROUNDS == 0;
-        if (mayStart && worthALook && isDue(group) && !awaitsMember(group)) {
+        if (mayStart && isDue(group) && !awaitsMember(group)) {
           waiting.add(group);
         }
       } else if (!group.getRelieving().isEmpty() && !(mayStart && isDue(group))) {
@@ -112,11 +109,28 @@ public final class Repair {
         waiting.add(group);
       }
     }
-    // The small ones then fill the gaps.
-    waiting.sort(comparingLong(roster::bytes).reversed());
-    waiting.stream().filter(copies::isUrgent).forEach(group -> start(group, true));
-    waiting.stream().filter(group -> !copies.isUrgent(group)).forEach(group -> start(group, false));
+    startSome(waiting, agenda, stuckBefore);
     return others;
+  }
+
+  private void startSome(List<GroupRecord> waiting, Agenda agenda, StuckRepairs stuckBefore) {
+    Set<Integer> urgent =
+        waiting.stream()
+            .filter(copies::isUrgent)
+            .map(GroupRecord::getId)
+            .collect(Collectors.toSet());
+    Set<Integer> searched = agenda.toSearch(waiting, urgent, usable.workers().size());
+    waiting.stream()
+        .map(GroupRecord::getId)
+        .filter(id -> !searched.contains(id))
+        .forEach(id -> round.stuck.carryOver(id, stuckBefore));
+    // The small ones then fill the gaps.
+    waiting.stream()
+        .filter(group -> searched.contains(group.getId()))
+        .sorted(
+            Comparator.comparing((GroupRecord group) -> !urgent.contains(group.getId()))
+                .thenComparing(comparingLong(roster::bytes).reversed()))
+        .forEach(group -> start(group, urgent.contains(group.getId())));
   }
 
   private boolean hasNeedlessStandbys(GroupRecord group) {

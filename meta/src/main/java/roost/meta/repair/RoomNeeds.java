@@ -38,13 +38,14 @@ public record RoomNeeds(
   /** Empty while a worker may be about to bring room, or can't tell yet what it will free. */
   static Optional<RoomNeeds> of(Round round, long blockBytes) {
     Roster roster = round.roster;
-    if (round.stuck.needs().isEmpty()
+    if (!round.stuck.anyLacksRoom()
         || round.topology.workers().stream()
             .anyMatch(worker -> !worker.getDraining() && roster.mayBeBackSoon(worker.getName()))) {
       return Optional.empty();
     }
     Map<String, Place> places = new HashMap<>();
-    for (String worker : round.stuck.workers()) {
+    Map<String, Long> kept = bytesKeptByWorker(round);
+    for (String worker : kept.keySet()) {
       OptionalLong garbage = roster.garbageBytes(worker);
       if (garbage.isEmpty()) {
         return Optional.empty();
@@ -59,10 +60,22 @@ public record RoomNeeds(
           whole.add(group.getId());
         }
       }
-      places.put(worker, new Place(room + round.stuck.bytesKeptOn(worker), whole));
+      places.put(worker, new Place(room + kept.getOrDefault(worker, 0L), whole));
     }
     return Optional.of(
         new RoomNeeds(round.stuck.needs(), places, roster.repairReserveBytes(), blockBytes));
+  }
+
+  /** For each worker on which room would help, what it has already of the stuck groups. */
+  private static Map<String, Long> bytesKeptByWorker(Round round) {
+    Map<String, Long> kept = new HashMap<>();
+    for (Need need : round.stuck.needs()) {
+      GroupRecord group = round.topology.findGroup(need.shortfall.group());
+      for (String worker : need.workers) {
+        kept.merge(worker, group == null ? 0 : round.bytesKept(group, worker), Long::sum);
+      }
+    }
+    return kept;
   }
 
   public Place place(String worker) {

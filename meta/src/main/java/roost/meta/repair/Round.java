@@ -1,6 +1,7 @@
 package roost.meta.repair;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +42,7 @@ final class Round {
   private final Map<String, Map<Integer, Long>> straysByGroup = new HashMap<>();
   private final Set<String> busyWithRepair = new HashSet<>();
   private final Set<Integer> stepped = new HashSet<>();
-  private final Set<Integer> doubtful = new HashSet<>();
+  private final Map<Integer, GroupRecord> doubtful = new HashMap<>();
 
   Round(
       Topology topology,
@@ -57,14 +58,18 @@ final class Round {
     this.random = random;
     for (WorkerInfo worker : topology.workers()) {
       if (!roster.seemsWell(worker.getName())) {
-        topology.groupsOf(worker.getName()).forEach(group -> doubtful.add(group.getId()));
+        topology.groupsOf(worker.getName()).forEach(group -> doubtful.put(group.getId(), group));
       }
     }
   }
 
   /** False if all its workers seemed well, which spares looking each of them up. */
   boolean isDoubtful(GroupRecord group) {
-    return doubtful.contains(group.getId());
+    return doubtful.containsKey(group.getId());
+  }
+
+  Collection<GroupRecord> doubtful() {
+    return doubtful.values();
   }
 
   /** {@code relieving} is empty for a repair, which picks its leaver at the swap. */

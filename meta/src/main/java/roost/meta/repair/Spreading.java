@@ -80,12 +80,12 @@ final class Spreading {
     if (outside.workers().isEmpty()) {
       round.stuck.lacksMachine(group.getId());
     } else {
-      round.stuck.lacksRoom(outside, worker -> round.bytesKept(group, worker));
+      round.stuck.lacksRoom(outside);
     }
     for (String source : sources) {
       if (roster.lacksRoomForRest(source, group)) {
         Shortfall.at(source, group, round)
-            .ifPresent(own -> round.stuck.lacksRoom(new Need(own, List.of(source), 1), _ -> 0));
+            .ifPresent(own -> round.stuck.lacksRoom(new Need(own, List.of(source), 1)));
       }
     }
   }

@@ -19,7 +19,6 @@ import roost.shuffle.streams.Payloads;
 import roost.throttle.Throttle;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
-import roost.wire.methods.MetaMethods;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.AskOutputs;
 import roost.wire.proto.BatchIndex;
@@ -106,7 +105,7 @@ public final class Mirrors {
 
   /** The next live machines by name, those in this rack first. */
   private List<WorkerInfo> mates() throws IOException {
-    return meta.call(MetaMethods.PEERS, Empty.getDefaultInstance()).getWorkersList().stream()
+    return meta.peers().getWorkersList().stream()
         .map(WorkerState::getWorker)
         .filter(
             peer ->

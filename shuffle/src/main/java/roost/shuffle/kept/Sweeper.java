@@ -25,10 +25,8 @@ import roost.shuffle.source.Output;
 import roost.shuffle.source.Outputs;
 import roost.wire.MetaClient;
 import roost.wire.RoostException;
-import roost.wire.methods.MetaMethods;
 import roost.wire.methods.ShuffleMethods;
 import roost.wire.proto.AskOutputs;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ErrorCode;
 import roost.wire.proto.KeptCells;
 import roost.wire.proto.LiveOutputs;
@@ -238,7 +236,7 @@ public final class Sweeper implements AutoCloseable {
             .collect(
                 Collectors.groupingBy(id -> Objects.requireNonNull(asked.get(id)).getSource()));
     Map<String, String> addresses =
-        meta.call(MetaMethods.PEERS, Empty.getDefaultInstance()).getWorkersList().stream()
+        meta.peers().getWorkersList().stream()
             .map(WorkerState::getWorker)
             .collect(Collectors.toMap(WorkerInfo::getName, WorkerInfo::getAddress));
     Map<Long, ByteString> purged = new HashMap<>();

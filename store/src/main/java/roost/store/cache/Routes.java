@@ -14,9 +14,7 @@ import roost.client.read.HolderReader;
 import roost.client.read.HolderReader.Source;
 import roost.store.disk.LocalWorker;
 import roost.wire.MetaClient;
-import roost.wire.methods.MetaMethods;
 import roost.wire.methods.StoreMethods;
-import roost.wire.proto.Empty;
 import roost.wire.proto.ReadRequest;
 import roost.wire.proto.WorkerInfo;
 import roost.wire.proto.WorkerState;
@@ -124,8 +122,7 @@ final class Routes {
 
   private void refresh() {
     try {
-      List<WorkerState> workers =
-          meta.call(MetaMethods.PEERS, Empty.getDefaultInstance()).getWorkersList();
+      List<WorkerState> workers = meta.peers().getWorkersList();
       topology = new Topology(workers.stream().map(WorkerState::getWorker).toList());
     } catch (IOException e) {
       LOG.info("The rack cache keeps its old list of workers: {}", e.getMessage());

@@ -17,6 +17,7 @@ import roost.wire.proto.ManifestRequest;
 import roost.wire.proto.Objections;
 import roost.wire.proto.Occupants;
 import roost.wire.proto.Paths;
+import roost.wire.proto.PeersRequest;
 import roost.wire.proto.RemovedPage;
 import roost.wire.proto.RemovedRequest;
 import roost.wire.proto.Reply;
@@ -52,8 +53,8 @@ public final class MetaMethods {
    * Leader only. Like {@link #WORKERS}, but only the block size and who is where. Every worker asks
    * for this when a job starts, so it must not cost a look at every group.
    */
-  public static final Method<Empty, WorkerList> PEERS =
-      new Method<>(17, Role.TASK, Empty::parser, WorkerList::parser);
+  public static final Method<PeersRequest, WorkerList> PEERS =
+      new Method<>(17, Role.TASK, PeersRequest::parser, WorkerList::parser);
 
   /** Leader only. */
   public static final Method<KeepBlocks, KeptBlocks> KEEP_BLOCKS =
