@@ -26,7 +26,10 @@ final class Footprint {
   }
 
   static long ofResults(Job job) {
-    return COPIES_OF_A_COUNTER * job.counterNames.reportBytes()
+    // Pieces are not known until the maps are done, so no memory was set aside for them.
+    long pieces = job.tasks.joins.tasks.isEmpty() ? 0 : job.tasks.reduces.tasks.size();
+    return pieces * BYTES_FOR_A_TASK
+        + COPIES_OF_A_COUNTER * job.counterNames.reportBytes()
         + job.tasks.stages.stream().mapToLong(Stage::resultBytes).sum();
   }
 }

@@ -112,7 +112,7 @@ final class Reports {
   }
 
   static String outOfMemory(Job job) {
-    return "Running jobs' counters and sampled keys may take %d MiB of the scheduler's memory, and this job has most: %d MiB. Use fewer counters or fewer maps."
+    return "Running jobs' counters, sampled keys and pieces may take %d MiB of the scheduler's memory, and this job has most: %d MiB. Use fewer counters or fewer maps."
         .formatted(Footprint.MOST_FOR_RESULTS >> 20, Footprint.ofResults(job) >> 20);
   }
 
